@@ -1,0 +1,1 @@
+"""Benchmarks of fedbandit. Run each with `python -m benchmarks.NAME`."""

@@ -1,0 +1,1 @@
+"""Federated, differentially private coupon selection for a chain of stores."""

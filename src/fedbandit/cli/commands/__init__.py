@@ -1,0 +1,1 @@
+"""One module per subcommand. Each module exports a click command named `command`."""

@@ -1,0 +1,36 @@
+"""Entry point. A subcommand's module is imported only when that subcommand runs."""
+
+import importlib
+import pkgutil
+from typing import Any, cast
+
+import click
+
+from fedbandit.cli import commands
+from fedbandit.protocol.errors import FedbanditError
+
+
+class LazyGroup(click.Group):
+    """Finds subcommands in `fedbandit.cli.commands`, and prints expected errors without a traceback."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(module.name for module in pkgutil.iter_modules(commands.__path__))
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in self.list_commands(ctx):
+            return None
+        return cast(click.Command, importlib.import_module(f"{commands.__name__}.{cmd_name}").command)
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise  # click exits quietly when the reader of standard output has closed it.
+        except (FedbanditError, OSError) as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=LazyGroup)
+@click.version_option(package_name="fedbandit")
+def main() -> None:
+    """Federated, differentially private coupon selection for a chain of stores."""

@@ -1,0 +1,1 @@
+"""The replicated coordinator: state machine and HTTPS API."""

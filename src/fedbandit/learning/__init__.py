@@ -1,0 +1,1 @@
+"""Index, estimator, demand and trigger. No I/O."""

@@ -1,0 +1,1 @@
+"""Versioned messages, typed refusals, limits and configuration files."""

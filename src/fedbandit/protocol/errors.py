@@ -1,0 +1,17 @@
+"""Errors whose message is written for the user."""
+
+
+class FedbanditError(Exception):
+    """Base class of every expected error. The command line prints it without a traceback."""
+
+
+class ConfigurationError(FedbanditError):
+    """A configuration file or option is invalid."""
+
+
+class InputError(FedbanditError):
+    """An input file or argument is invalid."""
+
+
+class ProtocolError(FedbanditError):
+    """A message is malformed, too large or of an unsupported format version."""

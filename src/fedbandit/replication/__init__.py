@@ -1,0 +1,1 @@
+"""A totally ordered, durable log and the supervisor of its etcd member."""

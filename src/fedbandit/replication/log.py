@@ -1,0 +1,62 @@
+"""The interface of a log.
+
+Invariant: all replicas see the same records at the same positions, and a record that any of them has seen is
+durable on a majority. Positions increase, but need not be consecutive.
+"""
+
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from typing import Protocol
+
+from fedbandit.protocol.errors import FedbanditError
+
+MAX_RECORD_BYTES = 1_000_000
+
+
+class LogUnavailableError(FedbanditError):
+    """No quorum answered in time. After `append`, the record may still commit."""
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    position: int
+    record: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Snapshot:
+    """The state after every entry up to and including `position`."""
+
+    position: int
+    state: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class LogStatus:
+    is_available: bool
+    is_leader: bool
+    detail: str
+    """While unavailable: what the replica waits for, and what the operator can do."""
+
+
+class Log(Protocol):
+    async def append(self, record: bytes) -> int:
+        """Commit `record` and return its position."""
+
+    def follow(self) -> AsyncIterator[Snapshot | Entry]:
+        """Yield the newest snapshot, then every later entry in order, through outages, until the log is closed.
+
+        A follower that has missed compacted entries receives a newer snapshot in their stead.
+        """
+
+    async def read_commit_position(self) -> int:
+        """Return, confirmed by a quorum, the position of the last entry that committed before this call.
+
+        `follow` reaches that position without any further append.
+        """
+
+    async def save_snapshot(self, snapshot: Snapshot) -> None:
+        """Make `snapshot` durable on a majority, then discard the entries that it covers."""
+
+    def get_status(self) -> LogStatus:
+        """Return the last known status, without I/O."""

@@ -1,0 +1,1 @@
+"""Workloads, the virtual-time engine, comparators and the process fleet."""
