@@ -1,0 +1,79 @@
+"""The prior that a view gives a store: the only path from chain-wide knowledge to private decisions.
+
+A store's redemption rate for offer k is modelled on the log scale as
+
+    log rate[k] = segment mean[k] + store level + loadings[:, k] @ store factors + store-offer effect[k]
+
+Every variance in this module is a variance of a log rate, so 0.04 is a spread of about 20%.
+"""
+
+from dataclasses import dataclass, replace
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+FloatArray = NDArray[np.float64]
+
+DAY_S = 86_400.0
+MAX_RANK = 4
+
+DEFAULT_MEAN_RATE = 0.04
+DEFAULT_MEAN_VARIANCE = 0.3
+DEFAULT_STORE_VARIANCE = 0.05
+DEFAULT_LEVEL_VARIANCE = 1.0
+DEFAULT_DRIFT_VARIANCE_PER_DAY = 1e-3
+DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY = 1e-4
+DEFAULT_OUTLIER_PROBABILITY = 1e-3
+
+
+@dataclass(frozen=True, slots=True)
+class Prior:
+    """One segment's prior at `time_s`. Each array has one entry per offer, in the caller's order of offers.
+
+    Attributes:
+        time_s: Time at which `mean_rate` and `mean_variance` hold. The store adds the drift since then.
+        mean_rate: Estimated arithmetic mean of the redemption rate over the segment's stores, > 0.
+        mean_variance: Error variance of `mean_rate`, independent between offers.
+        store_variance: Variance of the store-offer effect, net of the store level and the factors.
+        drift_variance_per_day: Random-walk variance of the segment mean.
+        loadings: Shape (rank, offer count), rank <= MAX_RANK. Store factors are standard normal.
+        level_variance: Variance of the store level, plus any error that is common to all of `mean_rate`.
+        store_drift_variance_per_day: Random-walk variance of the store-offer effect.
+        outlier_probability: Probability that a store-offer effect comes from a much wider distribution.
+    """
+
+    time_s: float
+    mean_rate: FloatArray
+    mean_variance: FloatArray
+    store_variance: FloatArray
+    drift_variance_per_day: FloatArray
+    loadings: FloatArray
+    level_variance: float
+    store_drift_variance_per_day: float
+    outlier_probability: float = DEFAULT_OUTLIER_PROBABILITY
+
+    def select_offers(self, offer_indexes: NDArray[np.intp]) -> Self:
+        """Return the prior of the offers at `offer_indexes`, in that order."""
+        return replace(
+            self,
+            mean_rate=self.mean_rate[offer_indexes],
+            mean_variance=self.mean_variance[offer_indexes],
+            store_variance=self.store_variance[offer_indexes],
+            drift_variance_per_day=self.drift_variance_per_day[offer_indexes],
+            loadings=self.loadings[:, offer_indexes],
+        )
+
+
+def create_default_prior(offer_count: int, time_s: float) -> Prior:
+    """Return the prior of a store without a view: offers are exchangeable and their common level is unknown."""
+    return Prior(
+        time_s=time_s,
+        mean_rate=np.full(offer_count, DEFAULT_MEAN_RATE),
+        mean_variance=np.full(offer_count, DEFAULT_MEAN_VARIANCE),
+        store_variance=np.full(offer_count, DEFAULT_STORE_VARIANCE),
+        drift_variance_per_day=np.full(offer_count, DEFAULT_DRIFT_VARIANCE_PER_DAY),
+        loadings=np.zeros((0, offer_count)),
+        level_variance=DEFAULT_LEVEL_VARIANCE,
+        store_drift_variance_per_day=DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY,
+    )
