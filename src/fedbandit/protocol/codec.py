@@ -1,0 +1,43 @@
+"""MessagePack for messages and TOML for configuration files, with errors that name the cause."""
+
+import functools
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from fedbandit.protocol.errors import ConfigurationError, ProtocolError
+
+T = TypeVar("T")
+
+CONTENT_TYPE = "application/msgpack"
+
+encode_message = msgspec.msgpack.Encoder().encode
+
+
+_get_decoder: Callable[[Any], msgspec.msgpack.Decoder[Any]] = functools.cache(msgspec.msgpack.Decoder)
+
+
+def decode_message(data: bytes | memoryview, message_type: type[T]) -> T:
+    try:
+        message: T = _get_decoder(message_type).decode(data)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ProtocolError(f"invalid {message_type.__name__} message: {error}") from error
+    return message
+
+
+def load_toml(path: Path, config_type: type[T]) -> T:
+    try:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=config_type)
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ConfigurationError(f"invalid configuration file {path}: {error}") from error
+
+
+def write_private_file(path: Path, data: bytes) -> None:
+    """Write a file that only its owner can read, because it holds a token or a key."""
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(data)

@@ -1,0 +1,67 @@
+"""An increment: the only evidence that leaves a store.
+
+Invariant: every field except `noised_values` is independent of all outcomes, and `noised_values` has a fixed width,
+so the size of the sealed bytes is independent of them too.
+"""
+
+import hashlib
+import struct
+from collections.abc import Iterable, Iterator
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedbandit.protocol.limits import (
+    MAX_OFFERS_PER_INCREMENT,
+    Cost,
+    Count,
+    DecisionCount,
+    Identifier,
+    Salt,
+    Seconds,
+    SequenceNumber,
+)
+
+_VALUE_PAIR = struct.Struct("<ii")
+
+
+class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
+    format_version: Literal[1]
+    store_id: Identifier
+    sequence: SequenceNumber
+    salt: Salt
+    """Random, so that the digest in a reservation reveals nothing about the values."""
+    count_cost: Cost
+    sum_cost: Cost
+    evidence_start_s: Seconds
+    evidence_end_s: Seconds
+    checkouts_per_day: Count
+    offer_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(min_length=1, max_length=MAX_OFFERS_PER_INCREMENT)]
+    decision_counts: tuple[DecisionCount, ...]
+    """The number of shared decisions for each offer, including those that contributed (0, 0)."""
+    noised_values: bytes
+    """For each offer, the noised count of contributing customers and the noised sum of their redemptions."""
+
+    def __post_init__(self) -> None:
+        offer_count = len(self.offer_ids)
+        if len(set(self.offer_ids)) != offer_count:
+            raise ValueError("offer_ids names an offer twice")
+        if len(self.decision_counts) != offer_count or len(self.noised_values) != offer_count * _VALUE_PAIR.size:
+            raise ValueError(f"decision_counts and noised_values must each describe {offer_count} offers")
+
+    @property
+    def cost(self) -> int:
+        return self.count_cost + self.sum_cost
+
+    def unpack_values(self) -> Iterator[tuple[int, int]]:
+        """Yield (noised count, noised sum) in the order of `offer_ids`."""
+        return _VALUE_PAIR.iter_unpack(self.noised_values)
+
+
+def pack_values(pairs: Iterable[tuple[int, int]]) -> bytes:
+    """Encode (noised count, noised sum) pairs as little-endian 32-bit integers."""
+    return b"".join(_VALUE_PAIR.pack(*pair) for pair in pairs)
+
+
+def compute_digest(sealed_bytes: bytes) -> bytes:
+    return hashlib.sha256(sealed_bytes).digest()

@@ -1,0 +1,35 @@
+"""Limits of the wire format, as constants and as field types that msgspec enforces while decoding."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+MAX_REQUEST_BYTES = 128 * 1024
+MAX_REPLY_BYTES = 8 * 1024 * 1024
+MAX_ID_LENGTH = 64
+MAX_NAME_LENGTH = 200
+MAX_OFFERS_PER_INCREMENT = 1_000
+MAX_OFFER_COUNT = 10_000
+MAX_SEGMENT_COUNT = 256
+MAX_STORE_COUNT = 1_000_000
+MAX_DECISION_COUNT = 2**24
+MAX_TIME_S = 1e11
+DIGEST_BYTES = 32
+SALT_BYTES = 16
+
+DEFAULT_UPLOAD_INTERVAL_S = 600.0
+DEFAULT_OUTCOME_WINDOW_S = 30.0
+
+Identifier = Annotated[str, Meta(min_length=1, max_length=MAX_ID_LENGTH, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]
+Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
+Count = Annotated[int, Meta(ge=0, le=2**53)]
+DecisionCount = Annotated[int, Meta(ge=0, le=MAX_DECISION_COUNT)]
+SequenceNumber = Annotated[int, Meta(ge=1, le=2**31 - 1)]
+Cost = Annotated[int, Meta(ge=1, le=2**53)]
+"""A privacy cost in nanorho: units of 1e-9 of the zCDP parameter rho."""
+Digest = Annotated[bytes, Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
+Salt = Annotated[bytes, Meta(min_length=SALT_BYTES, max_length=SALT_BYTES)]
+Tag = Annotated[bytes, Meta(max_length=16)]
+Seconds = Annotated[float, Meta(ge=0, le=MAX_TIME_S)]
+"""A duration, or a time since the Unix epoch."""
+OfferValue = Annotated[float, Meta(gt=0, le=1e12)]

@@ -1,0 +1,88 @@
+"""Requests and replies between a store and the coordinator. The path prefix is the wire format's version.
+
+Every request is a POST with the header `Authorization: Bearer TOKEN`. Status 200 carries the request's reply type,
+and every other status a `Refusal`.
+"""
+
+import msgspec
+
+from fedbandit.protocol.limits import Cost, Count, Digest, Identifier, Seconds, SequenceNumber
+from fedbandit.protocol.view import KnownSections, View, ViewVersion
+
+VIEW_PATH = "/v1/view"
+RESERVE_PATH = "/v1/reserve"
+UPLOAD_PATH = "/v1/upload"
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Fields are encoded by position. A later version may append fields that have defaults."""
+
+
+class Ledger(Message, frozen=True):
+    """The coordinator's account of one store. Costs are in nanorho."""
+
+    granted_sequence: Count
+    """The highest sequence number granted, or 0."""
+    granted_digest: bytes
+    merged_sequence: Count
+    """The highest sequence number merged, or 0."""
+    merged_count: Count
+    lifetime_cost: Count
+    period_index: Count
+    """The current budget period by the coordinator's time. Always 0 if the budget does not renew."""
+    period_cost: Count
+    period_limit: Count
+    next_grant_s: Seconds
+    """The coordinator's time before which a new reservation is refused."""
+
+
+class ViewRequest(Message, frozen=True):
+    store_id: Identifier
+    known: KnownSections
+
+
+class ViewReply(Message, frozen=True):
+    view: View
+    ledger: Ledger
+
+
+class ReserveRequest(Message, frozen=True):
+    """Asks for `sequence`, which is granted to the first digest only, and only above every earlier grant."""
+
+    store_id: Identifier
+    sequence: SequenceNumber
+    digest: Digest
+    cost: Cost
+    period_index: Count = 0
+    """The budget period that the store charged."""
+    granted_epoch: Count = 0
+    """When an increment is sent again in a new epoch: the epoch of its first grant. Otherwise 0."""
+
+
+class Grant(Message, frozen=True):
+    sequence: SequenceNumber
+    digest: Digest
+    version: ViewVersion
+    ledger: Ledger
+
+
+class UploadRequest(Message, frozen=True):
+    store_id: Identifier
+    sealed_bytes: bytes
+    """An encoded `Increment`."""
+    known: KnownSections
+
+
+class Acknowledgement(Message, frozen=True):
+    """Identical for every upload of the same bytes within an epoch."""
+
+    sequence: SequenceNumber
+    digest: Digest
+    merged_version: ViewVersion
+
+
+class UploadReply(Message, frozen=True):
+    acknowledgement: Acknowledgement
+    view: View
+    """Its version is at least `acknowledgement.merged_version`."""
+    ledger: Ledger

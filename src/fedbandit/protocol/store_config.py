@@ -1,0 +1,36 @@
+"""The file `store.toml`: all that a store needs, written at enrolment."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, Identifier, Seconds
+
+ReplicaUrl = Annotated[str, Meta(pattern=r"\Ahttps://([\w.-]+|\[[0-9A-Fa-f:]+\])(:[0-9]{1,5})?/?\Z")]
+
+
+class PrivacyConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The budget for the whole campaign, or for each period if `renew_every_days` is set."""
+
+    epsilon: Annotated[float, Meta(ge=1e-3, le=1e6)]
+    delta: Annotated[float, Meta(ge=1e-30, lt=1)]
+    renew_every_days: Annotated[float, Meta(gt=0, le=1e5)] | None = None
+
+
+class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    format_version: Literal[1]
+    store_id: Identifier
+    token: Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{16,128}\Z")]
+    replica_urls: Annotated[tuple[ReplicaUrl, ...], Meta(min_length=1)]
+    ca_certificate: str
+    """The PEM certificates that may sign a replica's certificate."""
+    state_directory: str = "state"
+    """Relative to the directory of the configuration file."""
+    upload_interval_s: Seconds = DEFAULT_UPLOAD_INTERVAL_S
+    min_download_interval_s: Seconds = 0.0
+    """A lower bound on the download interval that a view suggests."""
+    privacy: PrivacyConfig
+    catalogue: Catalogue
+    """Used until the first view arrives."""
