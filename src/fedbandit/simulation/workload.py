@@ -1,0 +1,178 @@
+"""Workload files: the hidden rates, traffic and outages of a simulated chain."""
+
+import dataclasses
+import math
+import zipfile
+import zlib
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from tokenize import TokenError
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
+
+HOUR_S = 3600.0
+DAY_S = 24 * HOUR_S
+MAX_UNPACKED_BYTES = 8 * 2**30
+MAX_DURATION_S = 3660 * DAY_S
+
+
+@dataclass(frozen=True, eq=False)
+class Workload:
+    """S stores, K offers and P phases. A learner may read only the first five fields."""
+
+    duration_s: float
+    offer_value: NDArray[np.float64]
+    offer_start_s: NDArray[np.float64]
+    offer_end_s: NDArray[np.float64]
+    segment: NDArray[np.int64]
+    phase_start_s: NDArray[np.float64]
+    redemption_rate: NDArray[np.float32]
+    peak_decisions_per_s: NDArray[np.float64]
+    traffic_profile: NDArray[np.float64]
+    time_zone: NDArray[np.int64]
+    outages: NDArray[np.float64]
+    coordinator_outages: NDArray[np.float64]
+    round_trip_ms: NDArray[np.float64]
+    bandwidth_kbit_s: NDArray[np.float64]
+    reply_loss: NDArray[np.float64]
+
+    @property
+    def store_count(self) -> int:
+        return len(self.segment)
+
+    @property
+    def offer_count(self) -> int:
+        return len(self.offer_value)
+
+    @property
+    def segment_count(self) -> int:
+        return int(self.segment.max()) + 1
+
+    def select_first_stores(self, store_count: int) -> "Workload":
+        if not 1 <= store_count <= self.store_count:
+            raise InputError(f"store count {store_count} is not between 1 and the workload's {self.store_count}")
+        changes: dict[str, Any] = {
+            name: getattr(self, name)[:store_count] for name, spec in _ARRAY_SPECS.items() if spec.shape == ("S",)
+        }
+        changes["redemption_rate"] = np.ascontiguousarray(self.redemption_rate[:, :store_count])
+        changes["outages"] = self.outages[self.outages[:, 0] < store_count]
+        return dataclasses.replace(self, **changes)
+
+
+@dataclass(frozen=True)
+class _ArraySpec:
+    """A letter in `shape` stands for a size that all arrays with that letter share."""
+
+    shape: tuple[str | int, ...]
+    minimum: float = 0.0
+    maximum: float = 1e12
+    dtype: type[np.number[Any]] = np.float64
+    may_be_empty: bool = False
+
+
+_ARRAY_SPECS = {
+    "duration_s": _ArraySpec((), 1e-3, MAX_DURATION_S),
+    "offer_value": _ArraySpec(("K",), 1e-12),
+    "offer_start_s": _ArraySpec(("K",), -math.inf, math.inf),
+    "offer_end_s": _ArraySpec(("K",), -math.inf, math.inf),
+    "segment": _ArraySpec(("S",), maximum=MAX_SEGMENT_COUNT - 1, dtype=np.int64),
+    "phase_start_s": _ArraySpec(("P",)),
+    "redemption_rate": _ArraySpec(("P", "S", "K"), maximum=1, dtype=np.float32),
+    "peak_decisions_per_s": _ArraySpec(("S",), maximum=1e6),
+    "traffic_profile": _ArraySpec(("Z", "H"), maximum=1e6),
+    "time_zone": _ArraySpec(("S",), dtype=np.int64),
+    "outages": _ArraySpec(("N", 3), -math.inf, math.inf, may_be_empty=True),
+    "coordinator_outages": _ArraySpec(("M", 2), -math.inf, math.inf, may_be_empty=True),
+    "round_trip_ms": _ArraySpec(("S",)),
+    "bandwidth_kbit_s": _ArraySpec(("S",), 1e-3, math.inf),
+    "reply_loss": _ArraySpec(("S",), maximum=1),
+}
+
+
+def _convert_array(name: str, array: NDArray[Any], sizes: dict[str, int]) -> NDArray[Any]:
+    spec = _ARRAY_SPECS[name]
+    if array.dtype.kind not in "iuf":
+        raise InputError(f"array {name} has dtype {array.dtype}; expected numbers")
+    if array.size == 0:
+        if not spec.may_be_empty:
+            raise InputError(f"array {name} is empty")
+        return np.empty((0, int(spec.shape[1])))
+    for axis, size in zip(spec.shape, array.shape, strict=False):
+        if isinstance(axis, str):
+            sizes.setdefault(axis, size)
+    expected_shape = tuple(sizes.get(axis, axis) if isinstance(axis, str) else axis for axis in spec.shape)
+    if array.shape != expected_shape:
+        raise InputError(f"array {name} has shape {array.shape}; expected {spec.shape} = {expected_shape}")
+    for extreme in (float(array.min()), float(array.max())):
+        if not spec.minimum <= extreme <= spec.maximum:
+            raise InputError(f"array {name} contains {extreme}; expected values in [{spec.minimum}, {spec.maximum}]")
+    if spec.dtype is np.int64 and np.any(array % 1):
+        raise InputError(f"array {name} contains a fraction; expected integers")
+    return np.asarray(array, dtype=spec.dtype, order="C")
+
+
+def _check_consistency(workload: Workload) -> None:
+    if workload.store_count > MAX_STORE_COUNT or workload.offer_count > MAX_OFFER_COUNT:
+        raise InputError(f"the workload exceeds the limit of {MAX_STORE_COUNT} stores or {MAX_OFFER_COUNT} offers")
+    if workload.phase_start_s[0] != 0 or np.any(np.diff(workload.phase_start_s) < 0):
+        raise InputError("array phase_start_s must start at 0 and ascend")
+    if workload.time_zone.max() >= len(workload.traffic_profile):
+        raise InputError(f"array time_zone contains {workload.time_zone.max()}, which is no row of traffic_profile")
+    if not np.isin(workload.outages[:, 0], np.arange(workload.store_count)).all():
+        raise InputError(f"column 0 of array outages must hold store indexes from 0 to {workload.store_count - 1}")
+    intervals = {
+        "offer_start_s and offer_end_s": np.column_stack([workload.offer_start_s, workload.offer_end_s]),
+        "outages": workload.outages[:, 1:],
+        "coordinator_outages": workload.coordinator_outages,
+    }
+    for name, interval in intervals.items():
+        reversed_rows = np.flatnonzero(interval[:, 1] < interval[:, 0])
+        if len(reversed_rows):
+            raise InputError(f"row {reversed_rows[0]} of {name} ends before it starts")
+
+
+def build_workload(arrays: Mapping[str, ArrayLike]) -> Workload:
+    """Validate `arrays` and convert them to the dtypes of `Workload`."""
+    missing_names = [name for name in _ARRAY_SPECS if name not in arrays]
+    if missing_names:
+        raise InputError(f"missing arrays: {', '.join(missing_names)}")
+    sizes: dict[str, int] = {}
+    fields: dict[str, Any] = {name: _convert_array(name, np.asarray(arrays[name]), sizes) for name in _ARRAY_SPECS}
+    fields["duration_s"] = float(fields["duration_s"])
+    workload = Workload(**fields)
+    _check_consistency(workload)
+    return workload
+
+
+def load_workload(path: Path | str) -> Workload:
+    try:
+        with open(path, "rb") as file, np.lib.npyio.NpzFile(file, allow_pickle=False) as archive:
+            assert archive.zip is not None
+            unpacked_bytes = sum(member.file_size for member in archive.zip.infolist())
+            if unpacked_bytes > MAX_UNPACKED_BYTES:
+                raise InputError(f"it unpacks to {unpacked_bytes} bytes; the limit is {MAX_UNPACKED_BYTES}")
+            return build_workload(archive)
+    except InputError as error:
+        raise InputError(f"invalid workload {path}: {error}") from error
+    except (
+        OSError,
+        EOFError,
+        ValueError,
+        RuntimeError,
+        MemoryError,
+        TokenError,
+        zipfile.BadZipFile,
+        zlib.error,
+    ) as error:
+        raise InputError(f"cannot read workload {path} as an .npz file without pickles: {error}") from error
+
+
+def save_workload(workload: Workload, path: Path) -> None:
+    with path.open("wb") as file:
+        np.savez(file, **vars(workload))
