@@ -55,12 +55,16 @@ class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
 
     def unpack_values(self) -> Iterator[tuple[int, int]]:
         """Yield (noised count, noised sum) in the order of `offer_ids`."""
-        return _VALUE_PAIR.iter_unpack(self.noised_values)
+        return unpack_values(self.noised_values)
 
 
 def pack_values(pairs: Iterable[tuple[int, int]]) -> bytes:
     """Encode (noised count, noised sum) pairs as little-endian 32-bit integers."""
     return b"".join(_VALUE_PAIR.pack(*pair) for pair in pairs)
+
+
+def unpack_values(noised_values: bytes) -> Iterator[tuple[int, int]]:
+    return _VALUE_PAIR.iter_unpack(noised_values)
 
 
 def compute_digest(sealed_bytes: bytes) -> bytes:

@@ -1,0 +1,89 @@
+"""The changes that an operator can make. Each is atomic and repeatable. They also decode from JSON."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_STORE_COUNT, Count, Digest, Identifier, OfferValue, Seconds
+
+
+class Enrolment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
+    store_id: Identifier
+    segment: Identifier
+    token_hash: Digest | None
+    """None keeps the token of an enrolled store."""
+    period_limit: Count | None
+    """The budget in nanorho, for the campaign or for each period. None keeps the budget and its renewal."""
+    renewal_ms: Annotated[int, Meta(ge=1, le=2**53)] | None = None
+
+
+class OperatorChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class UpsertStores(OperatorChange, frozen=True, tag="upsert_stores"):
+    stores: Annotated[tuple[Enrolment, ...], Meta(max_length=MAX_STORE_COUNT)]
+
+
+class SetStoreToken(OperatorChange, frozen=True, tag="set_store_token"):
+    store_id: Identifier
+    token_hash: Digest | None
+    """None revokes the token."""
+
+
+class SetExcluded(OperatorChange, frozen=True, tag="set_excluded"):
+    """An excluded store's increments stay in the totals, but the estimator ignores them."""
+
+    store_id: Identifier
+    is_excluded: bool
+
+
+class UpsertOffers(OperatorChange, frozen=True, tag="upsert_offers"):
+    """Adds or replaces offers, ignoring their `number`. A retired offer returns with its evidence."""
+
+    offers: Annotated[tuple[Offer, ...], Meta(max_length=MAX_OFFER_COUNT)]
+    retires_others: bool = False
+
+
+class UpdateOffers(OperatorChange, frozen=True, tag="update_offers"):
+    """Pauses, resumes or revalues offers. A field that is None keeps its value."""
+
+    offer_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_OFFER_COUNT)]
+    is_paused: bool | None = None
+    value: OfferValue | None = None
+
+
+class RetireOffers(OperatorChange, frozen=True, tag="retire_offers"):
+    """Removes offers from the catalogue. Increments that name them are still merged."""
+
+    offer_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_OFFER_COUNT)]
+
+
+class SetCampaign(OperatorChange, frozen=True, tag="set_campaign"):
+    start_s: Seconds
+    end_s: Seconds | None
+
+
+class SetAdminToken(OperatorChange, frozen=True, tag="set_admin_token"):
+    token_hash: Digest
+
+
+Change = (
+    UpsertStores
+    | SetStoreToken
+    | SetExcluded
+    | UpsertOffers
+    | UpdateOffers
+    | RetireOffers
+    | SetCampaign
+    | SetAdminToken
+)
+
+
+class ChangeSummary(msgspec.Struct, frozen=True):
+    added_count: int = 0
+    updated_count: int = 0
+    retired_count: int = 0
+    unchanged_count: int = 0

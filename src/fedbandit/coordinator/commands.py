@@ -1,0 +1,86 @@
+"""The commands in the coordinator's log.
+
+Their fields have no constraints, except those of an operator's change: a committed command must decode on every
+replica, so input is validated before it is proposed.
+"""
+
+import msgspec
+
+from fedbandit.coordinator.changes import Change
+from fedbandit.protocol.view import Totals
+
+
+class LoggedCommand(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Fields are encoded by position, after a tag. Tags and positions are part of the stored format."""
+
+
+class Reserve(LoggedCommand, frozen=True, tag=1):
+    store_id: str
+    token_hash: bytes
+    sequence: int
+    digest: bytes
+    cost: int
+    period_index: int
+    granted_epoch: int
+
+
+class Merge(LoggedCommand, frozen=True, tag=2):
+    """The fields of an `Increment`, and the digest of its sealed bytes."""
+
+    store_id: str
+    token_hash: bytes
+    sequence: int
+    digest: bytes
+    count_cost: int
+    sum_cost: int
+    evidence_start_ms: int
+    evidence_end_ms: int
+    checkouts_per_day: int
+    offer_ids: tuple[str, ...]
+    decision_counts: tuple[int, ...]
+    noised_values: bytes
+
+
+class Tick(LoggedCommand, frozen=True, tag=3):
+    replica_name: str
+    replica_count: int
+    time_ms: int
+    contacted_store_ids: tuple[str, ...] = ()
+    """The stores to which the replica has sent a view since its last tick."""
+    catalogue_revision: int = 0
+    """Each of those views had at least this revision of the catalogue."""
+
+
+class SegmentEstimates(LoggedCommand, frozen=True):
+    segment: str
+    estimates: bytes
+    """An encoded `Estimates`."""
+    absorbed: Totals
+    """The recent totals that `estimates` newly includes."""
+
+
+class PublishEstimates(LoggedCommand, frozen=True, tag=4):
+    """Takes effect only if no other estimates were published since the estimator read the state."""
+
+    previous_revision: int
+    basis: "EstimationBasis"
+    segments: tuple[SegmentEstimates, ...]
+    estimator_state: bytes
+
+
+class EstimationBasis(LoggedCommand, frozen=True):
+    """What the state held when the estimator read it."""
+
+    time_ms: int = 0
+    merged_count: int = 0
+    change_count: int = 0
+
+
+class ApplyChange(LoggedCommand, frozen=True, tag=5):
+    command_id: str
+    """Chosen by the operator's client, so that a request that it repeats is applied once."""
+    admin_token_hash: bytes
+    change: Change
+
+
+Command = Reserve | Merge | Tick | PublishEstimates | ApplyChange

@@ -1,0 +1,63 @@
+"""The first state of an epoch: for a new chain, or from a backup."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.changes import Enrolment, SetCampaign, UpsertOffers, UpsertStores
+from fedbandit.coordinator.logged_time import LoggedTime, to_milliseconds
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.operator_commands import apply_change
+from fedbandit.coordinator.state import CoordinatorState, Section
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.replication.log import Snapshot
+from fedbandit.replication.state_machine import ReplicatedState, encode_genesis
+
+FIRST_EPOCH = 1
+
+
+def create_state(
+    *,
+    time_s: float,
+    admin_token_hash: bytes,
+    upload_interval_s: float,
+    catalogue: Catalogue,
+    enrolments: Sequence[Enrolment],
+) -> CoordinatorState:
+    state = CoordinatorState(
+        version=ViewVersion(FIRST_EPOCH, 0),
+        created_ms=to_milliseconds(time_s),
+        upload_interval_ms=to_milliseconds(upload_interval_s),
+        admin_token_hash=admin_token_hash,
+        logged_time=LoggedTime(to_milliseconds(time_s)),
+    )
+    apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s))
+    apply_change(state, UpsertOffers(catalogue.offers))
+    apply_change(state, UpsertStores(tuple(enrolments)))
+    return state
+
+
+def start_epoch(state: CoordinatorState, *, time_s: float, unix_time_s: float) -> None:
+    """Turn a backup's state into the genesis of a new epoch. `time_s` is the campaign's time.
+
+    The epoch is at least `unix_time_s`, so that two restores of one backup do not share an epoch.
+    """
+    state.version = ViewVersion(max(state.version.epoch + 1, int(unix_time_s)), 0)
+    lost_ms = max(0, to_milliseconds(time_s) - state.time_ms)
+    state.resend_allowance += lost_ms // max(1, state.upload_interval_ms) + 1
+    state.logged_time = LoggedTime(state.time_ms)
+    for segment in state.segments.values():
+        segment.estimates = Section.from_bytes(encode_message(replace(segment.decode_estimates(), position=0)))
+
+
+def decode_state(snapshot_state: bytes) -> CoordinatorState:
+    """Decode a genesis, a snapshot or a backup, or raise `ProtocolError`."""
+    replicated = ReplicatedState(CoordinatorMachine())
+    replicated.restore_snapshot(Snapshot(0, snapshot_state))
+    return replicated.machine.state
+
+
+def encode_state(state: CoordinatorState) -> bytes:
+    return encode_genesis(CoordinatorMachine(state))

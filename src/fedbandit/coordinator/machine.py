@@ -1,0 +1,72 @@
+"""The coordinator's state machine.
+
+Invariant: the state is a function of the genesis and the commands. Applying a command reads no clock, does no I/O and
+no floating-point arithmetic that is stored, and never raises.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import assert_never
+
+import msgspec
+
+from fedbandit.coordinator import snapshots
+from fedbandit.coordinator.commands import ApplyChange, Command, Merge, PublishEstimates, Reserve, Tick
+from fedbandit.coordinator.evidence import RunningTotals
+from fedbandit.coordinator.operator_commands import apply_operator_command
+from fedbandit.coordinator.state import Contact, CoordinatorState, Section
+from fedbandit.coordinator.uploads import apply_merge, apply_reserve
+from fedbandit.protocol.view import ViewVersion
+
+_decode_commands = msgspec.msgpack.Decoder(list[Command]).decode
+
+
+class CoordinatorMachine:
+    state: CoordinatorState
+
+    def __init__(self, state: CoordinatorState | None = None) -> None:
+        """Without `state`, the machine is unusable until `restore_state`."""
+        if state is not None:
+            self.state = state
+
+    def apply_batch(self, position: int, encoded_commands: bytes) -> None:
+        self.apply_commands(position, _decode_commands(encoded_commands))
+
+    def apply_commands(self, position: int, commands: Iterable[Command]) -> None:
+        state = self.state
+        state.version = ViewVersion(state.version.epoch, position)
+        for command in commands:
+            if isinstance(command, Reserve):
+                apply_reserve(state, command)
+            elif isinstance(command, Merge):
+                apply_merge(state, command)
+            elif isinstance(command, Tick):
+                _apply_tick(state, command)
+            elif isinstance(command, PublishEstimates):
+                _apply_estimates(state, command)
+            elif isinstance(command, ApplyChange):
+                apply_operator_command(state, command)
+            else:
+                assert_never(command)
+
+    def capture_state(self) -> Iterator[bytes]:
+        return snapshots.capture_state(self.state)
+
+    def restore_state(self, parts: Sequence[memoryview]) -> None:
+        self.state = snapshots.restore_state(parts)
+
+
+def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
+    state.logged_time = state.logged_time.apply_tick(tick)
+    state.contacts.update(dict.fromkeys(tick.contacted_store_ids, Contact(state.time_ms, tick.catalogue_revision)))
+
+
+def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None:
+    if command.previous_revision != state.estimates_revision:
+        return
+    for update in command.segments:
+        segment = state.segments[update.segment]
+        segment.estimates = Section.from_bytes(update.estimates)
+        segment.recent = RunningTotals.from_difference(segment.recent.freeze(), update.absorbed)
+    state.estimates_revision += 1
+    state.estimation_basis = command.basis
+    state.estimator_state = command.estimator_state

@@ -1,0 +1,186 @@
+"""Reserve and merge: the two commands that a store can cause.
+
+Each has a pure check and a mutation. A check returns the retained grant if the command has already taken effect,
+a refusal if it cannot, and the store's account if it can.
+"""
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.accounts import Account, RetainedGrant
+from fedbandit.coordinator.commands import Merge, Reserve
+from fedbandit.coordinator.evidence import EVIDENCE_ROW, MAX_EVIDENCE_ROW_COUNT
+from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.protocol.increment import unpack_values
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+
+MAX_LIFETIME_COST = 2**53
+MAX_UNLISTED_OFFER_COUNT = 2_000
+MAX_UNLISTED_OFFERS_PER_STORE = 100
+UNLISTED_OFFER_RETRY_MS = 600_000
+
+UNAUTHENTICATED = Refusal(RefusalCode.UNAUTHENTICATED, "the store ID or the token is unknown or revoked")
+
+Verdict = Account | RetainedGrant | Refusal
+
+
+def authenticate_store(state: CoordinatorState, store_id: str, token_hash: bytes) -> Account | None:
+    account = state.accounts.get(store_id)
+    return account if account is not None and account.token_hash == token_hash else None
+
+
+def check_reserve(state: CoordinatorState, command: Reserve) -> Verdict:
+    account = authenticate_store(state, command.store_id, command.token_hash)
+    if account is None:
+        return UNAUTHENTICATED
+    sequence = command.sequence
+    if sequence <= account.granted_sequence:
+        if grant := account.find_grant(sequence):
+            if grant.digest == command.digest and grant.cost == command.cost:
+                return grant
+            return _refuse(state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes")
+        if not (_is_resend(state, command) and account.is_in_gap(sequence)):
+            return _refuse_superseded(state, account, sequence)
+
+    period_index = state.get_period_index(account.renewal_ms)
+    if account.renewal_ms and command.period_index > period_index:
+        next_period_ms = state.created_ms + (period_index + 1) * account.renewal_ms
+        message = f"budget period {command.period_index} has not started"
+        return _refuse(state, account, RefusalCode.TOO_EARLY, message, next_period_ms - state.time_ms)
+    _, period_cost = _charge_period(state, account, command)
+    lifetime_limit = min(account.period_limit * (period_index + 1), MAX_LIFETIME_COST)
+    if period_cost > account.period_limit or account.lifetime_cost + command.cost > lifetime_limit:
+        message = f"cost {command.cost} exceeds what is left of the budget of {account.period_limit} nanorho"
+        return _refuse(state, account, RefusalCode.BUDGET_EXHAUSTED, message)
+    wait_ms = account.next_grant_ms - state.logged_time.time_ms
+    if wait_ms > 0 and not _is_exempt_resend(state, account, command):
+        message = f"the upload interval of {state.upload_interval_ms} ms ends in {wait_ms} ms"
+        return _refuse(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
+    return account
+
+
+def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
+    account = check_reserve(state, command)
+    if not isinstance(account, Account):
+        return
+    is_exempt = _is_exempt_resend(state, account, command)
+    period_index, period_cost = _charge_period(state, account, command)
+    grants, gaps = account.add_grant(RetainedGrant(command.sequence, command.digest, command.cost))
+    state.accounts[command.store_id] = replace(
+        account,
+        period_index=period_index,
+        period_cost=period_cost,
+        lifetime_cost=account.lifetime_cost + command.cost,
+        next_grant_ms=account.next_grant_ms if is_exempt else state.logged_time.time_ms + state.upload_interval_ms,
+        grants=grants,
+        gaps=gaps,
+        resend_count=account.resend_count + is_exempt,
+    )
+
+
+def check_merge(state: CoordinatorState, command: Merge) -> Verdict:
+    account = authenticate_store(state, command.store_id, command.token_hash)
+    if account is None:
+        return UNAUTHENTICATED
+    sequence = command.sequence
+    grant = account.find_grant(sequence)
+    if grant is None:
+        if sequence > account.granted_sequence or account.is_in_gap(sequence):
+            return _refuse(state, account, RefusalCode.NOT_RESERVED, f"sequence {sequence} has no grant")
+        return _refuse_superseded(state, account, sequence)
+    if grant.digest != command.digest:
+        return _refuse(state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes")
+    if grant.merged_version is not None:
+        return grant
+    cost = command.count_cost + command.sum_cost
+    if cost != grant.cost:
+        message = f"the increment's cost {cost} differs from the reserved cost {grant.cost}"
+        return _refuse(state, account, RefusalCode.MALFORMED, message)
+    if not all(map(state.offer_numbers.__contains__, command.offer_ids)):
+        return _check_unlisted_offers(state, account, command)
+    return account
+
+
+def apply_merge(state: CoordinatorState, command: Merge) -> None:
+    account = check_merge(state, command)
+    if not isinstance(account, Account):
+        return
+    segment, offer_numbers, evidence = state.segments[account.segment], state.offer_numbers, state.evidence
+    known_offer_count = len(offer_numbers)
+    time_ms = state.logged_time.time_ms
+    end_ms = min(command.evidence_end_ms, time_ms)
+    shared_columns = (
+        account.index,
+        segment.index,
+        command.count_cost,
+        command.sum_cost,
+        min(command.evidence_start_ms, end_ms),
+        end_ms,
+        time_ms,
+        command.checkouts_per_day,
+    )
+    rows = zip(command.offer_ids, command.decision_counts, unpack_values(command.noised_values), strict=True)
+    for offer_id, decision_count, (noised_count, noised_sum) in rows:
+        number = offer_numbers.setdefault(offer_id, len(offer_numbers))
+        segment.recent.add_row(number, 1, decision_count, noised_count, noised_sum)
+        evidence += EVIDENCE_ROW.pack(*shared_columns, number, decision_count, noised_count, noised_sum)
+    del evidence[: -MAX_EVIDENCE_ROW_COUNT * EVIDENCE_ROW.size]
+
+    unlisted_count = len(offer_numbers) - known_offer_count
+    state.unlisted_offer_count += unlisted_count
+    state.merged_count += 1
+    sequence = command.sequence
+    grants = [
+        replace(grant, merged_version=state.version) if grant.sequence == sequence else grant
+        for grant in account.grants
+    ]
+    state.accounts[command.store_id] = replace(
+        account,
+        grants=tuple(grants),
+        merged_sequence=max(account.merged_sequence, sequence),
+        merged_count=account.merged_count + 1,
+        unlisted_offer_count=account.unlisted_offer_count + unlisted_count,
+    )
+
+
+def _is_resend(state: CoordinatorState, command: Reserve) -> bool:
+    return 0 < command.granted_epoch < state.version.epoch
+
+
+def _is_exempt_resend(state: CoordinatorState, account: Account, command: Reserve) -> bool:
+    return account.resend_count < state.resend_allowance and _is_resend(state, command)
+
+
+def _charge_period(state: CoordinatorState, account: Account, command: Reserve) -> tuple[int, int]:
+    """Return the account's period and its cost after the grant."""
+    if account.renewal_ms and command.period_index > account.period_index:
+        return command.period_index, command.cost
+    if command.period_index < account.period_index and _is_exempt_resend(state, account, command):
+        return account.period_index, account.period_cost  # A closed period: only the lifetime limit applies.
+    return account.period_index, account.period_cost + command.cost
+
+
+def _check_unlisted_offers(state: CoordinatorState, account: Account, command: Merge) -> Account | Refusal:
+    """After a restore, an increment may name offers that the backup lacked. They stay out of the catalogue."""
+    offer_ids = [offer_id for offer_id in command.offer_ids if offer_id not in state.offer_numbers]
+    message = f"offer_id {offer_ids[0]!r} is not in the catalogue"
+    if state.resend_allowance == 0:  # Never restored.
+        return _refuse(state, account, RefusalCode.MALFORMED, message)
+    if (
+        account.unlisted_offer_count + len(offer_ids) > MAX_UNLISTED_OFFERS_PER_STORE
+        or state.unlisted_offer_count + len(offer_ids) > MAX_UNLISTED_OFFER_COUNT
+    ):
+        message += "; the increment is accepted once the operator adds the offer again"
+        return _refuse(state, account, RefusalCode.TOO_EARLY, message, UNLISTED_OFFER_RETRY_MS)
+    return account
+
+
+def _refuse_superseded(state: CoordinatorState, account: Account, sequence: int) -> Refusal:
+    message = f"sequence {sequence} has no retained grant and is below the highest grant, {account.granted_sequence}"
+    return _refuse(state, account, RefusalCode.SUPERSEDED, message)
+
+
+def _refuse(
+    state: CoordinatorState, account: Account, code: RefusalCode, message: str, retry_after_ms: int | None = None
+) -> Refusal:
+    retry_after_s = None if retry_after_ms is None else retry_after_ms / 1000
+    return Refusal(code, message, retry_after_s, state.version, state.build_ledger(account))

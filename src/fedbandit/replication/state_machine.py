@@ -1,0 +1,133 @@
+"""The interface of a replicated state machine, and the layer that applies each proposed batch to it at most once.
+
+Invariant: a record takes effect only if no record of the same replica took effect after the position that its proposer
+had applied when it built the record. The first copy of a record thereby invalidates every later copy, with state that
+grows only with the number of replicas.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Generic, Protocol, TypeVar
+
+import msgspec
+
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.replication.log import Entry, Snapshot
+
+FORMAT_VERSION = 1
+
+_LENGTH_BYTES = 4
+
+
+class StateMachine(Protocol):
+    """Deterministic and without I/O."""
+
+    def apply_batch(self, position: int, encoded_commands: bytes) -> None:
+        """Apply a MessagePack array of commands."""
+
+    def capture_state(self) -> Iterator[bytes]:
+        """Capture the state now, and return an iterator that encodes it in short steps, whatever is applied later."""
+
+    def restore_state(self, parts: Sequence[memoryview]) -> None:
+        """Replace the state by the one that `capture_state` encoded."""
+
+
+MachineT = TypeVar("MachineT", bound=StateMachine)
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A batch of commands, or one fragment of a batch that exceeds the log's record size."""
+
+    format_version: int
+    replica_name: str
+    nonce: bytes
+    """Identifies the batch."""
+    after_position: int
+    fragment_index: int
+    fragment_count: int
+    payload: bytes
+
+
+class Proposer(msgspec.Struct, frozen=True, array_like=True):
+    """The last record of one replica that took effect."""
+
+    position: int = 0
+    nonce: bytes = b""
+    fragments: tuple[bytes, ...] = ()
+    """The payloads of an incomplete batch."""
+
+
+class _Header(msgspec.Struct, frozen=True, array_like=True):
+    format_version: int
+    proposers: dict[str, Proposer] = {}
+
+
+class _Versioned(msgspec.Struct, frozen=True, array_like=True):
+    format_version: int
+
+
+def check_format_version(encoded: bytes | memoryview, expected: int, description: str) -> None:
+    """Check an encoded array whose first element is its format version."""
+    version = decode_message(encoded, _Versioned).format_version
+    if version != expected:
+        raise ProtocolError(f"{description} has format version {version}, but this release reads version {expected}")
+
+
+class ReplicatedState(Generic[MachineT]):
+    def __init__(self, machine: MachineT) -> None:
+        self.machine = machine
+        self.position = -1
+        """The last position applied, or -1 before the first snapshot."""
+        self._proposers: dict[str, Proposer] = {}
+
+    def apply_entry(self, entry: Entry) -> tuple[Record, bool]:
+        """Return the entry's record and whether it took effect."""
+        check_format_version(entry.record, FORMAT_VERSION, f"the log record at position {entry.position}")
+        record = decode_message(entry.record, Record)
+        self.position = entry.position
+        proposer = self._proposers.get(record.replica_name, Proposer())
+        fragments = proposer.fragments if proposer.nonce == record.nonce else ()
+        if proposer.position > record.after_position or len(fragments) != record.fragment_index:
+            return record, False
+        fragments += (record.payload,)
+        if len(fragments) == record.fragment_count:
+            self.machine.apply_batch(entry.position, b"".join(fragments))
+            fragments = ()
+        self._proposers[record.replica_name] = Proposer(entry.position, record.nonce, fragments)
+        return record, True
+
+    def capture_state(self) -> Iterator[bytes]:
+        """Return an iterator over chunks whose concatenation is the state of a snapshot at `position`."""
+        header = encode_message(_Header(FORMAT_VERSION, self._proposers))
+        return _frame_parts(header, self.machine.capture_state())
+
+    def restore_snapshot(self, snapshot: Snapshot) -> None:
+        header, *parts = _split_parts(snapshot.state)
+        check_format_version(header, FORMAT_VERSION, "the snapshot")
+        self.machine.restore_state(parts)
+        self._proposers = decode_message(header, _Header).proposers
+        self.position = snapshot.position
+
+
+def encode_genesis(machine: StateMachine) -> bytes:
+    """Return the state of a snapshot at position 0, from which a new log starts."""
+    return b"".join(ReplicatedState(machine).capture_state())
+
+
+def _frame_parts(header: bytes, parts: Iterable[bytes]) -> Iterator[bytes]:
+    yield len(header).to_bytes(_LENGTH_BYTES) + header
+    for part in parts:
+        yield len(part).to_bytes(_LENGTH_BYTES)
+        yield part
+
+
+def _split_parts(state: bytes) -> list[memoryview]:
+    parts = []
+    remainder = memoryview(state)
+    while remainder or not parts:
+        end = _LENGTH_BYTES + int.from_bytes(remainder[:_LENGTH_BYTES])
+        if end > len(remainder):
+            raise ProtocolError(f"the snapshot of {len(state)} bytes is truncated or is not a snapshot")
+        parts.append(remainder[_LENGTH_BYTES:end])
+        remainder = remainder[end:]
+    return parts

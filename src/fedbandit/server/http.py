@@ -1,0 +1,61 @@
+"""Requests and responses as they pass between an ingress worker and the core."""
+
+import hashlib
+import math
+import secrets
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from fedbandit.protocol.codec import CONTENT_TYPE, encode_message
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+
+CONTINUE_STATUS = 100
+
+
+class HttpRequest(msgspec.Struct, frozen=True, array_like=True, tag=0):
+    """A request to a path without a `RequestParser`."""
+
+    method: str
+    path: str
+    query: str
+    token_hash: bytes
+    """Empty if the request has no credentials."""
+    body: bytes | None
+    """None while the worker has not read the body. `CONTINUE_STATUS` makes it forward the request again, with it."""
+
+
+class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    status: int
+    body: bytes = b""
+    headers: list[tuple[str, str]] | None = None
+    """None stands for the content type of MessagePack."""
+
+
+RequestParser = Callable[[bytes, bytes], Any]
+"""Runs in a worker. Turns (token hash, body) into a request for the core, or raises `ProtocolError`."""
+
+Respond = Callable[[Response], None]
+
+
+def generate_token() -> str:
+    return secrets.token_hex(24)
+
+
+def hash_token(token: str) -> bytes:
+    """Tokens are random and long, so a fast hash without a salt is enough."""
+    return hashlib.sha256(token.encode()).digest()
+
+
+def encode_refusal(refusal: Refusal) -> Response:
+    headers = [("content-type", CONTENT_TYPE)]
+    if refusal.retry_after_s is not None:
+        headers.append(("retry-after", str(math.ceil(refusal.retry_after_s))))
+    return Response(refusal.code.http_status, encode_message(refusal), headers)
+
+
+UNAVAILABLE_RESPONSE = encode_refusal(
+    Refusal(RefusalCode.UNAVAILABLE, "no quorum answered in time; the request may still take effect", 0.2)
+)
+OVERLOADED_RESPONSE = encode_refusal(Refusal(RefusalCode.OVERLOADED, "the replica's request queue is full", 1.0))
