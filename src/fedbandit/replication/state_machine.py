@@ -122,7 +122,7 @@ def _frame_parts(header: bytes, parts: Iterable[bytes]) -> Iterator[bytes]:
 
 
 def _split_parts(state: bytes) -> list[memoryview]:
-    parts = []
+    parts: list[memoryview] = []
     remainder = memoryview(state)
     while remainder or not parts:
         end = _LENGTH_BYTES + int.from_bytes(remainder[:_LENGTH_BYTES])
