@@ -14,6 +14,7 @@ MAX_SEGMENT_COUNT = 256
 MAX_STORE_COUNT = 1_000_000
 MAX_DECISION_COUNT = 2**24
 MAX_TIME_S = 1e11
+MAX_OFFER_VALUE = 1e12
 DIGEST_BYTES = 32
 SALT_BYTES = 16
 
@@ -32,4 +33,4 @@ Salt = Annotated[bytes, Meta(min_length=SALT_BYTES, max_length=SALT_BYTES)]
 Tag = Annotated[bytes, Meta(max_length=16)]
 Seconds = Annotated[float, Meta(ge=0, le=MAX_TIME_S)]
 """A duration, or a time since the Unix epoch."""
-OfferValue = Annotated[float, Meta(gt=0, le=1e12)]
+OfferValue = Annotated[float, Meta(gt=0, le=MAX_OFFER_VALUE)]

@@ -1,0 +1,50 @@
+"""Options of the commands that read a CSV file."""
+
+import functools
+import zoneinfo
+from collections.abc import Callable
+from datetime import UTC, tzinfo
+from pathlib import Path
+from typing import Any
+
+import click
+
+from fedbandit.spreadsheets.readers import CsvOptions
+from fedbandit.spreadsheets.time_cells import DATE_ORDERS
+
+INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+def _load_time_zone(_context: click.Context, _parameter: click.Parameter, name: str) -> tzinfo:
+    try:
+        return UTC if name == "UTC" else zoneinfo.ZoneInfo(name)
+    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError) as error:
+        raise click.BadParameter(f"{name!r} is not an IANA time zone such as Europe/Berlin") from error
+
+
+encoding_option = click.option(
+    "--encoding", default="utf-8", show_default=True, help="Text encoding of the CSV file, such as cp1252 or utf-16."
+)
+time_zone_option = click.option(
+    "--time-zone",
+    default="UTC",
+    show_default=True,
+    callback=_load_time_zone,
+    help="IANA time zone of the dates and times that have no offset.",
+)
+
+
+def add_csv_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Add the options of `CsvOptions`, and pass them to `command` as the keyword argument `csv_options`."""
+
+    @encoding_option
+    @click.option("--decimal-mark", type=click.Choice([".", ","]), help="Needed only for a value such as 1.234.")
+    @click.option("--date-order", type=click.Choice(DATE_ORDERS), help="Needed only for a date such as 01/02/2027.")
+    @time_zone_option
+    @functools.wraps(command)
+    def run_command(
+        encoding: str, decimal_mark: str | None, date_order: str | None, time_zone: tzinfo, **arguments: Any
+    ) -> None:
+        command(csv_options=CsvOptions(encoding, decimal_mark, date_order, time_zone), **arguments)
+
+    return run_command

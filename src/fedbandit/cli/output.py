@@ -1,0 +1,33 @@
+"""Tables on standard output, and the option --json."""
+
+import unicodedata
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import click
+import msgspec
+
+json_option = click.option(
+    "--json",
+    "json_path",
+    type=click.Path(dir_okay=False, allow_dash=True, path_type=Path),
+    help="Also write the result to this file as JSON.",
+)
+
+
+def write_json(path: Path | None, result: object) -> None:
+    if path is not None:
+        with click.open_file(path, "wb") as file:
+            file.write(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+
+
+def print_table(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    lines = [list(titles), *([_escape_controls(str(cell)) for cell in row] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    click.echo("\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines))
+
+
+def _escape_controls(text: str) -> str:
+    if text.isprintable():
+        return text
+    return "".join(repr(each)[1:-1] if unicodedata.category(each) == "Cc" else each for each in text)

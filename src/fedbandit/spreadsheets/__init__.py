@@ -1,0 +1,1 @@
+"""Stores and offers from CSV files, as spreadsheet programs save them."""

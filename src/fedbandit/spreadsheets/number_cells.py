@@ -1,0 +1,77 @@
+"""Amounts and durations in cells. An amount with two readings is refused unless its column excludes one."""
+
+import re
+import unicodedata
+from collections.abc import Iterable
+
+_AMOUNT_PATTERNS = {
+    ".": re.compile(r"[+-]?(?:(?:\d+|[1-9]\d{0,2}([, '\u2019])\d{3}(?:\1\d{3})*)(?:\.\d*)?|\.\d+)(?:[eE][+-]?\d+)?"),
+    ",": re.compile(r"[+-]?(?:(?:\d+|[1-9]\d{0,2}([. '\u2019])\d{3}(?:\1\d{3})*)(?:,\d*)?|,\d+)(?:[eE][+-]?\d+)?"),
+}
+_DURATION_PATTERN = re.compile(r"(\d{1,12})(?:[.,]0{1,2})? ?([a-z]*)")
+_UNIT_SECONDS = {
+    name: seconds
+    for names, seconds in [
+        (("", "s", "sec", "second", "seconds"), 1),
+        (("min", "minute", "minutes"), 60),
+        (("h", "hour", "hours"), 3600),
+        (("d", "day", "days"), 86400),
+    ]
+    for name in names
+}
+
+
+class AmountParser:
+    """Parses one column. `decimal_mark` is "." or ",", or None to derive it from the column's unambiguous cells."""
+
+    def __init__(self, column: Iterable[str], decimal_mark: str | None) -> None:
+        self._decimal_mark = decimal_mark
+        self._currency_symbol = ""
+        all_readings = (_get_readings(_split_currency_symbol(text)[1]) for text in set(column))
+        self._proven_marks = {mark for readings in all_readings if len(readings) == 1 for mark in readings}
+
+    def parse_amount(self, text: str) -> float:
+        symbol, number_text = _split_currency_symbol(text)
+        self._currency_symbol = self._currency_symbol or symbol
+        if symbol not in ("", self._currency_symbol):
+            raise ValueError(f"is not in {self._currency_symbol} like an earlier row; use one currency")
+        readings = _get_readings(number_text)
+        if not readings:
+            raise ValueError("is not a number; write it like 1.80")
+        if self._decimal_mark is not None:
+            if self._decimal_mark not in readings:
+                raise ValueError(f"is not a number with --decimal-mark {self._decimal_mark!r}")
+            return readings[self._decimal_mark]
+        if len(set(readings.values())) == 1:
+            return next(iter(readings.values()))
+        if len(self._proven_marks) == 1:
+            return readings[next(iter(self._proven_marks))]
+        raise ValueError(
+            f"is ambiguous; pass --decimal-mark . to read {readings['.']:g}, "
+            f"or --decimal-mark , to read {readings[',']:g}"
+        )
+
+
+def parse_duration_s(text: str) -> float:
+    match = _DURATION_PATTERN.fullmatch(text.casefold())
+    if not match or match[2] not in _UNIT_SECONDS:
+        raise ValueError("is not a duration; write whole seconds (30), or a whole number with a unit (15min, 2h, 7d)")
+    return float(int(match[1]) * _UNIT_SECONDS[match[2]])
+
+
+def _split_currency_symbol(text: str) -> tuple[str, str]:
+    if text and unicodedata.category(text[0]) == "Sc":
+        return text[0], text[1:].strip()
+    if text and unicodedata.category(text[-1]) == "Sc":
+        return text[-1], text[:-1].strip()
+    return "", text
+
+
+def _get_readings(text: str) -> dict[str, float]:
+    """Return the value of `text` for each decimal mark under which it is a well-formed number."""
+    readings = {}
+    for mark, pattern in _AMOUNT_PATTERNS.items():
+        if match := pattern.fullmatch(text):
+            ungrouped = text.replace(match[1], "") if match[1] else text
+            readings[mark] = float(ungrouped.replace(mark, "."))
+    return readings

@@ -1,0 +1,106 @@
+"""Reads the stores and the offers of a chain."""
+
+import logging
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import UTC, tzinfo
+from pathlib import Path
+
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import (
+    DEFAULT_OUTCOME_WINDOW_S,
+    MAX_NAME_LENGTH,
+    MAX_OFFER_COUNT,
+    MAX_OFFER_VALUE,
+    MAX_SEGMENT_COUNT,
+    MAX_STORE_COUNT,
+    MAX_TIME_S,
+)
+from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s
+from fedbandit.spreadsheets.table import Column, Row, Table, read_table
+from fedbandit.spreadsheets.text_cells import KeyColumn, parse_identifier, parse_text
+from fedbandit.spreadsheets.time_cells import TimeParser
+
+logger = logging.getLogger(__name__)
+
+_STORE_COLUMNS = (Column("store_id", ("id", "store", "store_number")), Column("segment"))
+_OFFER_COLUMNS = (
+    Column("offer_id", ("id",)),
+    Column("name", ("offer_name",)),
+    Column("value", ("offer_value",)),
+    Column("start", ("start_date", "start_time", "starts", "valid_from"), is_required=False),
+    Column("end", ("end_date", "end_time", "ends", "valid_to", "valid_until"), is_required=False),
+    Column("outcome_window_s", ("outcome_window",), is_required=False),
+)
+
+
+@dataclass(frozen=True)
+class CsvOptions:
+    encoding: str = "utf-8"
+    decimal_mark: str | None = None
+    date_order: str | None = None
+    time_zone: tzinfo = UTC
+
+
+def read_stores(path: Path, options: CsvOptions) -> dict[str, str]:
+    """Return each store's segment by store ID, in the order of the file."""
+    table = _read_columns(path, _STORE_COLUMNS, options, MAX_STORE_COUNT)
+    keys = KeyColumn("store_id")
+    segments = dict(table.parse_rows(lambda row: (keys.parse_key(row), row.parse_cell("segment", parse_identifier))))
+    spellings: dict[str, str] = {}
+    for row, segment in zip(table.rows, segments.values(), strict=True):
+        first_spelling = spellings.setdefault(segment.casefold(), segment)
+        if first_spelling != segment:
+            raise InputError(
+                f"{path}, line {row.line_number}: segment {segment!r} differs from {first_spelling!r} only in case; "
+                "use one spelling"
+            )
+    if len(spellings) > MAX_SEGMENT_COUNT:
+        raise InputError(f"{path}: {len(spellings):,} different segments; the limit is {MAX_SEGMENT_COUNT}")
+    return segments
+
+
+def read_offers(path: Path, options: CsvOptions) -> list[Offer]:
+    table = _read_columns(path, _OFFER_COLUMNS, options, MAX_OFFER_COUNT)
+    return table.parse_rows(OfferParser(table, options).parse_offer)
+
+
+class OfferParser:
+    def __init__(self, table: Table, options: CsvOptions) -> None:
+        self._keys = KeyColumn("offer_id")
+        self._amounts = AmountParser(table.get_column("value"), options.decimal_mark)
+        time_texts = table.get_column("start") + table.get_column("end")
+        self._times = TimeParser(time_texts, options.date_order, options.time_zone)
+
+    def parse_offer(self, row: Row) -> Offer:
+        offer_id = self._keys.parse_key(row)
+        name = row.parse_cell("name", lambda text: parse_text(text, MAX_NAME_LENGTH))
+        value = row.parse_cell("value", self._parse_value)
+        start_s = row.parse_cell("start", self._times.parse_start_s) if row.cells.get("start") else 0.0
+        end_s = row.parse_cell("end", self._times.parse_end_s) if row.cells.get("end") else None
+        if end_s is not None and end_s <= start_s:
+            raise ValueError(f"end {row.cells['end']!r} is not after start {row.cells['start']!r}; correct one of them")
+        window_s = row.parse_cell("outcome_window_s", _parse_outcome_window_s)
+        return Offer(offer_id, name=name, value=value, start_s=start_s, end_s=end_s, outcome_window_s=window_s)
+
+    def _parse_value(self, text: str) -> float:
+        value = self._amounts.parse_amount(text)
+        if not 0 < value <= MAX_OFFER_VALUE:
+            raise ValueError(f"must be above 0 and at most {MAX_OFFER_VALUE:g}: it is what one redemption earns")
+        return value
+
+
+def _parse_outcome_window_s(text: str) -> float:
+    window_s = parse_duration_s(text) if text else DEFAULT_OUTCOME_WINDOW_S
+    if window_s > MAX_TIME_S:
+        raise ValueError(f"exceeds the limit of {MAX_TIME_S:g} seconds")
+    return window_s
+
+
+def _read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int) -> Table:
+    table = read_table(path, columns, options.encoding, max_row_count)
+    if table.ignored_columns:
+        known_names = ", ".join(column.name for column in columns)
+        logger.warning("%s: ignoring the columns %s; the known ones are %s", path, table.ignored_columns, known_names)
+    return table

@@ -1,0 +1,168 @@
+"""Splits a CSV file into named cells, and collects errors with their line numbers."""
+
+import csv
+import io
+import re
+import unicodedata
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+from fedbandit.protocol.errors import InputError
+
+T = TypeVar("T")
+
+MAX_FILE_BYTES = 128 * 1024 * 1024
+MAX_LINES_BEFORE_HEADER = 30
+MAX_REPORTED_ERROR_COUNT = 10
+_DELIMITERS = ",;\t|"
+_ERROR_CELL = re.compile(r"#(N/A|(REF|VALUE|DIV/0|NUM|NULL|SPILL|CALC)!|NAME\?|###+)")
+
+
+@dataclass(frozen=True)
+class Column:
+    name: str
+    aliases: tuple[str, ...] = ()
+    is_required: bool = True
+
+
+@dataclass(frozen=True, slots=True)
+class Row:
+    line_number: int
+    cells: Mapping[str, str]
+
+    def parse_cell(self, column_name: str, parse: Callable[[str], T]) -> T:
+        """Return `parse` of the cell's text, which is empty for an absent column. A ValueError names the cell."""
+        text = self.cells.get(column_name, "")
+        try:
+            if _ERROR_CELL.fullmatch(text):
+                raise ValueError("is a spreadsheet error; correct the cell and save the file again")
+            return parse(text)
+        except ValueError as error:
+            raise ValueError(f"{column_name} {_shorten_text(text)!r} {error}") from error
+
+
+@dataclass
+class Table:
+    path: Path
+    rows: list[Row] = field(default_factory=list)
+    ignored_columns: list[str] = field(default_factory=list)
+
+    def get_column(self, column_name: str) -> list[str]:
+        return [row.cells.get(column_name, "") for row in self.rows]
+
+    def parse_rows(self, parse_row: Callable[[Row], T]) -> list[T]:
+        """Return every parsed row, or raise one InputError that lists the first invalid rows."""
+        results, errors = [], []
+        for row in self.rows:
+            try:
+                results.append(parse_row(row))
+            except ValueError as error:
+                errors.append(f"{self.path}, line {row.line_number}: {error}")
+                if len(errors) == MAX_REPORTED_ERROR_COUNT:
+                    errors.append(f"stopped after {MAX_REPORTED_ERROR_COUNT} errors")
+                    break
+        if errors:
+            raise InputError("\n".join(errors))
+        return results
+
+
+def read_table(path: Path, columns: Sequence[Column], encoding: str, max_row_count: int) -> Table:
+    """Read the rows below the first line that names every required column. Blank rows are skipped."""
+    lines = io.StringIO(_read_text(path, encoding), newline=None).readlines()
+    header_index, delimiter = _find_header(path, lines, columns)
+    records = _read_records(path, lines, header_index, delimiter)
+    header_line_number, header = next(records)
+    indices = _map_columns(header, columns)
+    for name, column_indices in indices.items():
+        if len(column_indices) > 1:
+            titles = " and ".join(repr(header[index]) for index in column_indices)
+            raise InputError(f"{path}, line {header_line_number}: columns {titles} both mean {name}; keep one")
+    used = {name: column_indices[0] for name, column_indices in indices.items()}
+    table = Table(path, ignored_columns=[title for i, title in enumerate(header) if title and i not in used.values()])
+    titled_count = max(index for index, title in enumerate(header) if title) + 1
+    for line_number, cells in records:
+        if not any(cells) or cells == header:
+            continue
+        if any(cells[titled_count:]):
+            raise InputError(
+                f"{path}, line {line_number}: {len(cells)} cells under a header of {titled_count} columns; "
+                f"put a cell that contains {delimiter!r} in double quotes, or give every column a title"
+            )
+        if len(table.rows) == max_row_count:
+            raise InputError(f"{path}, line {line_number}: more than the limit of {max_row_count:,} rows")
+        table.rows.append(Row(line_number, {name: cells[index] for name, index in used.items() if index < len(cells)}))
+    if not table.rows:
+        raise InputError(f"{path}: no rows below the header on line {header_line_number}")
+    return table
+
+
+def _read_text(path: Path, encoding: str) -> str:
+    with path.open("rb") as file:
+        data = file.read(MAX_FILE_BYTES + 1)
+    if len(data) > MAX_FILE_BYTES:
+        raise InputError(f"{path}: larger than the limit of {MAX_FILE_BYTES // 2**20} MiB")
+    try:
+        return data.decode(encoding).removeprefix("\ufeff")
+    except LookupError as error:
+        raise InputError(f"--encoding {encoding!r} is not a text encoding; examples: cp1252, utf-16") from error
+    except UnicodeDecodeError as error:
+        line_number = data.count(b"\n", 0, error.start) + 1
+        raise InputError(
+            f"{path}, line {line_number}: byte 0x{data[error.start]:02x} is not valid {encoding}; save the file as "
+            '"CSV UTF-8", or pass --encoding (cp1252 for Excel\'s plain "CSV", utf-16 for its "Unicode Text")'
+        ) from error
+
+
+def _find_header(path: Path, lines: Sequence[str], columns: Sequence[Column]) -> tuple[int, str]:
+    """Return the header's line index and the delimiter under which it names every required column."""
+    required = [column.name for column in columns if column.is_required]
+    fewest_missing, detail = len(required), "the file has no such line" if lines else "the file is empty"
+    for line_index, line in enumerate(lines[: MAX_LINES_BEFORE_HEADER + 1]):
+        for delimiter in _DELIMITERS:
+            titles = next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True), [])
+            found = _map_columns(titles, columns)
+            missing = [name for name in required if name not in found]
+            if not missing:
+                return line_index, delimiter
+            if len(missing) < fewest_missing:
+                fewest_missing = len(missing)
+                detail = f"line {line_index + 1} ({_shorten_text(line.strip())!r}) lacks {', '.join(missing)}"
+    raise InputError(f"{path}: expected a header line with the columns {', '.join(required)}, but {detail}")
+
+
+def _map_columns(titles: Sequence[str], columns: Sequence[Column]) -> dict[str, list[int]]:
+    """Return the indices of each column's titles, ignoring case and punctuation. An exact name overrides an alias."""
+    keys = [_normalize_title(title) for title in titles]
+    indices = {}
+    for column in columns:
+        for names in ((column.name,), column.aliases):
+            accepted_keys = set(map(_normalize_title, names))
+            if matches := [index for index, key in enumerate(keys) if key in accepted_keys]:
+                indices[column.name] = matches
+                break
+    return indices
+
+
+def _normalize_title(title: str) -> str:
+    return re.sub(r"[\W_]", "", title).casefold()
+
+
+def _read_records(path: Path, lines: Sequence[str], start: int, delimiter: str) -> Iterator[tuple[int, list[str]]]:
+    """Yield each record's first line number and its cells, in NFC and with runs of white space collapsed."""
+    stripped_lines = (line.rstrip() + "\n" for line in lines[start:])
+    reader = csv.reader(stripped_lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    line_number = start + 1
+    try:
+        for cells in reader:
+            yield line_number, [" ".join(unicodedata.normalize("NFC", cell).split()) for cell in cells]
+            line_number = start + reader.line_num + 1
+    except csv.Error as error:
+        raise InputError(
+            f"{path}, line {line_number}: {error}; close every quoted cell, and double each quote inside one"
+        ) from error
+
+
+def _shorten_text(text: str) -> str:
+    return text if len(text) <= 80 else text[:77] + "..."

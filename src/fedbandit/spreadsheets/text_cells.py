@@ -1,0 +1,46 @@
+"""Names and identifiers in cells."""
+
+import re
+
+from fedbandit.protocol.limits import MAX_ID_LENGTH
+from fedbandit.spreadsheets.table import Row
+
+_ROUNDED_NUMBER = re.compile(r"\d[.,]\d+E\+\d+")
+_TOTAL_LABEL = re.compile(r"((grand|sub) ?)?totals?:?|sum:?", re.IGNORECASE)
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+
+
+def parse_text(text: str, max_length: int) -> str:
+    if not text:
+        raise ValueError("is empty; fill in the cell or delete the row")
+    if len(text) > max_length:
+        raise ValueError(f"has {len(text)} characters; the limit is {max_length}")
+    if match := _CONTROL_CHARACTER.search(text):
+        raise ValueError(f"contains the control character U+{ord(match[0]):04X}; remove it")
+    return text
+
+
+def parse_identifier(text: str) -> str:
+    parse_text(text, MAX_ID_LENGTH)
+    if not text.isprintable():
+        raise ValueError("contains an invisible character; type the cell again")
+    if _ROUNDED_NUMBER.fullmatch(text):
+        raise ValueError("was rounded by the spreadsheet program; format the column as text and enter it again")
+    return text
+
+
+class KeyColumn:
+    """A column of unique identifiers. Two that differ only in case count as duplicates."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._line_numbers: dict[str, int] = {}
+
+    def parse_key(self, row: Row) -> str:
+        key = row.parse_cell(self._name, parse_identifier)
+        if _TOTAL_LABEL.fullmatch(key):
+            raise ValueError(f"{self._name} {key!r} marks a totals row; delete the row")
+        first_line_number = self._line_numbers.setdefault(key.casefold(), row.line_number)
+        if first_line_number != row.line_number:
+            raise ValueError(f"{self._name} {key!r} is already on line {first_line_number}; keep one of the rows")
+        return key

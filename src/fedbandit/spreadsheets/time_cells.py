@@ -1,0 +1,119 @@
+"""Dates and times in cells. A date with two readings is refused unless the file's other dates exclude one."""
+
+import contextlib
+import re
+from collections.abc import Iterable
+from datetime import UTC, date, datetime, time, timedelta, tzinfo
+
+DATE_ORDERS = ("dmy", "mdy", "ymd")
+
+_TIMESTAMP = re.compile(
+    r"(?P<date>.+?)(?:(?:T|,? )(?P<hour>\d{1,2}):(?P<rest>\d\d(?::\d\d(?:[.,]\d{1,9})?)?)"
+    r" ?(?P<meridiem>[AP]M)? ?(?P<offset>Z|UTC|[+-]\d\d(?::?\d\d)?)?)?",
+    re.IGNORECASE,
+)
+_NUMERIC_DATE = re.compile(r"(\d{1,4})([-/.]) ?(\d{1,2})\2 ?(\d{1,4})")
+_MONTH_NAME_FORMATS = [
+    f"{weekday}{day_and_month} {year}"
+    for weekday in ("", "%A ", "%a ")
+    for day_and_month in ("%d %b", "%d %B", "%b %d", "%B %d")
+    for year in ("%Y", "%y")
+]
+
+
+class TimeParser:
+    """Parses a file's dates. `date_order` is one of DATE_ORDERS, or None to derive it from the unambiguous dates."""
+
+    def __init__(self, texts: Iterable[str], date_order: str | None, time_zone: tzinfo) -> None:
+        self._date_order = date_order
+        self._time_zone = time_zone
+        matches = filter(None, map(_TIMESTAMP.fullmatch, set(texts)))
+        dates = (match["date"] for match in matches if not re.match(r"\d{4}", match["date"]))
+        all_readings = map(_get_readings, dates)
+        self._proven_orders = {order for readings in all_readings if len(readings) == 1 for order in readings}
+
+    def parse_start_s(self, text: str) -> float:
+        """Return the Unix time. A date without a time means the start of that day."""
+        return self._parse_time_s(text, timedelta())
+
+    def parse_end_s(self, text: str) -> float:
+        """Return the Unix time. A date without a time includes that whole day."""
+        return self._parse_time_s(text, timedelta(days=1))
+
+    def _parse_time_s(self, text: str, date_offset: timedelta) -> float:
+        match = _TIMESTAMP.fullmatch(text)
+        day = self._parse_date(match["date"] if match else text)
+        if not 1971 <= day.year <= 4999:
+            raise ValueError("is outside the years 1971 to 4999; leave the cell empty for no limit")
+        if match is None or match["hour"] is None:
+            return datetime.combine(day + date_offset, time(), self._time_zone).timestamp()
+        time_of_day = _parse_time_of_day(match)
+        moment = datetime.combine(day, time_of_day, time_of_day.tzinfo or self._time_zone)
+        if moment.utcoffset() != moment.replace(fold=1).utcoffset():
+            raise ValueError(f"is skipped or repeated by a clock change in {self._time_zone}; add an offset (+01:00)")
+        return moment.timestamp()
+
+    def _parse_date(self, text: str) -> date:
+        if re.fullmatch(r"\d{5}([.,]\d+)?", text):
+            raise ValueError("is a spreadsheet's serial number; format the column as a date and save the file again")
+        if (day := _parse_unambiguous_date(text)) is not None:
+            return day
+        readings = _get_readings(text)
+        if not readings:
+            raise ValueError("is not a valid date; write it like 2027-01-31 or 2027-01-31 18:00")
+        if self._date_order is not None:
+            if self._date_order not in readings:
+                raise ValueError(f"is not a valid date with --date-order {self._date_order}")
+            return readings[self._date_order]
+        if len(set(readings.values())) == 1:
+            return next(iter(readings.values()))
+        if len(self._proven_orders) == 1 and self._proven_orders <= readings.keys():
+            return readings[next(iter(self._proven_orders))]
+        choices = ", or ".join(f"--date-order {order} to read {day}" for order, day in readings.items())
+        raise ValueError(f"is ambiguous; pass {choices}")
+
+
+def format_time(time_s: float) -> str:
+    return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def _parse_time_of_day(match: re.Match[str]) -> time:
+    hour = int(match["hour"])
+    if match["meridiem"]:
+        if not 1 <= hour <= 12:
+            raise ValueError(f"has hour {hour} with {match['meridiem']}; remove {match['meridiem']}")
+        hour = hour % 12 + (12 if match["meridiem"].upper() == "PM" else 0)
+    offset = (match["offset"] or "").upper().replace("UTC", "Z")
+    try:
+        return time.fromisoformat(f"{hour:02}:{match['rest']}{offset}")
+    except ValueError as error:
+        raise ValueError(f"has an invalid time of day: {error}") from error
+
+
+def _parse_unambiguous_date(text: str) -> date | None:
+    """Parse a date that starts with a four-digit year or names its month in English."""
+    if match := _NUMERIC_DATE.fullmatch(text):
+        return _get_readings(text).get("ymd") if len(match[1]) == 4 else None
+    if text.isdigit():
+        with contextlib.suppress(ValueError):
+            return date.fromisoformat(text) if len(text) == 8 else None
+    words = " ".join(re.split(r"[-/,. ]+", text))
+    for date_format in _MONTH_NAME_FORMATS:
+        with contextlib.suppress(ValueError):
+            return datetime.strptime(words, date_format).date()
+    return None
+
+
+def _get_readings(text: str) -> dict[str, date]:
+    """Return the date for each order under which an all-numeric `text` is valid. A year 27 means 2027."""
+    match = _NUMERIC_DATE.fullmatch(text)
+    if match is None:
+        return {}
+    readings = {}
+    for order in DATE_ORDERS:
+        parts = dict(zip(order, match.group(1, 3, 4), strict=True))
+        if len(parts["y"]) in (2, 4) and len(parts["d"]) <= 2 and len(parts["m"]) <= 2:
+            year = int(parts["y"]) + (2000 if len(parts["y"]) == 2 else 0)
+            with contextlib.suppress(ValueError):
+                readings[order] = date(year, int(parts["m"]), int(parts["d"]))
+    return readings
