@@ -1,0 +1,200 @@
+import csv
+import io
+import logging
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.readers import CsvOptions, read_offers, read_stores
+
+HEADER = "offer_id;name;value;start;end\n"
+
+
+def to_time_s(*parts):
+    return datetime(*parts, tzinfo=UTC).timestamp()
+
+
+@pytest.fixture(scope="module")
+def read_text(tmp_path_factory):
+    path = tmp_path_factory.mktemp("csv") / "input.csv"
+
+    def read(content, reader=read_offers, **options):
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
+        return reader(path, CsvOptions(**options))
+
+    return read
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        'offer_id,name,value\n007,"Crème, large",1.5\n',
+        '\ufeffoffer_id,name,value\r\n007,"Crème, large",1.5\r\n,,\r\n',
+        'offer_id,name,value\r007,"Crème,\rlarge",1.5',
+        "sep=;\nOffer ID ;Name;Value;\n\n007;Crème, large;1,50 €;\n",
+        "Spring offers\n\nVALUE\tName\tID\n15e-1\tCre\u0300me,\u00a0large\t007\n",
+        'offer_id, name, value, start, end\n007, "Crème, large", $1.50\n',
+    ],
+)
+def test_layouts_give_the_same_offer(read_text, content):
+    assert read_text(content) == [Offer("007", name="Crème, large", value=1.5)]
+
+
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
+def test_other_encoding_needs_the_option(read_text, encoding):
+    content = (HEADER + "a;Crème;1\n").encode(encoding)
+    with pytest.raises(InputError, match="--encoding"):
+        read_text(content)
+    assert read_text(content, encoding=encoding)[0].name == "Crème"
+
+
+@pytest.mark.parametrize(
+    ("cells", "options", "expected"),
+    [
+        (["1,234.5", "1.234,5", "1 234,5", "1'234.5"], {}, [1234.5] * 4),
+        (["1.234", "0.5"], {}, [1.234, 0.5]),
+        (["1.234", "0,5"], {}, [1234, 0.5]),
+        (["1,234", "1,000,000"], {}, [1234, 1e6]),
+        (["0.125", "1234.567"], {}, [0.125, 1234.567]),
+        (["1,234"], {"decimal_mark": ","}, [1.234]),
+    ],
+)
+def test_values(read_text, cells, options, expected):
+    rows = "".join(f"{index};n;{cell}\n" for index, cell in enumerate(cells))
+    assert [offer.value for offer in read_text(HEADER + rows, **options)] == expected
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "options"),
+    [
+        ("2027-02-01", "2027-03-31", {}),
+        ("01/02/2027", "31/03/2027", {}),
+        ("2/1/2027", "3/31/2027", {}),
+        ("01.02.2027", "2027/03/31", {"date_order": "dmy"}),
+        ("2/1/27", "3/31/27", {"date_order": "mdy"}),
+        ("1-Feb-27", "Wednesday, March 31, 2027", {}),
+        ("20270201", "2027-04-01 12:00 AM", {}),
+        ("2027-02-01T05:30:00+0530", "2027-04-01T00:00:00.000Z", {}),
+        ("2027-02-01 1:00", "2027-04-01 02:00", {"time_zone": ZoneInfo("Europe/Berlin")}),
+    ],
+)
+def test_dates(read_text, start, end, options):
+    (offer,) = read_text(f"{HEADER}a;n;1;{start};{end}\n", **options)
+    assert (offer.start_s, offer.end_s) == (to_time_s(2027, 2, 1), to_time_s(2027, 4, 1))
+
+
+def test_outcome_windows(read_text):
+    offers = read_text("id,name,value,Outcome window\na,n,1,\nb,n,1,0\nc,n,1,7 days\nd,n,1,15min\n")
+    assert [offer.outcome_window_s for offer in offers] == [30, 0, 7 * 86400, 900]
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ("a;n;1.234", r"line 2: value '1.234' is ambiguous; pass --decimal-mark"),
+        ("a;n;1.234\nb;n;1,5\nc;n;1.5", r"line 2: value '1.234' is ambiguous"),
+        ("a;n;1;01/02/2027", r"line 2: start '01/02/2027' is ambiguous; pass --date-order dmy to read 2027-02-01"),
+        ("a;n;1;01/02/2027;2027-03-31", "is ambiguous"),
+        ("a;n;1;27/01/15", "is ambiguous"),
+        ("a;n;1;46389", "serial number"),
+        ("a;n;1;2027-02-30", "not a valid date"),
+        ("a;n;1;2027-02-02;2027-02-01", "end '2027-02-01' is not after start"),
+        ("a;n;NaN", "not a number"),
+        ("a;n;10%", "not a number"),
+        ("a;n;0", "above 0"),
+        ("a;n;1e999", "at most"),
+        ("a;n;$1\nb;n;€2", "line 3: .* one currency"),
+        ("a;#REF!;1", "spreadsheet error"),
+        ('a;"two\nlines";1\nA;n;1', "line 4: offer_id 'A' is already on line 2"),
+        ("4.00638E+12;n;1", "rounded by the spreadsheet"),
+        ("a\u200b;n;1", "invisible character"),
+        ("a;n;1\nTotal;;1", "line 3: .* totals row"),
+        ("a;n;1;;;extra", "line 2: 6 cells under a header of 5 columns"),
+        ('a;"n;1\nb;n;2', "line 2: .* close every quoted cell"),
+        ("", "no rows below the header"),
+    ],
+)
+def test_invalid_rows_are_refused(read_text, rows, message):
+    with pytest.raises(InputError, match=message):
+        read_text(HEADER + rows)
+
+
+def test_time_in_a_clock_change_is_refused(read_text):
+    with pytest.raises(InputError, match="clock change in Europe/Berlin"):
+        read_text(HEADER + "a;n;1;2027-10-31 02:30", time_zone=ZoneInfo("Europe/Berlin"))
+
+
+def test_missing_and_repeated_columns_are_named(read_text):
+    with pytest.raises(InputError, match=r"line 1 .* lacks value"):
+        read_text("offer_id,name,price\na,n,1\n")
+    with pytest.raises(InputError, match="both mean value"):
+        read_text("offer_id,name,value,Value\na,n,1,2\n")
+
+
+def test_unknown_column_is_reported(read_text, caplog):
+    with caplog.at_level(logging.WARNING):
+        read_text("offer_id,name,value,strat\na,n,1,2027-01-01\n")
+    assert "'strat'" in caplog.text
+
+
+def test_row_limit(read_text):
+    with pytest.raises(InputError, match="limit of 10,000 rows"):
+        read_text(HEADER + "".join(f"{index};n;1\n" for index in range(10_001)))
+
+
+def test_stores(read_text):
+    assert read_text("Store ID;Segment\n007;city\n7;rural\n", read_stores) == {"007": "city", "7": "rural"}
+    with pytest.raises(InputError, match="line 3: segment 'City' differs from 'city' only in case"):
+        read_text("id,segment\n1,city\n2,City\n", read_stores)
+    with pytest.raises(InputError, match="257 different segments"):
+        read_text("id,segment\n" + "".join(f"{index},{index}\n" for index in range(257)), read_stores)
+
+
+@given(
+    names=st.lists(
+        st.from_regex(r"[a-zé\",;|]+( [a-z]+)?", fullmatch=True).filter(lambda name: len(name) <= 200), min_size=1
+    ),
+    delimiter=st.sampled_from(",;\t"),
+    quoting=st.sampled_from([csv.QUOTE_MINIMAL, csv.QUOTE_ALL]),
+)
+def test_written_rows_are_read_back(read_text, names, delimiter, quoting):
+    output = io.StringIO()
+    rows = [("offer_id", "name", "value"), *((index, name, "0,5") for index, name in enumerate(names))]
+    csv.writer(output, delimiter=delimiter, quoting=quoting).writerows(rows)
+    assert read_text(output.getvalue()) == [Offer(str(i), name=name, value=0.5) for i, name in enumerate(names)]
+
+
+FRAGMENTS = [
+    *';,."\n\r\t\0 -+/:eTZ€²٣',
+    "0",
+    "1",
+    "12",
+    "31",
+    "99",
+    "234",
+    "2027",
+    "9999",
+    "Jan",
+    "PM",
+    "2027-01-31",
+    "d",
+]
+FUZZED_CELLS = st.lists(st.sampled_from(FRAGMENTS), max_size=9).map("".join)
+
+
+@given(column_index=st.integers(0, 5), cell=FUZZED_CELLS, suffix=st.binary(max_size=2))
+def test_any_cell_gives_valid_offers_or_an_input_error(read_text, column_index, cell, suffix):
+    cells = ["a", "n", "1", "", "", ""]
+    cells[column_index] = cell
+    try:
+        offers = read_text(f"{HEADER.strip()};outcome_window_s\n{';'.join(cells)}".encode() + suffix)
+    except InputError as error:
+        assert "input.csv" in str(error)
+    else:
+        assert msgspec.json.decode(msgspec.json.encode(offers), type=list[Offer]) == offers
