@@ -1,0 +1,81 @@
+"""Array layout of one store's learning state.
+
+The state is plain float64 arrays, so that the client (CPython) and the simulator (numba) run the same functions.
+"""
+
+import numpy as np
+
+from fedbandit.learning.prior import DAY_S, DEFAULT_MEAN_RATE, FloatArray, Prior
+
+# Rows of the offer table, which has one column per offer.
+REDEEMED = 0  # Redemptions, discounted for drift.
+EXPOSURE = 1  # Decisions with a known outcome, discounted for drift and rescaled by chain-wide change.
+CHAIN_DRIFT_SHARE = 2  # Share of the evidence's variance that is chain-wide drift which no view has reported yet.
+VIEW_LOG_MEAN = 3  # The prior's log mean rate at the last refresh.
+VIEW_VARIANCE = 4  # Its error variance at the last refresh.
+LOG_RATE = 5  # Posterior mean of the log rate.
+LOG_VARIANCE = 6  # Posterior variance of the log rate.
+SUCCESSES = 7  # With TRIALS, the Beta approximation of the posterior at the last refresh.
+TRIALS = 8
+HORIZON = 9  # Decisions that can still use what is learned about the offer.
+NEW_REDEEMED = 10  # Outcomes since the last refresh.
+NEW_EXPOSURE = 11
+PENDING = 12  # Decisions without an outcome.
+OFFER_ROW_COUNT = 13
+
+# Entries of the store vector.
+REFRESH_TIME_S = 0
+NEW_DECISION_COUNT = 1  # Decisions since the last refresh.
+DECISION_COUNT = 2  # With OBSERVED_S, an exponentially weighted checkout rate.
+OBSERVED_S = 3
+STORE_ENTRY_COUNT = 4
+
+# Rows of a packed prior. The first loading is the store level's; the factors' follow.
+PRIOR_TIME_S = 0
+PRIOR_LOG_MEAN = 1
+PRIOR_MEAN_VARIANCE = 2
+PRIOR_STORE_VARIANCE = 3
+PRIOR_CHAIN_DRIFT_PER_S = 4
+PRIOR_STORE_DRIFT_PER_S = 5
+PRIOR_OUTLIER_PROBABILITY = 6
+PRIOR_LOADINGS = 7
+
+MIN_RATE = 1e-5
+MAX_RATE = 0.95
+MIN_VARIANCE = 1e-6
+MAX_VARIANCE = 4.0
+
+
+def create_offer_table(offer_count: int) -> FloatArray:
+    """Return the offer table of a store without evidence."""
+    table = np.zeros((OFFER_ROW_COUNT, offer_count))
+    table[LOG_RATE] = table[VIEW_LOG_MEAN] = np.log(DEFAULT_MEAN_RATE)
+    table[VIEW_VARIANCE] = MAX_VARIANCE
+    return table
+
+
+def create_store_vector(now_s: float) -> FloatArray:
+    """Return the store vector of a store that starts at `now_s`."""
+    vector = np.zeros(STORE_ENTRY_COUNT)
+    vector[REFRESH_TIME_S] = now_s
+    return vector
+
+
+def pack_prior(prior: Prior) -> FloatArray:
+    """Return `prior` as one array. Values are clamped, so that no view can make the posterior non-finite."""
+    packed = np.empty((PRIOR_LOADINGS + 1 + len(prior.loadings), len(prior.mean_rate)))
+    packed[PRIOR_TIME_S] = prior.time_s
+    packed[PRIOR_LOG_MEAN] = np.log(_clamp(prior.mean_rate, MIN_RATE, MAX_RATE))
+    packed[PRIOR_MEAN_VARIANCE] = _clamp(prior.mean_variance, MIN_VARIANCE, MAX_VARIANCE)
+    packed[PRIOR_STORE_VARIANCE] = _clamp(prior.store_variance, MIN_VARIANCE, MAX_VARIANCE)
+    packed[PRIOR_CHAIN_DRIFT_PER_S] = _clamp(prior.drift_variance_per_day, 0.0, MAX_VARIANCE) / DAY_S
+    packed[PRIOR_STORE_DRIFT_PER_S] = _clamp(prior.store_drift_variance_per_day, 0.0, MAX_VARIANCE) / DAY_S
+    packed[PRIOR_OUTLIER_PROBABILITY] = _clamp(prior.outlier_probability, 1e-9, 0.5)
+    packed[PRIOR_LOADINGS] = np.sqrt(_clamp(prior.level_variance, MIN_VARIANCE, MAX_VARIANCE))
+    packed[PRIOR_LOADINGS + 1 :] = np.clip(np.nan_to_num(prior.loadings), -2.0, 2.0)
+    return packed
+
+
+def _clamp(values: FloatArray | float, lower: float, upper: float) -> FloatArray:
+    """Unlike `np.clip`, this maps NaN to `lower`."""
+    return np.asarray(np.fmin(np.fmax(values, lower), upper))
