@@ -1,0 +1,90 @@
+"""The chain's estimator: a pure function from privatized evidence and public facts to one model per segment."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedbandit.learning.demand import Situation, compute_demands
+from fedbandit.learning.evidence import ChainDescription, EvidenceTable
+from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
+from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
+from fedbandit.learning.observations import extract_observations
+from fedbandit.learning.prior import DAY_S, Prior
+
+DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
+TRAFFIC_ROW_COUNT = 5_000
+DOWNLOAD_INTERVAL_PER_AGE = 0.1
+STORE_DRIFT_SHARE = 0.1
+
+
+@dataclass(frozen=True, slots=True)
+class Estimate:
+    models: list[bytes]
+    """The encoded `SegmentModel` of each segment."""
+    fit: Fit
+    """Passing it to the next call saves most of the iterations. It need not be stored."""
+
+
+def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit | None = None) -> Estimate:
+    offers = _list_offers(chain)
+    segment_count = len(chain.segment_store_counts)
+    rows = extract_observations(table, offers.number, segment_count, chain.now_s)
+    fit = fit_rates(rows, offers, segment_count, chain.now_s, previous)
+    download_interval_s = _suggest_download_interval_s(offers, chain.now_s)
+    situation = Situation(chain, offers, rows.eligibility, _estimate_checkouts_per_s(table), download_interval_s)
+    evidence_time_s = np.full(len(offers.number), -np.inf)
+    np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
+    models = [
+        encode_model(SegmentModel(offers.number, prior, demand, chain.now_s - evidence_time_s, download_interval_s))
+        for prior, demand in zip(_build_priors(fit), compute_demands(fit, situation), strict=True)
+    ]
+    return Estimate(models, fit)
+
+
+def _list_offers(chain: ChainDescription) -> OfferColumns:
+    offers = sorted(
+        (offer for offer in chain.catalogue.offers if offer.end_s is None or chain.now_s < offer.end_s),
+        key=lambda offer: offer.number,
+    )
+    return OfferColumns(
+        number=np.array([offer.number for offer in offers], dtype=np.int64),
+        value=np.array([offer.value for offer in offers], dtype=np.float64),
+        start_s=np.array([max(offer.start_s, chain.catalogue.campaign_start_s) for offer in offers], dtype=np.float64),
+        end_s=np.array([offer.end_s or np.inf for offer in offers], dtype=np.float64),
+        outcome_window_s=np.array([offer.outcome_window_s for offer in offers], dtype=np.float64),
+        is_paused=np.array([offer.is_paused for offer in offers], dtype=np.bool_),
+    )
+
+
+def _build_priors(fit: Fit) -> list[Prior]:
+    components, spread = fit.components, fit.spread
+    log_rate = np.vstack([fit.compute_log_rates()[:, :, -1], components.intercept + fit.segment_level])
+    new_offer_variance = np.full_like(fit.segment_level, components.offer_variance + components.segment_variance)
+    variance = np.vstack([fit.cell_variance, new_offer_variance])
+    return [
+        Prior(
+            time_s=fit.knot_s[-1],
+            mean_rate=np.exp(segment_log_rate),
+            mean_variance=segment_variance,
+            store_variance=np.full(len(log_rate), np.log1p(spread.store_variance)),
+            drift_variance_per_day=np.full(len(log_rate), components.drift_variance_per_day),
+            loadings=np.zeros((0, len(log_rate))),
+            level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
+            store_drift_variance_per_day=STORE_DRIFT_SHARE * components.drift_variance_per_day,
+        )
+        for segment_log_rate, segment_variance in zip(log_rate.T, variance.T, strict=True)
+    ]
+
+
+def _estimate_checkouts_per_s(table: EvidenceTable) -> float:
+    """Stores take part in proportion to their traffic, so the chain's mean lies below the median of the rows."""
+    reported = table["checkouts_per_day"][-TRAFFIC_ROW_COUNT:]
+    reported = reported[reported > 0]
+    return (float(np.quantile(reported, 0.35)) if len(reported) else DEFAULT_CHECKOUTS_PER_DAY) / DAY_S
+
+
+def _suggest_download_interval_s(offers: OfferColumns, now_s: float) -> float:
+    """The view changes fastest just after an offer's first outcomes can be known."""
+    age_s = now_s - (offers.start_s + offers.outcome_window_s)
+    interval_s = np.where(age_s >= 0, DOWNLOAD_INTERVAL_PER_AGE * age_s, -age_s / 1.5)
+    return max(float(interval_s.min(initial=MAX_DOWNLOAD_INTERVAL_S)), MIN_DOWNLOAD_INTERVAL_S)

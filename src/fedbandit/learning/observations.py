@@ -1,0 +1,106 @@
+"""Turns the evidence table into observations of rates: validated rows, with eligibility pooled over the stores."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable
+from fedbandit.learning.prior import FloatArray
+from fedbandit.privacy.budget import NANORHO_PER_RHO
+
+IndexArray = NDArray[np.intp]
+
+PLAUSIBLE_NOISE_SD = 6.0
+MIN_ELIGIBILITY = 0.01
+STORE_ELIGIBILITY_VARIANCE = 0.01
+PRIOR_OFFER_ELIGIBILITY_VARIANCE = 1e-3
+
+
+@dataclass(frozen=True, slots=True)
+class Observations:
+    """Parallel columns, except `eligibility`, which has one entry per offer.
+
+    Attributes:
+        group: Rows of one store share a group, and so a store level. A cohort's row is a group by itself.
+        exposure: The estimated number of customers who could contribute.
+        rate: Noised redemptions per contributing customer. It may be negative.
+        noise_variance: The variance of `rate` that is due to privacy noise.
+        spread_share: The factor of a between-store variance in this row: 1 / stores for a cohort.
+        repeat_count: The number of rows with this row's store and offer, which share one store-offer effect.
+        eligibility: The probability that a shared decision contributes.
+    """
+
+    offer: IndexArray
+    segment: IndexArray
+    group: IndexArray
+    time_s: FloatArray
+    exposure: FloatArray
+    rate: FloatArray
+    noise_variance: FloatArray
+    spread_share: FloatArray
+    repeat_count: FloatArray
+    eligibility: FloatArray
+
+
+def find_indexes(numbers: NDArray[np.int64], queries: NDArray[np.int64]) -> IndexArray:
+    """Return the index of each query in the ascending `numbers`, or -1 where it is missing."""
+    indexes = np.searchsorted(numbers, queries)
+    return np.where(np.append(numbers, -1)[indexes] == queries, indexes, -1)
+
+
+def sum_by_index(indexes: IndexArray, values: FloatArray, length: int = 0) -> FloatArray:
+    return np.bincount(indexes, values, length).astype(np.float64, copy=False)
+
+
+def extract_observations(
+    table: EvidenceTable, offer_numbers: NDArray[np.int64], segment_count: int, now_s: float
+) -> Observations:
+    """Keep the rows of `offer_numbers` whose values an honest store could have produced."""
+    offer = find_indexes(offer_numbers, table["offer_number"])
+    decision_count = table["decision_count"]
+    dose_variance = NANORHO_PER_RHO / 2 * table["noise_dose_count"].astype(np.float64)
+    count_variance, sum_variance = dose_variance / table["count_cost"], dose_variance / table["sum_cost"]
+    is_valid = (offer >= 0) & (table["segment_index"] < segment_count) & (decision_count > 0)
+    for name, variance in (("noised_count", count_variance), ("noised_sum", sum_variance)):
+        is_valid &= np.abs(table[name] - decision_count / 2) <= decision_count / 2 + PLAUSIBLE_NOISE_SD * variance**0.5
+    rows = np.flatnonzero(is_valid)
+    offer, decision_count = offer[rows], decision_count[rows]
+    spread_share = 1 / np.maximum(table["effective_store_count"][rows].astype(np.float64), 1)
+    eligibility = _estimate_eligibility(
+        offer,
+        table["noised_count"][rows] / decision_count,
+        count_variance[rows] / decision_count**2 + 0.1 / decision_count + STORE_ELIGIBILITY_VARIANCE * spread_share,
+        len(offer_numbers),
+    )
+    exposure = decision_count * eligibility[offer]
+    store = table["store_index"][rows].astype(np.intp)
+    group = np.where(store == COHORT_STORE_INDEX, store.max(initial=0) + 1 + np.arange(len(rows)), store)
+    _, pair, pair_row_count = np.unique(group * len(offer_numbers) + offer, return_inverse=True, return_counts=True)
+    return Observations(
+        offer=offer,
+        segment=table["segment_index"][rows].astype(np.intp),
+        group=group,
+        time_s=np.minimum(table["time_s"][rows], now_s),
+        exposure=exposure,
+        rate=table["noised_sum"][rows] / exposure,
+        noise_variance=sum_variance[rows] / exposure**2,
+        spread_share=spread_share,
+        repeat_count=pair_row_count[pair].astype(np.float64),
+        eligibility=eligibility,
+    )
+
+
+def _estimate_eligibility(offer: IndexArray, share: FloatArray, variance: FloatArray, offer_count: int) -> FloatArray:
+    """Shrink each offer's contributing share towards the mean of all offers (DerSimonian and Laird, 1986)."""
+    precision = sum_by_index(offer, 1 / variance, offer_count) + 1e-9
+    offer_mean = sum_by_index(offer, share / variance, offer_count) / precision
+    common_mean = (precision @ offer_mean + 10) / (precision.sum() + 10)
+    weight = 1 / (1 / precision + PRIOR_OFFER_ELIGIBILITY_VARIANCE) ** 2
+    excess = weight @ ((offer_mean - common_mean) ** 2 - 1 / precision)
+    # Subtracting one standard error keeps noise out of the rates of a chain where every customer is eligible.
+    between_variance = max(0.0, excess - np.sqrt(2 * weight.sum())) / (weight.sum() + 1)
+    weight = 1 / (1 / precision + between_variance)
+    common_mean = (weight @ offer_mean + 10) / (weight.sum() + 10)
+    estimate: FloatArray = common_mean + between_variance * weight * (offer_mean - common_mean)
+    return np.clip(estimate, MIN_ELIGIBILITY, 1.05)

@@ -1,0 +1,135 @@
+"""Plans shared decisions and triggers uploads, for a batch of stores.
+
+Invariant: every input is public (views, times, counts of checkouts and of shared decisions, the budget, the planner's
+own random numbers), so no output depends on an outcome. Whatever the views say, a store's shared decisions never
+exceed `SHARED_DECISION_BURST + MAX_SHARED_FRACTION * checkouts`.
+
+A plan names a few offers and yields at most one increment: idle -> serving -> maturing -> sealed or discarded.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, Demand
+from fedbandit.learning.observations import IndexArray
+from fedbandit.learning.prior import DAY_S, FloatArray
+
+BoolArray = NDArray[np.bool_]
+IntArray = NDArray[np.int64]
+
+MAX_PLAN_OFFER_COUNT = 8
+NO_OFFER = -1
+MAX_SHARED_FRACTION = 0.1
+SHARED_DECISION_BURST = 3_000.0
+DEMAND_LIFETIME_S = 3 * MAX_DOWNLOAD_INTERVAL_S
+COUNT_COST_SHARE = 0.03
+MIN_COST_FRACTION = 0.4
+DOWNLOAD_JITTER = 0.3
+MAX_DOWNLOADS_PER_DAY = 230.0
+DOWNLOAD_BURST = 70.0
+
+
+class Planner:
+    """Offers are indexes into the arrays of each `Demand`. Plans are arrays indexed by (store, slot)."""
+
+    def __init__(self, store_count: int, random_source: np.random.Generator) -> None:
+        self._random_source = random_source
+        shape = (store_count, MAX_PLAN_OFFER_COUNT)
+        self.offers = np.full(shape, NO_OFFER, dtype=np.intp)
+        self.shared_counts = np.zeros(shape, dtype=np.int64)
+        self.has_plan = np.zeros(store_count, dtype=np.bool_)
+        self.is_maturing = np.zeros(store_count, dtype=np.bool_)
+        self.shared_allowance = np.full(store_count, SHARED_DECISION_BURST)
+        self._run_length = np.zeros(shape, dtype=np.int64)
+        self._trigger_count = np.zeros(shape, dtype=np.int64)
+        self._demands = np.full(store_count, None, dtype=object)
+        self._start_probability = np.zeros(store_count)
+        self._increment_cost = np.full(store_count, 2, dtype=np.int64)
+        self._download_interval_s = np.full(store_count, MAX_DOWNLOAD_INTERVAL_S)
+        self._download_debt_s = np.zeros(store_count)
+
+    def set_demand(self, stores: IndexArray, demand: Demand, download_interval_s: float) -> None:
+        self._demands[stores] = demand
+        self._start_probability[stores] = demand.start_probability
+        self._increment_cost[stores] = max(demand.increment_cost, 2)
+        self._download_interval_s[stores] = download_interval_s
+        self._set_targets(stores[self.has_plan[stores]], demand)
+
+    def add_checkouts(
+        self, checkout_counts: IntArray, view_age_s: FloatArray, budget_left: IntArray, is_active: BoolArray
+    ) -> IntArray:
+        """Start plans, and return how many of each store's checkouts came while it had a plan."""
+        self.shared_allowance += MAX_SHARED_FRACTION * checkout_counts
+        may_start = ~self.has_plan & (view_age_s < DEMAND_LIFETIME_S) & self._has_budget(budget_left)
+        stores = np.flatnonzero(may_start & (checkout_counts > 0) & (self._start_probability > 0))
+        wait_counts = np.floor(self._random_source.standard_exponential(len(stores)) / self._start_probability[stores])
+        is_starting = wait_counts < checkout_counts[stores]
+        for store in stores[is_starting]:
+            self._start_plan(store, is_active)
+        planned_counts = np.where(self.has_plan, checkout_counts, 0)
+        planned_counts[stores[is_starting]] -= wait_counts[is_starting].astype(np.int64)
+        np.minimum(self.shared_allowance, SHARED_DECISION_BURST, out=self.shared_allowance)
+        return planned_counts
+
+    def allocate_decisions(self, stores: IndexArray, checkout_counts: IntArray, is_active: BoolArray) -> IntArray:
+        """Return, by slot, the shared decisions among the next `checkout_counts` checkouts of `stores`."""
+        is_served = np.append(is_active, False)[self.offers[stores]] & ~self.is_maturing[stores, None]
+        missing = np.maximum(self._run_length[stores] - self.shared_counts[stores], 0) * is_served
+        limit = np.clip(self.shared_allowance[stores], 0, checkout_counts).astype(np.int64)
+        cumulative: IntArray = np.minimum(missing.cumsum(axis=1), limit[:, None])
+        return np.diff(cumulative, axis=1, prepend=0)
+
+    def add_shared_decisions(self, stores: IndexArray, counts: IntArray) -> None:
+        self.shared_counts[stores] += counts
+        self.shared_allowance[stores] -= counts.sum(axis=1)
+
+    def evaluate_triggers(
+        self, is_mature: BoolArray, may_upload: BoolArray, view_age_s: FloatArray, budget_left: IntArray
+    ) -> tuple[IndexArray, IndexArray]:
+        """Return the stores that seal now and those that discard their evidence. The caller ends both their plans."""
+        stores = np.flatnonzero(self.has_plan)
+        is_useful = self._run_length[stores].any(axis=1) & self._has_budget(budget_left)[stores]
+        is_complete = (self.shared_counts[stores] >= self._trigger_count[stores]).all(axis=1)
+        is_fresh = view_age_s[stores] <= 2 * self._download_interval_s[stores]
+        is_ready = is_useful & is_fresh & may_upload[stores]
+        self.is_maturing[stores[is_ready & is_complete]] = True
+        return stores[is_ready & self.is_maturing[stores] & is_mature[stores]], stores[~is_useful]
+
+    def choose_costs(self, stores: IndexArray, budget_left: IntArray) -> tuple[IntArray, IntArray]:
+        """Return the count cost and the sum cost. Decision counts are public, so the counts need little budget."""
+        cost = np.minimum(self._increment_cost[stores], budget_left[stores])
+        count_cost = np.ceil(COUNT_COST_SHARE * cost).astype(np.int64)
+        return count_cost, cost - count_cost
+
+    def end_plans(self, stores: IndexArray) -> None:
+        self.offers[stores] = NO_OFFER
+        self.shared_counts[stores] = self._run_length[stores] = self._trigger_count[stores] = 0
+        self.has_plan[stores] = self.is_maturing[stores] = False
+
+    def draw_download_delays_s(self, stores: IndexArray) -> FloatArray:
+        """Return the time until the next download: the suggested interval with jitter, within a token bucket."""
+        token_s = DAY_S / MAX_DOWNLOADS_PER_DAY
+        jitter = self._random_source.uniform(1 - DOWNLOAD_JITTER, 1 + DOWNLOAD_JITTER, len(stores))
+        debt_s = self._download_debt_s[stores] + token_s
+        delay_s: FloatArray = np.maximum(self._download_interval_s[stores] * jitter, debt_s - DOWNLOAD_BURST * token_s)
+        self._download_debt_s[stores] = np.maximum(debt_s - delay_s, 0)
+        return delay_s
+
+    def _has_budget(self, budget_left: IntArray) -> BoolArray:
+        return (budget_left >= MIN_COST_FRACTION * self._increment_cost) & (budget_left >= 2)
+
+    def _start_plan(self, store: np.intp, is_active: BoolArray) -> None:
+        """Systematic sampling in random order gives each offer its inclusion probability and the plan a fixed size."""
+        demand: Demand = self._demands[store]
+        candidates = self._random_source.permutation(np.flatnonzero(demand.inclusion_probability * is_active))
+        points = self._random_source.random() + np.arange(MAX_PLAN_OFFER_COUNT)
+        chosen = np.searchsorted(demand.inclusion_probability[candidates].cumsum(), points, side="right")
+        offers = candidates[chosen[chosen < len(candidates)]]
+        self.offers[store, : len(offers)] = offers
+        self.has_plan[store] = len(offers) > 0
+        self._set_targets(np.array([store]), demand)
+
+    def _set_targets(self, stores: IndexArray, demand: Demand) -> None:
+        offers = self.offers[stores]
+        self._run_length[stores] = np.append(demand.run_length, 0)[offers]
+        self._trigger_count[stores] = np.minimum(np.append(demand.trigger_count, 0)[offers], self._run_length[stores])
