@@ -17,6 +17,10 @@ class LogUnavailableError(FedbanditError):
     """No quorum answered in time. After `append`, the record may still commit."""
 
 
+class StorageError(FedbanditError):
+    """A data directory is uninitialized, damaged, in use, or belongs to another cluster or format version."""
+
+
 @dataclass(frozen=True, slots=True)
 class Entry:
     position: int
@@ -60,3 +64,8 @@ class Log(Protocol):
 
     def get_status(self) -> LogStatus:
         """Return the last known status, without I/O."""
+
+
+def validate_record(record: bytes) -> None:
+    if len(record) > MAX_RECORD_BYTES:
+        raise ValueError(f"record has {len(record)} bytes; MAX_RECORD_BYTES is {MAX_RECORD_BYTES}")

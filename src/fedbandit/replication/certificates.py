@@ -1,0 +1,139 @@
+"""A private certificate authority with ECDSA P-256 keys.
+
+A server certificate authenticates a replica to stores. A peer certificate also authenticates it as a client, which
+admits it to the log. To rotate the authority, distribute a bundle of the old and new certificates, reissue, and then
+distribute the new certificate alone.
+"""
+
+import ipaddress
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.replication.files import write_atomically
+
+AUTHORITY_VALIDITY = timedelta(days=3650)
+CERTIFICATE_VALIDITY = timedelta(days=825)
+# A host whose clock is behind must still accept a new certificate.
+BACKDATING = timedelta(days=30)
+
+
+@dataclass(frozen=True, slots=True)
+class Credential:
+    """A certificate and its private key."""
+
+    certificate: x509.Certificate
+    private_key: ec.EllipticCurvePrivateKey
+
+    @classmethod
+    def load(cls, certificate_path: Path, key_path: Path) -> Self:
+        """Load the key and its certificate. `certificate_path` may be a bundle."""
+        try:
+            certificates = x509.load_pem_x509_certificates(certificate_path.read_bytes())
+            private_key = serialization.load_pem_private_key(key_path.read_bytes(), password=None)
+        except (OSError, TypeError, ValueError) as error:
+            raise ConfigurationError(f"cannot load {certificate_path} and {key_path}: {error}") from error
+        if not isinstance(private_key, ec.EllipticCurvePrivateKey):
+            raise ConfigurationError(f"{key_path} is not an ECDSA key")
+        for certificate in certificates:
+            if certificate.public_key() == private_key.public_key():
+                return cls(certificate, private_key)
+        raise ConfigurationError(f"{certificate_path} has no certificate for the key {key_path}")
+
+    @property
+    def certificate_pem(self) -> bytes:
+        return self.certificate.public_bytes(serialization.Encoding.PEM)
+
+    def save(self, certificate_path: Path, key_path: Path) -> None:
+        """Write both as PEM. Only the owner can read the key."""
+        key_pem = self.private_key.private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+        write_atomically(key_path, key_pem)
+        write_bundle(certificate_path, [self.certificate])
+
+
+def write_bundle(path: Path, certificates: Iterable[x509.Certificate]) -> None:
+    content = b"".join(certificate.public_bytes(serialization.Encoding.PEM) for certificate in certificates)
+    write_atomically(path, content, mode=0o644)
+
+
+def create_authority(name: str) -> Credential:
+    private_key = ec.generate_private_key(ec.SECP256R1())
+    # The key identifier keeps the subjects in a rotation bundle distinct.
+    key_identifier = x509.SubjectKeyIdentifier.from_public_key(private_key.public_key()).digest.hex()
+    subject = x509.Name(
+        [x509.NameAttribute(NameOID.COMMON_NAME, name), x509.NameAttribute(NameOID.SERIAL_NUMBER, key_identifier[:8])]
+    )
+    builder = _create_builder(subject, private_key, AUTHORITY_VALIDITY, is_authority=True).issuer_name(subject)
+    return Credential(builder.sign(private_key, hashes.SHA256()), private_key)
+
+
+def issue_server_certificate(authority: Credential, name: str, hosts: Sequence[str]) -> Credential:
+    """Issue a certificate for an HTTPS listener that is reached at any of `hosts` (names or IP addresses)."""
+    return _issue_certificate(authority, name, hosts, [ExtendedKeyUsageOID.SERVER_AUTH])
+
+
+def issue_peer_certificate(authority: Credential, name: str, hosts: Sequence[str]) -> Credential:
+    """Issue a certificate for mutual TLS between replicas. `hosts` must include the member's `host`."""
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    return _issue_certificate(authority, name, hosts, usages)
+
+
+def _issue_certificate(
+    authority: Credential, name: str, hosts: Sequence[str], usages: list[x509.ObjectIdentifier]
+) -> Credential:
+    private_key = ec.generate_private_key(ec.SECP256R1())
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    authority_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.private_key.public_key())
+    builder = (
+        _create_builder(subject, private_key, CERTIFICATE_VALIDITY, is_authority=False)
+        .issuer_name(authority.certificate.subject)
+        .add_extension(authority_identifier, critical=False)
+        .add_extension(x509.SubjectAlternativeName(map(_parse_host, dict.fromkeys(hosts))), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+    )
+    return Credential(builder.sign(authority.private_key, hashes.SHA256()), private_key)
+
+
+def _create_builder(
+    subject: x509.Name, private_key: ec.EllipticCurvePrivateKey, validity: timedelta, *, is_authority: bool
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .public_key(private_key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - BACKDATING)
+        .not_valid_after(now + validity)
+        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None), critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(private_key.public_key()), critical=False)
+    )
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
