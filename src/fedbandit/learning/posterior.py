@@ -14,16 +14,22 @@ MIN_REFRESH_DECISIONS = 8.0
 MAX_REFRESH_INTERVAL_S = 3600.0
 CHECKOUT_RATE_MEMORY_S = 7 * DAY_S
 MAX_HORIZON_S = 28 * DAY_S
+PENDING_LIFETIME_S = 3600.0
 MAX_NEWTON_STEPS = 12
 NEWTON_TOLERANCE = 0.05
 MIN_DISPERSION = 0.1
 
 
+def count_decisions_until_refresh(store: FloatArray) -> int:
+    """Return how many more decisions make a refresh due."""
+    threshold = max(MIN_REFRESH_DECISIONS, REFRESH_GROWTH * store[layout.DECISION_COUNT])
+    return int(threshold - store[layout.NEW_DECISION_COUNT])
+
+
 def is_refresh_due(store: FloatArray, now_s: float) -> bool:
     """Return whether enough decisions or time have passed since the last refresh."""
-    threshold = max(MIN_REFRESH_DECISIONS, REFRESH_GROWTH * store[layout.DECISION_COUNT])
-    elapsed_s = abs(now_s - store[layout.REFRESH_TIME_S])
-    return bool(store[layout.NEW_DECISION_COUNT] >= threshold or elapsed_s >= MAX_REFRESH_INTERVAL_S)
+    elapsed_s = now_s - store[layout.REFRESH_TIME_S]
+    return bool(count_decisions_until_refresh(store) <= 0 or elapsed_s >= MAX_REFRESH_INTERVAL_S)
 
 
 def get_checkouts_per_s(store: FloatArray) -> float:
@@ -54,6 +60,11 @@ def refresh_posterior(
 
     variance = table[layout.LOG_VARIANCE]
     rate = compute_mean_rate(table[layout.LOG_RATE], variance)
+    pending = prior[layout.PRIOR_PENDING_VARIANCE] * np.exp(
+        np.minimum(prior[layout.PRIOR_TIME_S] - now_s, 0.0) / PENDING_LIFETIME_S
+    )
+    prior_variance = table[layout.VIEW_VARIANCE] + prior[layout.PRIOR_STORE_VARIANCE]
+    variance = 1.0 / (1.0 / variance + 1.0 / (prior_variance - pending) - 1.0 / prior_variance)
     table[layout.SUCCESSES] = np.maximum(1.0 - rate, MIN_DISPERSION) / variance
     table[layout.TRIALS] = table[layout.SUCCESSES] / rate
     drift_per_s = prior[layout.PRIOR_CHAIN_DRIFT_PER_S] + prior[layout.PRIOR_STORE_DRIFT_PER_S]

@@ -41,6 +41,8 @@ class Prior:
         level_variance: Variance of the store level, plus any error that is common to all of `mean_rate`.
         store_drift_variance_per_day: Random-walk variance of the store-offer effect.
         outlier_probability: Probability that a store-offer effect comes from a much wider distribution.
+        pending_variance: The part of `mean_variance` that the chain is about to resolve, so that the store need not
+            explore on account of it. None means 0.
     """
 
     time_s: float
@@ -52,6 +54,7 @@ class Prior:
     level_variance: float
     store_drift_variance_per_day: float
     outlier_probability: float = DEFAULT_OUTLIER_PROBABILITY
+    pending_variance: FloatArray | None = None
 
     def select_offers(self, offer_indexes: NDArray[np.intp]) -> Self:
         """Return the prior of the offers at `offer_indexes`, in that order."""
@@ -62,6 +65,7 @@ class Prior:
             store_variance=self.store_variance[offer_indexes],
             drift_variance_per_day=self.drift_variance_per_day[offer_indexes],
             loadings=self.loadings[:, offer_indexes],
+            pending_variance=None if self.pending_variance is None else self.pending_variance[offer_indexes],
         )
 
 

@@ -38,7 +38,8 @@ PRIOR_STORE_VARIANCE = 3
 PRIOR_CHAIN_DRIFT_PER_S = 4
 PRIOR_STORE_DRIFT_PER_S = 5
 PRIOR_OUTLIER_PROBABILITY = 6
-PRIOR_LOADINGS = 7
+PRIOR_PENDING_VARIANCE = 7
+PRIOR_LOADINGS = 8
 
 MIN_RATE = 1e-5
 MAX_RATE = 0.95
@@ -71,6 +72,8 @@ def pack_prior(prior: Prior) -> FloatArray:
     packed[PRIOR_CHAIN_DRIFT_PER_S] = _clamp(prior.drift_variance_per_day, 0.0, MAX_VARIANCE) / DAY_S
     packed[PRIOR_STORE_DRIFT_PER_S] = _clamp(prior.store_drift_variance_per_day, 0.0, MAX_VARIANCE) / DAY_S
     packed[PRIOR_OUTLIER_PROBABILITY] = _clamp(prior.outlier_probability, 1e-9, 0.5)
+    pending_variance = 0.0 if prior.pending_variance is None else prior.pending_variance
+    packed[PRIOR_PENDING_VARIANCE] = np.fmin(np.fmax(pending_variance, 0.0), packed[PRIOR_MEAN_VARIANCE])
     packed[PRIOR_LOADINGS] = np.sqrt(_clamp(prior.level_variance, MIN_VARIANCE, MAX_VARIANCE))
     packed[PRIOR_LOADINGS + 1 :] = np.clip(np.nan_to_num(prior.loadings), -2.0, 2.0)
     return packed

@@ -1,0 +1,21 @@
+"""Typed wrappers around numba's decorators."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+from numba.extending import register_jitable
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+_OPTIONS = {"error_model": "numpy", "fastmath": True}
+
+
+def compile_kernel(function: Function) -> Function:
+    """Compile `function` on its first call, cached on disk and without the GIL. It must see only finite floats."""
+    return cast(Function, numba.njit(cache=True, nogil=True, **_OPTIONS)(function))
+
+
+def register_callee(function: Function) -> Function:
+    """Let kernels call `function`, which stays plain Python for every other caller."""
+    return cast(Function, register_jitable(**_OPTIONS)(function))

@@ -1,0 +1,227 @@
+"""The virtual-time engine: it steps a learner through a workload and accounts for its regret.
+
+A learner sees the public `Campaign` and one `Step` at a time. Hidden rates stay in `Customers`, which only
+`Step` and the decision kernels read.
+"""
+
+import itertools
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning.prior import FloatArray
+from fedbandit.simulation.outcomes import IntArray, create_streams, draw_batch_redemptions
+from fedbandit.simulation.workload import HOUR_S, Workload
+
+BoolArray = NDArray[np.bool_]
+
+CUSTOMER_CLASS_COUNT = 8
+MIN_STEP_DECISIONS = 12.5
+MIN_STEP_RANGE_S = (1.0, 60.0)
+
+
+@dataclass(frozen=True)
+class Settings:
+    """The conditions of one run. They apply to every learner.
+
+    Attributes:
+        repeat_probability: Probability that a shared decision meets a customer who is already in the increment.
+        eligibility: Probability that a class of customers is eligible for an offer.
+        end_s: Stop early. Learners still plan for the whole campaign.
+    """
+
+    seed: int = 0
+    epsilon: float = 1.0
+    privacy: Literal["local", "distributed"] = "local"
+    outcome_delay_s: float = 0.0
+    repeat_probability: float = 0.0
+    eligibility: float = 1.0
+    end_s: float = np.inf
+    max_step_s: float = 1200.0
+
+
+@dataclass(frozen=True)
+class Campaign:
+    """The part of a workload that a learner may read. `offer_end_s` is at most `duration_s`."""
+
+    duration_s: float
+    offer_value: FloatArray
+    offer_start_s: FloatArray
+    offer_end_s: FloatArray
+    segment: IntArray
+
+    @property
+    def store_count(self) -> int:
+        return len(self.segment)
+
+    @property
+    def offer_count(self) -> int:
+        return len(self.offer_value)
+
+    @property
+    def segment_count(self) -> int:
+        return int(self.segment.max()) + 1
+
+
+class Customers:
+    """The hidden side of a run: true rates, eligibility, outcome streams and the regret so far.
+
+    Customers fall into equally frequent classes, each eligible for a fixed subset of the offers.
+    """
+
+    def __init__(self, workload: Workload, settings: Settings, rng: np.random.Generator) -> None:
+        self._workload = workload
+        self.streams = create_streams(workload.store_count, workload.offer_count, rng)
+        class_count = 1 if settings.eligibility == 1.0 else CUSTOMER_CLASS_COUNT
+        self._is_eligible = rng.random((class_count, workload.offer_count)) < settings.eligibility
+        self.regret = np.zeros(workload.store_count)
+        self.start_period(0.0)
+
+    def start_period(self, time_s: float) -> None:
+        """Switch to the rates and the active offers at `time_s`."""
+        workload = self._workload
+        phase = np.searchsorted(workload.phase_start_s, time_s, "right") - 1
+        self.rates = workload.redemption_rate[phase].astype(float)
+        self.active = (workload.offer_start_s <= time_s) & (time_s < workload.offer_end_s)
+        self.can_serve = self._is_eligible & self.active  # Shape (classes, offers).
+        values = self.rates * workload.offer_value
+        self.best_value = np.column_stack([values[:, row].max(axis=1, initial=0.0) for row in self.can_serve])
+
+
+@dataclass
+class Step:
+    """The checkouts in [start_s, end_s). Rates and active offers are constant within a step.
+
+    Attributes:
+        decision_count: Per store, the checkouts not served yet. The learner must bring it to 0.
+        online: Per store, whether it can reach the coordinator at `start_s`.
+        max_next_step_s: The learner may lower this to get a shorter next step.
+    """
+
+    start_s: float
+    end_s: float
+    decision_count: IntArray
+    active: BoolArray
+    online: BoolArray
+    customers: Customers
+    _workload: Workload
+    _rng: np.random.Generator
+    max_next_step_s: float = np.inf
+
+    def serve_offers(self, stores: IntArray, offers: IntArray, counts: IntArray) -> tuple[IntArray, IntArray]:
+        """Offer `offers[i]` to `counts[i]` customers of `stores[i]`. Return the counts served and redeemed.
+
+        A store may appear more than once. Ineligible customers are not served, and stay in `decision_count`.
+        """
+        customers = self.customers
+        can_serve = customers.can_serve[:, offers].T
+        eligible_class_count = can_serve.sum(axis=1)
+        served = self._rng.binomial(counts, eligible_class_count / can_serve.shape[1])
+        np.subtract.at(self.decision_count, stores, served)
+        if (self.decision_count[stores] < 0).any():
+            raise ValueError("counts exceeds a store's decision_count")
+        best_value = (customers.best_value[stores] * can_serve).sum(axis=1) / np.maximum(eligible_class_count, 1)
+        value = customers.rates[stores, offers] * self._workload.offer_value[offers]
+        np.add.at(customers.regret, stores, served * (best_value - value))
+        return served, draw_batch_redemptions(customers.streams, customers.rates, stores, offers, served)
+
+    def draw_reply_loss(self, stores: IntArray) -> BoolArray:
+        """Return, for one request from each of `stores`, whether its reply is lost."""
+        return self._rng.random(len(stores)) < self._workload.reply_loss[stores]
+
+
+class Learner(ABC):
+    """A policy for the whole chain."""
+
+    @abstractmethod
+    def run_step(self, step: Step) -> None:
+        """Serve all of `step.decision_count`."""
+
+    def get_statistics(self) -> dict[str, float]:
+        """Return figures to report beside the regret, such as the number of uploads."""
+        return {}
+
+
+LearnerFactory = Callable[[Campaign, Settings], Learner]
+
+
+@dataclass(frozen=True)
+class Result:
+    """Per store, the regret and the value of always showing the best offer; and their means over time."""
+
+    regret: FloatArray
+    best_value: FloatArray
+    curve_time_s: FloatArray
+    curve_regret_per_store: FloatArray
+    statistics: dict[str, float]
+
+
+def summarize_regret(regret: FloatArray, best_value: FloatArray) -> dict[str, float]:
+    """Return the figures of one entry of `learners`, from each store's regret and best attainable value."""
+
+    def compute_percent(stores: NDArray[np.intp]) -> float:
+        total = best_value[stores].sum()
+        return float(100 * regret[stores].sum() / total) if total > 0 else 0.0
+
+    order = np.argsort(-np.divide(regret, best_value, out=np.zeros(len(regret)), where=best_value > 0))
+    return {
+        "regret_per_store": float(regret.mean()),
+        "value_lost_percent": compute_percent(order),
+        "worst_decile_value_lost_percent": compute_percent(order[: -(-len(order) // 10)]),
+    }
+
+
+def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Settings) -> Result:
+    """Run one learner. Equal `settings` give every learner the same checkouts and the same outcome streams."""
+    traffic_rng, customer_rng, step_rng = np.random.default_rng(settings.seed).spawn(3)
+    offer_end_s = np.minimum(workload.offer_end_s, workload.duration_s)
+    campaign = Campaign(
+        workload.duration_s, workload.offer_value, workload.offer_start_s, offer_end_s, workload.segment
+    )
+    learner = create_learner(campaign, settings)
+    customers = Customers(workload, settings, customer_rng)
+    best_value = np.zeros(workload.store_count)
+    curve = [(0.0, 0.0)]
+    events_s = np.concatenate([[0.0, np.inf], workload.offer_start_s, workload.offer_end_s, workload.phase_start_s])
+    boundaries_s = np.unique(np.clip(events_s, 0.0, min(workload.duration_s, settings.end_s))).tolist()
+    max_step_s = settings.max_step_s
+    for start_s, period_end_s in itertools.pairwise(boundaries_s):
+        customers.start_period(start_s)
+        while start_s < period_end_s:
+            end_s = min(_choose_step_end(workload, start_s), start_s + max_step_s, period_end_s)
+            profile = workload.traffic_profile[:, int(start_s // HOUR_S) % workload.traffic_profile.shape[1]]
+            decisions_per_s = workload.peak_decisions_per_s * profile[workload.time_zone] * customers.active.any()
+            counts = traffic_rng.poisson(decisions_per_s * (end_s - start_s))
+            best_value += counts * customers.best_value.mean(axis=1)
+            online = _get_online_mask(workload, start_s)
+            step = Step(start_s, end_s, counts, customers.active, online, customers, workload, step_rng)
+            learner.run_step(step)
+            if step.decision_count.any():
+                raise RuntimeError(f"{type(learner).__name__} left checkouts unserved in the step at {start_s} s")
+            curve.append((end_s, float(customers.regret.mean())))
+            start_s, max_step_s = end_s, min(step.max_next_step_s, settings.max_step_s)
+    curve_time_s, curve_regret = np.array(curve).T
+    return Result(customers.regret, best_value, curve_time_s, curve_regret, learner.get_statistics())
+
+
+def _choose_step_end(workload: Workload, start_s: float) -> float:
+    """Steps are short after an offer starts, when knowledge changes quickly, and end on the hour.
+
+    They are not shortened after a phase starts, which would tell the learner about it.
+    """
+    min_step_s = np.clip(MIN_STEP_DECISIONS / max(workload.peak_decisions_per_s.mean(), 1e-9), *MIN_STEP_RANGE_S)
+    offer_age_s = start_s - workload.offer_start_s[workload.offer_start_s <= start_s].max(initial=0.0)
+    step_s = max(min_step_s, min(0.1 * start_s, 0.2 * offer_age_s))
+    return float(min(start_s + step_s, (start_s // HOUR_S + 1) * HOUR_S))
+
+
+def _get_online_mask(workload: Workload, time_s: float) -> BoolArray:
+    start_s, end_s = workload.coordinator_outages.T
+    online = np.full(workload.store_count, not ((start_s <= time_s) & (time_s < end_s)).any())
+    stores, start_s, end_s = workload.outages.T
+    online[stores[(start_s <= time_s) & (time_s < end_s)].astype(int)] = False
+    return online

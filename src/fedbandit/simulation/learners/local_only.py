@@ -1,0 +1,15 @@
+"""`local-only`: the real store learner, never given a view."""
+
+from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.simulation.population import StorePopulation
+
+
+class LocalOnlyLearner(Learner):
+    def __init__(self, campaign: Campaign, settings: Settings) -> None:
+        self._population = StorePopulation(campaign, settings)
+
+    def run_step(self, step: Step) -> None:
+        self._population.run_private_decisions(step)
+
+
+create_learner = LocalOnlyLearner

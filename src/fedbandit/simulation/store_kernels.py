@@ -1,0 +1,129 @@
+"""The client's learning code, compiled with numba and looped over stores."""
+
+import hashlib
+import inspect
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning import index, posterior
+from fedbandit.learning import store_state as layout
+from fedbandit.learning.index import Tuning, compute_index
+from fedbandit.learning.posterior import is_refresh_due, refresh_posterior
+from fedbandit.learning.prior import FloatArray
+from fedbandit.simulation import outcomes
+from fedbandit.simulation.compilation import compile_kernel, register_callee
+from fedbandit.simulation.outcomes import IntArray, draw_redemptions
+
+for _module in (index, posterior):
+    for _, _function in inspect.getmembers(_module, inspect.isfunction):
+        if _function.__module__ == _module.__name__:
+            register_callee(_function)
+
+
+class StoreArrays(NamedTuple):
+    """The learning state of all stores. `priors[prior_slot[store]]` is a store's packed prior."""
+
+    tables: FloatArray
+    vectors: FloatArray
+    priors: FloatArray
+    prior_row_count: IntArray
+    prior_slot: IntArray
+    needs_refresh: NDArray[np.bool_]
+    learning_end_s: FloatArray
+    shown: IntArray
+    redeemed: IntArray
+
+
+class StepArrays(NamedTuple):
+    """One step's checkouts. Outcomes are applied at once unless `is_delayed`."""
+
+    start_s: float
+    end_s: float
+    is_delayed: bool
+    batch_growth: float
+    decision_count: IntArray
+    offer_value: FloatArray
+    can_serve: NDArray[np.bool_]
+    rates: FloatArray
+    best_value: FloatArray
+    streams: NDArray[np.void]
+    regret: FloatArray
+
+
+@register_callee
+def _compute_offer_index(table: FloatArray, offer: int, tuning: Tuning) -> float:
+    bound: float = compute_index(
+        table[layout.SUCCESSES, offer] + table[layout.NEW_REDEEMED, offer],
+        table[layout.TRIALS, offer] + table[layout.NEW_EXPOSURE, offer],
+        table[layout.PENDING, offer],
+        table[layout.HORIZON, offer],
+        tuning,
+    )
+    return bound
+
+
+@register_callee
+def _serve_customers(
+    state: StoreArrays, step: StepArrays, store: int, customer_class: int, count: int, tuning: Tuning
+) -> None:
+    """Serve `count` customers privately, in batches that each add at most `batch_growth` to a posterior's size."""
+    table, value, can_serve = state.tables[store], step.offer_value, step.can_serve[customer_class]
+    indexes = np.empty(len(value))
+    for offer in range(len(value)):
+        indexes[offer] = (value[offer] * _compute_offer_index(table, offer, tuning) + 1.0) * can_serve[offer]
+    while count > 0:
+        offer, best_index = 0, 0.0
+        for candidate in range(len(value)):
+            if indexes[candidate] > best_index:
+                offer, best_index = candidate, indexes[candidate]
+        if best_index == 0.0:
+            return
+        size = table[layout.TRIALS, offer] + table[layout.NEW_EXPOSURE, offer] + table[layout.PENDING, offer]
+        batch_size = min(count, max(1, int(step.batch_growth * size)))
+        rate = step.rates[store, offer]
+        redeemed = draw_redemptions(step.streams[store, offer], batch_size, rate)
+        count -= batch_size
+        step.regret[store] += batch_size * (step.best_value[store, customer_class] - value[offer] * rate)
+        state.shown[store, offer] += batch_size
+        state.redeemed[store, offer] += redeemed
+        if step.is_delayed:
+            table[layout.PENDING, offer] += batch_size
+        else:
+            table[layout.NEW_EXPOSURE, offer] += batch_size
+            table[layout.NEW_REDEEMED, offer] += redeemed
+        indexes[offer] = value[offer] * _compute_offer_index(table, offer, tuning) + 1.0
+
+
+def _compile_decision_loop(source_hash: str) -> Callable[[StoreArrays, StepArrays, int, int, Tuning], None]:
+    """numba's cache key covers closure variables but not callees in other files, hence `source_hash`."""
+
+    @compile_kernel
+    def run_decisions(state: StoreArrays, step: StepArrays, first_store: int, end_store: int, tuning: Tuning) -> None:
+        assert len(source_hash) > 0
+        class_count = len(step.can_serve)
+        for store in range(first_store, end_store):
+            total = step.decision_count[store]
+            vector, slot = state.vectors[store], state.prior_slot[store]
+            served = 0
+            while served < total:
+                now_s = step.start_s + (step.end_s - step.start_s) * served / total
+                if state.needs_refresh[store] or is_refresh_due(vector, now_s):
+                    prior = state.priors[slot, : state.prior_row_count[slot]]
+                    refresh_posterior(state.tables[store], vector, prior, state.learning_end_s, now_s, tuning)
+                    state.needs_refresh[store] = False
+                count = min(total - served, posterior.count_decisions_until_refresh(vector))
+                rotation = int(vector[layout.DECISION_COUNT] + vector[layout.NEW_DECISION_COUNT])
+                for position in range(min(class_count, count)):
+                    share = (count + class_count - 1 - position) // class_count
+                    _serve_customers(state, step, store, (position + rotation) % class_count, share, tuning)
+                vector[layout.NEW_DECISION_COUNT] += count
+                served += count
+
+    return run_decisions
+
+
+_SOURCE = "".join(inspect.getsource(module) for module in (index, posterior, layout, outcomes))
+run_decisions = _compile_decision_loop(hashlib.sha256(_SOURCE.encode()).hexdigest())
