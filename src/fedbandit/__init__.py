@@ -1,1 +1,26 @@
 """Federated, differentially private coupon selection for a chain of stores."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from fedbandit.client.decider import Decision
+    from fedbandit.client.open_decisions import OutcomeResult
+    from fedbandit.client.status import StoreStatus
+    from fedbandit.client.store_client import StoreClient
+
+__all__ = ["Decision", "OutcomeResult", "StoreClient", "StoreStatus"]
+
+_MODULE_NAMES = {
+    "Decision": "decider",
+    "OutcomeResult": "open_decisions",
+    "StoreClient": "store_client",
+    "StoreStatus": "status",
+}
+
+
+def __getattr__(name: str) -> object:
+    """Import the client on first use, so that a replica or a terminal does not load OpenDP."""
+    if name not in _MODULE_NAMES:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(f"fedbandit.client.{_MODULE_NAMES[name]}"), name)

@@ -1,0 +1,148 @@
+"""The state directory: one SQLite file of checksummed records, owned by one process.
+
+Invariant: a commit is atomic, and a durable commit survives power loss together with every earlier commit.
+"""
+
+import fcntl
+import os
+import sqlite3
+import zlib
+from collections.abc import Iterable
+from contextlib import closing, suppress
+from pathlib import Path
+
+from fedbandit.client.records import Records, Table
+from fedbandit.protocol.errors import ConfigurationError, FedbanditError
+
+FORMAT_VERSION = 1
+FILE_NAME = "store.sqlite3"
+
+# A store writes a few small rows each second. Small pages and a short log bound its disk traffic and page cache.
+_WRITER_PRAGMAS = (
+    "page_size = 1024",
+    "journal_mode = WAL",
+    "wal_autocheckpoint = 256",
+    "journal_size_limit = 524288",
+    "cache_size = 32",
+    "secure_delete = ON",
+)
+
+
+class StorageError(FedbanditError):
+    """The state cannot be read or written."""
+
+
+class Database:
+    def __init__(self, directory: Path) -> None:
+        """Lock `directory`. The lock needs no disk space, and ends with the process."""
+        self._path = directory / FILE_NAME
+        self._connection: sqlite3.Connection | None = None
+        self._is_durable: bool | None = None
+        self._lock_descriptor: int | None = None
+        with suppress(OSError):  # On a full disk, `commit_records` creates the directory later.
+            self._lock_directory()
+        self._was_locked_at_start = self._lock_descriptor is not None
+
+    def load_records(self) -> Records:
+        if not os.path.lexists(self._path):
+            return Records()
+        # Exclusive mode needs no shared-memory file, so it also works on a full disk.
+        return read_records(self._path, Table, "PRAGMA locking_mode = EXCLUSIVE")
+
+    def commit_records(self, records: Records, *, is_durable: bool) -> None:
+        try:
+            connection = self._connection or self._connect()
+            if is_durable != self._is_durable:
+                connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
+                self._is_durable = is_durable
+            with connection:
+                for table, rows in records.tables.items():
+                    _write_rows(connection, table, rows)
+        except (sqlite3.Error, OSError) as error:
+            self._disconnect()
+            raise StorageError(f"cannot write {self._path}: {error}") from error
+
+    def close(self) -> None:
+        self._disconnect()
+        if self._lock_descriptor is not None:
+            os.close(self._lock_descriptor)
+            self._lock_descriptor = None
+
+    def _lock_directory(self) -> None:
+        directory = self._path.parent
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(descriptor)
+            raise ConfigurationError(f"the state directory {directory} is in use by another StoreClient") from None
+        self._lock_descriptor = descriptor
+
+    def _connect(self) -> sqlite3.Connection:
+        if not self._was_locked_at_start:
+            if self._path.exists():
+                raise OSError("the state directory was not locked when the store started; restart the store")
+            if self._lock_descriptor is None:
+                self._lock_directory()
+            self._was_locked_at_start = True
+        if not self._path.exists():
+            self._path.touch(mode=0o600)
+        self._connection = connection = sqlite3.connect(self._path, check_same_thread=False)
+        for pragma in _WRITER_PRAGMAS:
+            connection.execute(f"PRAGMA {pragma}")
+        if _read_format_version(connection) == 0:
+            columns = "id INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, body BLOB NOT NULL"
+            tables = "".join(f"CREATE TABLE {table} ({columns});" for table in Table)
+            connection.executescript(f"BEGIN; {tables} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+        return connection
+
+    def _disconnect(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+        self._connection = self._is_durable = None
+
+
+def read_records(path: Path, tables: Iterable[Table], pragma: str = "PRAGMA query_only = ON") -> Records:
+    """Return a consistent snapshot of `tables`, or raise `StorageError` if the file is missing or damaged."""
+    records = Records()
+    try:
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as connection:
+            connection.execute(pragma)
+            connection.execute("BEGIN")
+            version = _read_format_version(connection)
+            if version == 0:
+                return records
+            if version != FORMAT_VERSION:
+                raise StorageError(f"{path} has format version {version}, and only {FORMAT_VERSION} is supported")
+            (verdict,) = connection.execute("PRAGMA quick_check(1)").fetchone()
+            if verdict != "ok":
+                raise StorageError(f"{path} is damaged: {verdict}")
+            for table in tables:
+                for row_id, checksum, body in connection.execute(f"SELECT id, checksum, body FROM {table}"):
+                    if not isinstance(body, bytes) or _compute_checksum(row_id, body) != checksum:
+                        raise StorageError(f"{path} is damaged: row {row_id} of {table} has a wrong checksum")
+                    records.tables[table][row_id] = body
+    except (sqlite3.Error, UnicodeDecodeError) as error:
+        raise StorageError(f"cannot read {path}: {error}") from error
+    return records
+
+
+def _read_format_version(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("PRAGMA user_version").fetchone()[0])
+
+
+def _compute_checksum(row_id: int, body: bytes) -> int:
+    return zlib.crc32(body, row_id % 2**32)
+
+
+def _write_rows(connection: sqlite3.Connection, table: Table, rows: dict[int, bytes | None]) -> None:
+    for row_id, body in rows.items():
+        if body is None:
+            connection.execute(f"DELETE FROM {table} WHERE id = ?", (row_id,))
+        else:
+            connection.execute(
+                f"INSERT INTO {table} VALUES (?, ?, ?)"
+                " ON CONFLICT (id) DO UPDATE SET checksum = excluded.checksum, body = excluded.body",
+                (row_id, _compute_checksum(row_id, body), body),
+            )

@@ -1,0 +1,228 @@
+"""The decision path: everything that `select_offer` and `record_outcome` touch, under one lock and without I/O.
+
+Invariant: the planner is asked once per checkout, before eligibility and the customer key are looked at, and is
+told nothing but public information.
+"""
+
+import math
+import threading
+from collections.abc import Collection
+
+import msgspec
+
+from fedbandit.client.decision_log import DecisionLog
+from fedbandit.client.open_decisions import OpenDecisions, OutcomeResult
+from fedbandit.client.records import Records, Section
+from fedbandit.client.shared_decisions import SharedDecision, SharedDecisions
+from fedbandit.client.timeline import Timeline
+from fedbandit.client.traffic import Traffic
+from fedbandit.client.views import DecodedView
+from fedbandit.learning import store_learner
+from fedbandit.learning.store_learner import StoreLearner
+from fedbandit.learning.store_planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.view import ViewVersion
+
+MIN_OUTCOME_WINDOW_REAL_S = 0.1
+"""Gives an immediate outcome the time to be reported when an offer's window is 0."""
+LEARNER_SAVE_INTERVAL_REAL_S = 60.0
+
+
+class Decision(msgspec.Struct, frozen=True, gc=False):
+    """`decision_id` and `offer_id` are None if no offer is eligible, and the other two before the first view."""
+
+    decision_id: str | None
+    offer_id: str | None
+    view_version: ViewVersion | None
+    view_age_s: float | None
+
+
+class Decider:
+    """Thread-safe. `now_s` is elapsed time."""
+
+    def __init__(
+        self,
+        *,
+        catalogue: Catalogue,
+        view: DecodedView | None,
+        planner: StorePlanner,
+        timeline: Timeline,
+        saved: Records,
+        decision_log: DecisionLog | None,
+    ) -> None:
+        self._lock = threading.Lock()
+        self._planner = planner
+        self._timeline = timeline
+        self._decision_log = decision_log
+        self._initial_catalogue = catalogue
+        self._blocked_offer_ids: frozenset[str] = frozenset()
+        self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
+        self._next_learner_save_s = -math.inf
+        self._saved_plan = b""
+        learner_state = saved.decode_section(Section.LEARNER, bytes)
+        self._learner = StoreLearner.load(learner_state) if learner_state else StoreLearner(timeline.get_campaign_s())
+        self.traffic = saved.decode_section(Section.TRAFFIC, Traffic) or Traffic()
+        self._saved_checkout_count = self.traffic.checkout_count
+        self.view = view
+        self._apply_offers()
+        self._open = OpenDecisions(self._learner, saved)
+        self._shared = SharedDecisions(saved)
+
+    @property
+    def unreleased_count(self) -> int:
+        return len(self._shared)
+
+    def select_offer(self, eligible_offer_ids: Collection[str] | None, customer_key: str | None) -> Decision:
+        with self._lock:
+            now_s = self._timeline.get_elapsed_s()
+            campaign_s = now_s + self._timeline.campaign_offset_s
+            if not self._active_since_s <= campaign_s < self._active_until_s:
+                self._update_active_offers(campaign_s)
+            self.traffic.checkout_count += 1
+            shared, offer_id = None, self._planner.select_shared_offer()
+            if offer_id in self._windows_s and offer_id is not None and not self._shared.is_full:
+                key_hash = None if customer_key is None else self._shared.hash_key(customer_key)
+                shared = SharedDecision(offer_id, campaign_s, now_s + self._windows_s[offer_id], key_hash, None)
+                is_eligible = eligible_offer_ids is None or offer_id in eligible_offer_ids
+                is_shared = is_eligible and not self._shared.is_key_consumed(key_hash)
+            else:
+                is_shared = False
+            if not is_shared:
+                offer_id = self._learner.select_offer(eligible_offer_ids)
+            decision_id = None
+            if offer_id is not None:
+                decision_id = self._open.add_decision(offer_id, now_s, self._windows_s[offer_id])
+            if shared is not None:
+                shared.decision_id = decision_id if is_shared else None
+                self._shared.add_decision(shared)
+                self.traffic.shared_decision_count += 1
+            if self._decision_log is not None:
+                self._decision_log.add_decision(campaign_s, decision_id, offer_id, is_shared)
+            view = self.view
+            if view is None:
+                return Decision(decision_id, offer_id, None, None)
+            return Decision(decision_id, offer_id, view.version, now_s - view.confirmed_s)
+
+    def record_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
+        with self._lock:
+            # Eviction depends on how many checkouts had an eligible offer, so a shared outcome does not rely on it.
+            if decision_id in self._shared.awaiting_indexes:
+                self._shared.record_outcome(decision_id, redeemed, self._timeline.get_elapsed_s())
+            result = self._open.record_outcome(decision_id, redeemed)
+            if self._decision_log is not None and result is OutcomeResult.RECORDED:
+                self._decision_log.add_outcome(self._timeline.get_campaign_s(), decision_id, redeemed)
+            return result
+
+    def import_decision(self, prefix: str, index: int, offer_id: str) -> None:
+        with self._lock:
+            window_s = self._windows_s.get(offer_id, 0.0)
+            self._open.import_decision(prefix, index, offer_id, self._timeline.get_elapsed_s(), window_s)
+
+    def get_ranking(self) -> list[Offer]:
+        with self._lock:
+            self._update_active_offers(self._timeline.get_campaign_s())
+            return [self._offers[offer_id] for offer_id in self._learner.get_ranking()]
+
+    def set_view(self, view: DecodedView) -> None:
+        with self._lock:
+            self.view = view
+            self._apply_offers()
+
+    def set_blocked_offers(self, offer_ids: frozenset[str]) -> None:
+        with self._lock:
+            self._blocked_offer_ids = offer_ids
+            self._apply_offers()
+
+    def draw_download_delay_s(self) -> float:
+        with self._lock:
+            return self._planner.draw_download_delay_s()
+
+    def advance_plan(
+        self, now_s: float, budget_left: int, earliest_seal_s: float
+    ) -> tuple[Seal, list[SharedDecision]] | None:
+        """Return the planner's order to seal, with every unreleased shared decision. None of them is kept."""
+        with self._lock:
+            offset_s = self._timeline.campaign_offset_s
+            status = SharingStatus(
+                now_s=now_s + offset_s,
+                shared_counts=dict(self._shared.decision_counts),
+                is_mature=self._shared.maturity_s <= now_s,
+                budget_left=budget_left,
+                earliest_seal_s=earliest_seal_s + offset_s,
+                view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s,
+            )
+            action = self._planner.advance(status)
+            if action is None:
+                return None
+            decisions = self._shared.take_decisions()
+            return None if isinstance(action, Discard) else (action, decisions)
+
+    def discard_evidence(self) -> None:
+        """Make every unreleased shared decision local-only."""
+        with self._lock:
+            self._shared.take_decisions()
+            self._planner.cancel_plan()
+
+    def save_state(self, unsaved: Records) -> None:
+        """Close outcome windows, and add a consistent snapshot of what has changed to `unsaved`."""
+        with self._lock:
+            now_s = self._timeline.get_elapsed_s()
+            self._open.close_windows(now_s)
+            self._advance_learner(now_s + self._timeline.campaign_offset_s)
+            is_learner_due = now_s >= self._next_learner_save_s and self._open.has_unlearned_changes
+            if self._open.evict_blocks(now_s, unsaved) or is_learner_due:
+                unsaved.put_section(Section.LEARNER, self._learner.dump())
+                self._open.mark_learner_saved()
+                self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * self._timeline.clock.scale
+            self._open.save_state(now_s, unsaved)
+            self._shared.save_state(unsaved)
+            self.traffic.update_rate(now_s)
+            if self.traffic.checkout_count != self._saved_checkout_count:
+                unsaved.put_section(Section.TRAFFIC, self.traffic)
+                self._saved_checkout_count = self.traffic.checkout_count
+            if (plan := self._planner.dump()) != self._saved_plan:
+                unsaved.put_section(Section.PLAN, plan)
+                self._saved_plan = plan
+
+    def _apply_offers(self) -> None:
+        catalogue = self._initial_catalogue if self.view is None else self.view.catalogue
+        if self._blocked_offer_ids:
+            offers = tuple(
+                msgspec.structs.replace(offer, is_paused=True) if offer.offer_id in self._blocked_offer_ids else offer
+                for offer in catalogue.offers
+            )
+            catalogue = msgspec.structs.replace(catalogue, offers=offers)
+        model = None if self.view is None else self.view.model
+        prior = None if model is None else model.get_prior([offer.number for offer in catalogue.offers])
+        campaign_s = self._timeline.get_campaign_s()
+        self._offers = {offer.offer_id: offer for offer in catalogue.offers}
+        self._learner.set_offers([_convert_offer(offer) for offer in catalogue.offers], campaign_s, prior)
+        if model is not None:
+            self._planner.set_model(model, catalogue)
+        self._update_active_offers(campaign_s)
+
+    def _advance_learner(self, campaign_s: float) -> None:
+        if self._active_since_s <= campaign_s < self._active_until_s:
+            self._learner.advance(campaign_s)
+        else:
+            self._update_active_offers(campaign_s)
+
+    def _update_active_offers(self, campaign_s: float) -> None:
+        """Make the learner and `_windows_s` agree on the offers that are active at `campaign_s`."""
+        offers = self._offers.values()
+        self._learner.advance(campaign_s)
+        self._windows_s = {
+            offer.offer_id: max(offer.outcome_window_s, self._min_window_s)
+            for offer in offers
+            if offer.is_active(campaign_s)
+        }
+        changes_s = [time_s for offer in offers for time_s in (offer.start_s, offer.end_s) if time_s is not None]
+        self._active_since_s = max((time_s for time_s in changes_s if time_s <= campaign_s), default=-math.inf)
+        self._active_until_s = min((time_s for time_s in changes_s if time_s > campaign_s), default=math.inf)
+
+
+def _convert_offer(offer: Offer) -> store_learner.Offer:
+    """A paused offer stays in the learner, so that its evidence is kept."""
+    start_s = math.inf if offer.is_paused else offer.start_s
+    end_s = math.inf if offer.end_s is None else offer.end_s
+    return store_learner.Offer(offer.offer_id, offer.value, start_s, end_s, offer.outcome_window_s)

@@ -1,0 +1,242 @@
+"""One step of a store's background work: persist, plan, seal, and exchange one request with the coordinator.
+
+Invariants:
+- No request is sent and no view is used while the commit of a seal or of an earlier reply is outstanding.
+- Each commit holds a snapshot of the whole state, so a shared decision leaves the unreleased set in the transaction
+  that seals it. Commit times depend on no outcome, so neither does the set of decisions that survives a crash.
+"""
+
+import math
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fedbandit.client.accountant import Accountant
+from fedbandit.client.blocklist import Blocklist
+from fedbandit.client.database import Database, StorageError
+from fedbandit.client.decider import Decider
+from fedbandit.client.decision_log import DecisionLog
+from fedbandit.client.failover import Failover
+from fedbandit.client.records import Records, Section
+from fedbandit.client.sealing import build_increment, compute_send_delay_real_s
+from fedbandit.client.shared_decisions import SharedDecision, tally_evidence
+from fedbandit.client.status import StoreStatus
+from fedbandit.client.synchronizer import Synchronizer
+from fedbandit.client.timeline import Timeline
+from fedbandit.client.transport import Transport, TransportError
+from fedbandit.client.uploader import Uploader
+from fedbandit.client.views import load_view
+from fedbandit.learning.store_planner import Seal, StorePlanner
+from fedbandit.privacy.budget import convert_to_epsilon
+from fedbandit.privacy.noise import Sampler
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.store_config import StoreConfig
+
+PERSIST_INTERVAL_REAL_S = 0.9
+IDLE_COMMIT_INTERVAL_REAL_S = 60.0
+PLAN_INTERVAL_S = 20.0
+MIN_PLAN_INTERVAL_REAL_S = 0.1
+KEEP_ALIVE_REAL_S = 0.2
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Dependencies:
+    clock: Clock
+    transport: Transport
+    sampler: Sampler
+    random_source: random.Random
+    create_planner: Callable[[bytes | None], StorePlanner]
+    """Takes the planner's saved state, if there is one."""
+    uploader_class: type[Uploader]
+    blocklist: Blocklist
+    decision_log: DecisionLog | None
+
+
+class Engine:
+    """Only `decider` and `get_status` may be used from other threads. Times are elapsed times."""
+
+    def __init__(
+        self, config: StoreConfig, dependencies: Dependencies, saved: Records, database: Database | StorageError
+    ) -> None:
+        """`database` is the error if the saved state is unreadable. Nothing is then written or released."""
+        saved_store_id = saved.decode_section(Section.STORE_ID, str)
+        if saved_store_id not in (None, config.store_id):
+            raise ConfigurationError(
+                f"the state directory belongs to store {saved_store_id!r}, not {config.store_id!r}"
+            )
+        self._config = config
+        self._dependencies = dependencies
+        self._clock = clock = dependencies.clock
+        self._database = None if isinstance(database, StorageError) else database
+        self._storage_error = f"{database}; no increment is released" if self._database is None else None
+        self._unsaved = Records()
+        self._unsaved.put_section(Section.STORE_ID, config.store_id)
+        self._is_durable_commit_due = False
+        self._timeline = Timeline(clock, saved)
+        self._next_persist_s = self._next_idle_commit_s = self._timeline.get_elapsed_s()
+        self._accountant = Accountant(config.privacy, saved, self._unsaved)
+        self._uploader = dependencies.uploader_class(config, self._accountant, saved, self._unsaved)
+        view = load_view(saved)
+        self.decider = Decider(
+            catalogue=config.catalogue,
+            view=view,
+            planner=dependencies.create_planner(saved.decode_section(Section.PLAN, bytes)),
+            timeline=self._timeline,
+            saved=saved,
+            decision_log=dependencies.decision_log,
+        )
+        self.synchronizer = Synchronizer(
+            config.store_id,
+            uploader=self._uploader,
+            accountant=self._accountant,
+            failover=Failover(config.replica_urls, dependencies.random_source, clock.scale),
+            timeline=self._timeline,
+            view=view,
+            unsaved=self._unsaved,
+            discard_evidence=self.decider.discard_evidence,
+        )
+        self._reload_blocklist()
+
+    def run_step(self, on_wait: Callable[[], None]) -> float:
+        """Do the work that is due, and return the campaign seconds until the next step."""
+        now_s = self._timeline.get_elapsed_s()
+        if self._get_next_request_s() <= now_s:
+            self._exchange_request(now_s, on_wait)
+        self._advance_plan()
+        self.persist_if_due()
+        now_s = self._timeline.get_elapsed_s()
+        request_delay_s = self._get_next_request_s() - now_s
+        if self._clock.to_real_s(request_delay_s) > KEEP_ALIVE_REAL_S:
+            self._dependencies.transport.close()
+        delay_s = min(request_delay_s, self._next_persist_s - now_s)
+        if self.decider.unreleased_count and self._get_earliest_seal_s() <= now_s:
+            delay_s = min(delay_s, max(PLAN_INTERVAL_S, MIN_PLAN_INTERVAL_REAL_S * self._clock.scale))
+        return max(0.0, delay_s)
+
+    def persist_if_due(self) -> None:
+        now_s = self._timeline.get_elapsed_s()
+        if now_s < self._next_persist_s:
+            return
+        self._next_persist_s = _find_next_slot_s(
+            self._next_persist_s, PERSIST_INTERVAL_REAL_S * self._clock.scale, now_s
+        )
+        self._timeline.follow_wall_clock()
+        self._accountant.renew_budget(self._timeline.get_proven_s())
+        self._reload_blocklist()
+        self.commit_state(is_durable=False)
+
+    def commit_state(self, *, is_durable: bool) -> None:
+        self._is_durable_commit_due |= is_durable
+        self.decider.save_state(self._unsaved)
+        if self._dependencies.decision_log is not None:
+            self._dependencies.decision_log.write_events()
+        now_s = self._timeline.get_elapsed_s()
+        if not (self._unsaved.tables or self._is_durable_commit_due or now_s >= self._next_idle_commit_s):
+            return
+        self._timeline.save_state(self._unsaved)
+        if self._database is not None:
+            try:
+                self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
+            except StorageError as error:
+                self._storage_error = f"{error}; no increment is released until a write succeeds"
+                return
+            self._storage_error = None
+        self._unsaved.tables.clear()
+        self._is_durable_commit_due = False
+        self._next_idle_commit_s = now_s + IDLE_COMMIT_INTERVAL_REAL_S * self._clock.scale
+        view = self.synchronizer.view
+        if view is not None and view is not self.decider.view:
+            self.decider.set_view(view)
+            delay_s = max(self.decider.draw_download_delay_s(), self._config.min_download_interval_s)
+            self.synchronizer.next_download_s = view.confirmed_s + delay_s
+
+    def get_status(self) -> StoreStatus:
+        accountant, view, pending = self._accountant, self.decider.view, self._uploader.pending
+        delta, decision_log = self._config.privacy.delta, self._dependencies.decision_log
+        errors = (
+            self._storage_error,
+            self.synchronizer.last_error,
+            self._dependencies.blocklist.error,
+            None if decision_log is None else decision_log.error,
+        )
+        return StoreStatus(
+            store_id=self._config.store_id,
+            view_version=None if view is None else view.version,
+            view_age_s=None if view is None else self._timeline.get_elapsed_s() - view.confirmed_s,
+            epsilon_spent=convert_to_epsilon(accountant.period_cost, delta),
+            epsilon_limit=convert_to_epsilon(accountant.period_limit, delta),
+            lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost, delta),
+            delta=delta,
+            lifetime_cost=accountant.lifetime_cost,
+            period_cost=accountant.period_cost,
+            period_limit=accountant.period_limit,
+            remaining_cost=accountant.remaining_cost,
+            is_budget_exhausted=accountant.remaining_cost == 0,
+            pending_sequence=None if pending is None else pending.sequence,
+            acknowledged_sequence=self._uploader.acknowledged_sequence,
+            decision_count=self.decider.traffic.checkout_count,
+            shared_decision_count=self.decider.traffic.shared_decision_count,
+            unreleased_decision_count=self.decider.unreleased_count,
+            last_error="; ".join(filter(None, errors)) or None,
+            storage_error=self._storage_error,
+        )
+
+    def _get_next_request_s(self) -> float:
+        is_write_failing = self._database is not None and self._storage_error is not None
+        return math.inf if self._is_durable_commit_due or is_write_failing else self.synchronizer.next_request_s
+
+    def _get_earliest_seal_s(self) -> float:
+        can_release = self.synchronizer.is_online and self._storage_error is None
+        return self._uploader.next_seal_s if can_release else math.inf
+
+    def _exchange_request(self, now_s: float, on_wait: Callable[[], None]) -> None:
+        request, transport = self.synchronizer.build_request(now_s), self._dependencies.transport
+        try:
+            status, body = transport.post(request.replica_url, request.path, request.body, request.timeout_s, on_wait)
+        except TransportError as error:
+            self.synchronizer.handle_failure(request, str(error), self._timeline.get_elapsed_s())
+            return
+        self.synchronizer.handle_reply(request, status, body, self._timeline.get_elapsed_s())
+        if self._unsaved.tables:
+            self.commit_state(is_durable=True)
+
+    def _advance_plan(self) -> None:
+        now_s = self._timeline.get_elapsed_s()
+        budget_left = 0 if self._database is None else self._accountant.remaining_cost
+        earliest_seal_s = self._get_earliest_seal_s()
+        order = self.decider.advance_plan(now_s, budget_left, earliest_seal_s)
+        if order is None:
+            return
+        seal, decisions = order
+        if now_s >= earliest_seal_s and seal.count_cost + seal.sum_cost <= budget_left:
+            self._seal_increment(seal, decisions, now_s)
+
+    def _seal_increment(self, seal: Seal, decisions: list[SharedDecision], now_s: float) -> None:
+        send_delay_s = compute_send_delay_real_s(seal) * self._clock.scale
+        evidence = tally_evidence(decisions, seal.offer_ids, now_s)
+        if evidence is None:
+            return
+        increment = build_increment(
+            evidence,
+            seal,
+            store_id=self._config.store_id,
+            sequence=self._uploader.next_sequence,
+            checkouts_per_day=self.decider.traffic.checkouts_per_day,
+            sampler=self._dependencies.sampler,
+            random_source=self._dependencies.random_source,
+        )
+        self._is_durable_commit_due = True
+        self._uploader.seal_increment(increment, self._timeline.get_campaign_s())
+        self.commit_state(is_durable=True)
+        self.synchronizer.schedule_send(_find_next_slot_s(now_s, send_delay_s, self._timeline.get_elapsed_s()))
+
+    def _reload_blocklist(self) -> None:
+        if self._dependencies.blocklist.reload_file():
+            self.decider.set_blocked_offers(self._dependencies.blocklist.offer_ids)
+
+
+def _find_next_slot_s(origin_s: float, interval_s: float, now_s: float) -> float:
+    """Return the first time after `now_s` on a fixed grid, so that the duration of earlier work does not shift it."""
+    slot_s = origin_s + interval_s * (math.floor((now_s - origin_s) / interval_s) + 1)
+    return slot_s if slot_s > now_s else slot_s + interval_s

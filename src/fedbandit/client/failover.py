@@ -1,0 +1,55 @@
+"""Which replica to ask, how long to wait for it, and when to try again. Times are in real seconds."""
+
+import random
+from collections.abc import Sequence
+
+MIN_TIMEOUT_S = 1.0
+MAX_TIMEOUT_S = 30.0
+FIRST_BACKOFF_S = 0.05
+SHORT_OUTAGE_BACKOFF_S = 4.0
+LONG_OUTAGE_BACKOFF_CAMPAIGN_S = 600.0
+BACKOFF_PER_OUTAGE_S = 1 / 16
+"""The backoff limit grows with the outage, so that a day of refusals fits in the store's daily traffic."""
+_MAX_DOUBLING_COUNT = 20
+
+
+class Failover:
+    def __init__(self, replica_urls: Sequence[str], random_source: random.Random, clock_scale: float) -> None:
+        self._replica_urls = random_source.sample(replica_urls, len(replica_urls))
+        self._random_source = random_source
+        self._max_backoff_s = LONG_OUTAGE_BACKOFF_CAMPAIGN_S / clock_scale
+        self._base_timeout_s = MIN_TIMEOUT_S
+        self._slow_failure_count = 0
+        self._outage_s = 0.0
+        self.failure_count = 0
+
+    @property
+    def replica_url(self) -> str:
+        return self._replica_urls[0]
+
+    @property
+    def timeout_s(self) -> float:
+        """Follows the link's speed, and doubles with each timeout after the first, which a frozen replica causes."""
+        doubling_count = min(max(0, self._slow_failure_count - 1), _MAX_DOUBLING_COUNT)
+        return min(MAX_TIMEOUT_S, self._base_timeout_s * 2.0**doubling_count)
+
+    def record_success(self, duration_s: float) -> None:
+        self._base_timeout_s = max(MIN_TIMEOUT_S, 2 * duration_s, 0.7 * self._base_timeout_s)
+        self.reset_backoff()
+
+    def record_failure(self, duration_s: float, retry_after_s: float) -> float:
+        """Move to the next replica, and return the delay before the next attempt, with full jitter."""
+        self._slow_failure_count += duration_s >= self.timeout_s
+        self._replica_urls.append(self._replica_urls.pop(0))
+        limit_s = max(SHORT_OUTAGE_BACKOFF_S, min(self._max_backoff_s, self._outage_s * BACKOFF_PER_OUTAGE_S))
+        limit_s = min(limit_s, FIRST_BACKOFF_S * 2 ** min(self.failure_count, _MAX_DOUBLING_COUNT))
+        delay_s = self._random_source.uniform(0, limit_s)
+        if self.failure_count + 1 >= len(self._replica_urls):  # Retry-After speaks for one replica only.
+            delay_s += retry_after_s * self._random_source.uniform(1, 1.5)
+        self.failure_count += 1
+        self._outage_s += duration_s + delay_s
+        return delay_s
+
+    def reset_backoff(self) -> None:
+        self.failure_count = self._slow_failure_count = 0
+        self._outage_s = 0.0

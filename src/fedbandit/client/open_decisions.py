@@ -1,0 +1,215 @@
+"""Decisions that can still take an outcome, at 6 bytes each, and the path from them to the local learner.
+
+Invariants:
+- The learner takes each decision and its first outcome once, also across a crash. It is saved less often than the
+  decisions, so a block keeps the states that the saved learner has seen, and a restart replays the difference.
+- Blocks are evicted by age and count, never by whether an outcome arrived.
+"""
+
+import enum
+import math
+import secrets
+import struct
+
+import msgspec
+
+from fedbandit.client.records import Records, Table
+from fedbandit.learning.prior import DAY_S
+from fedbandit.learning.store_learner import StoreLearner
+
+RETENTION_S = 35 * DAY_S
+MAX_OPEN_DECISION_COUNT = 3_000_000
+MAX_BLOCK_COUNT = 16_384
+BLOCK_DECISION_COUNT = 256
+"""A block is closed when it is saved with this many decisions or more, which bounds the size of the next write."""
+_MAX_BLOCK_OFFER_COUNT = 256
+_DEADLINE = struct.Struct("<f")
+_ABSENT, _PENDING, _EXPIRED, _NOT_REDEEMED, _REDEEMED = range(5)
+
+
+class OutcomeResult(enum.StrEnum):
+    RECORDED = "recorded"
+    DUPLICATE = "duplicate"
+    """The decision already has an outcome, which stays."""
+    UNKNOWN = "unknown"
+    """The ID was never issued, was evicted, or was issued in the last second before a crash."""
+
+
+class _Block(msgspec.Struct, array_like=True, gc=False):
+    """The decision with the ID "PREFIX-INDEX" is entry INDEX of the three byte arrays."""
+
+    row_id: int
+    prefix: str
+    start_s: float
+    offer_ids: list[str] = []
+    offer_indexes: bytearray = bytearray()
+    deadlines: bytearray = bytearray()
+    """The end of each outcome window, relative to `start_s`."""
+    states: bytearray = bytearray()
+    learned_states: bytes | None = None
+    """The states that the saved learner has seen, if they differ from `states`."""
+
+
+def create_prefix() -> str:
+    """Random, so that IDs stay unique after a restore of the state directory."""
+    return secrets.token_hex(8)
+
+
+class OpenDecisions:
+    """Not thread-safe. Times are elapsed times."""
+
+    def __init__(self, learner: StoreLearner, saved: Records) -> None:
+        self._learner = learner
+        self._blocks = {block.prefix: block for block in saved.decode_rows(Table.DECISION_BLOCKS, _Block)}
+        self._last_row_id = max((block.row_id for block in self._blocks.values()), default=0)
+        self._decision_count = sum(len(block.states) for block in self._blocks.values())
+        self._current: _Block | None = None
+        self._offer_indexes: dict[str, int] = {}
+        self._unsaved: dict[str, _Block] = {}
+        self._unlearned = {prefix: block for prefix, block in self._blocks.items() if block.learned_states is not None}
+        self._next_deadlines_s = {
+            prefix: -math.inf for prefix, block in self._blocks.items() if _PENDING in block.states
+        }
+        for block in self._unlearned.values():
+            self._replay_block(block)
+
+    @property
+    def has_unlearned_changes(self) -> bool:
+        return bool(self._unlearned)
+
+    def add_decision(self, offer_id: str, now_s: float, window_s: float) -> str:
+        """Return the new decision's ID."""
+        block, offer_index = self._current, self._offer_indexes.get(offer_id)
+        if block is None or offer_index is None:
+            block, offer_index = self._list_offer(offer_id, now_s)
+        if block.prefix not in self._unsaved:
+            self._mark_changed(block)
+        index = len(block.states)
+        block.offer_indexes.append(offer_index)
+        block.deadlines += _DEADLINE.pack(now_s - block.start_s + window_s)
+        block.states.append(_PENDING)
+        self._decision_count += 1
+        self._learner.add_decision(offer_id)
+        return f"{block.prefix}-{index}"
+
+    def import_decision(self, prefix: str, index: int, offer_id: str, now_s: float, window_s: float) -> None:
+        """Register a decision that a terminal made by itself. `index` is below `BLOCK_DECISION_COUNT`. Idempotent."""
+        block = self._blocks.get(prefix) or self._create_block(prefix, now_s)
+        if index < len(block.states) and block.states[index] != _ABSENT:
+            return
+        self._mark_changed(block)
+        added_count = max(0, index + 1 - len(block.states))
+        block.offer_indexes += bytes(added_count)
+        block.deadlines += bytes(added_count * _DEADLINE.size)
+        block.states += bytes(added_count)
+        self._decision_count += added_count
+        if offer_id not in block.offer_ids:
+            block.offer_ids.append(offer_id)
+        block.offer_indexes[index] = block.offer_ids.index(offer_id)
+        _DEADLINE.pack_into(block.deadlines, index * _DEADLINE.size, now_s - block.start_s + window_s)
+        block.states[index] = _PENDING
+        self._learner.add_decision(offer_id)
+
+    def record_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
+        prefix, _, index_text = decision_id.partition("-")
+        try:
+            block, index = self._blocks[prefix], int(index_text)
+            state = block.states[index]
+        except (LookupError, ValueError):
+            return OutcomeResult.UNKNOWN
+        if state == _ABSENT or index < 0 or str(index) != index_text:
+            return OutcomeResult.UNKNOWN
+        if state > _EXPIRED:
+            return OutcomeResult.DUPLICATE
+        if prefix not in self._unsaved:
+            self._mark_changed(block)
+        block.states[index] = new_state = _REDEEMED if redeemed else _NOT_REDEEMED
+        self._teach_learner(block.offer_ids[block.offer_indexes[index]], state, new_state)
+        return OutcomeResult.RECORDED
+
+    def close_windows(self, now_s: float) -> None:
+        """Count each pending decision whose outcome window has closed as not redeemed."""
+        due_prefixes = [prefix for prefix, deadline_s in self._next_deadlines_s.items() if deadline_s <= now_s]
+        for prefix in {*due_prefixes, *self._unsaved}:
+            self._expire_decisions(self._blocks[prefix], now_s)
+
+    def evict_blocks(self, now_s: float, unsaved: Records) -> bool:
+        """Return True if a block was evicted. The caller must then save the learner."""
+        block_count = len(self._blocks)
+        while self._blocks:
+            oldest = next(iter(self._blocks.values()))
+            is_full = len(self._blocks) > MAX_BLOCK_COUNT or self._decision_count > MAX_OPEN_DECISION_COUNT
+            if oldest is self._current or not (is_full or now_s - oldest.start_s > RETENTION_S + DAY_S):
+                break
+            self._expire_decisions(oldest, math.inf)
+            for blocks in (self._blocks, self._unsaved, self._unlearned):
+                blocks.pop(oldest.prefix, None)
+            self._decision_count -= len(oldest.states)
+            unsaved.delete_row(Table.DECISION_BLOCKS, oldest.row_id)
+        return len(self._blocks) < block_count
+
+    def mark_learner_saved(self) -> None:
+        for block in self._unlearned.values():
+            block.learned_states = None
+        self._unsaved |= self._unlearned
+        self._unlearned.clear()
+
+    def save_state(self, now_s: float, unsaved: Records) -> None:
+        for block in self._unsaved.values():
+            unsaved.put_row(Table.DECISION_BLOCKS, block.row_id, block)
+        self._unsaved.clear()
+        current = self._current
+        if current is not None and (len(current.states) >= BLOCK_DECISION_COUNT or now_s - current.start_s > DAY_S):
+            self._current = None
+
+    def _list_offer(self, offer_id: str, now_s: float) -> tuple[_Block, int]:
+        block = self._current
+        if block is None or len(block.offer_ids) == _MAX_BLOCK_OFFER_COUNT:
+            block = self._current = self._create_block(create_prefix(), now_s)
+            self._offer_indexes = {}
+        offer_index = self._offer_indexes[offer_id] = len(block.offer_ids)
+        block.offer_ids.append(offer_id)
+        return block, offer_index
+
+    def _create_block(self, prefix: str, now_s: float) -> _Block:
+        self._last_row_id += 1
+        block = self._blocks[prefix] = _Block(self._last_row_id, prefix, now_s)
+        return block
+
+    def _mark_changed(self, block: _Block) -> None:
+        """Call it before the change."""
+        self._unsaved[block.prefix] = self._unlearned[block.prefix] = block
+        if block.learned_states is None:
+            block.learned_states = bytes(block.states)
+
+    def _expire_decisions(self, block: _Block, now_s: float) -> None:
+        next_deadline_s, index = math.inf, -1
+        while (index := block.states.find(_PENDING, index + 1)) >= 0:
+            deadline_s = block.start_s + _DEADLINE.unpack_from(block.deadlines, index * _DEADLINE.size)[0]
+            if deadline_s > now_s:
+                next_deadline_s = min(next_deadline_s, deadline_s)
+                continue
+            self._mark_changed(block)
+            block.states[index] = _EXPIRED
+            self._teach_learner(block.offer_ids[block.offer_indexes[index]], _PENDING, _EXPIRED)
+        if next_deadline_s < math.inf:
+            self._next_deadlines_s[block.prefix] = next_deadline_s
+        else:
+            self._next_deadlines_s.pop(block.prefix, None)
+
+    def _replay_block(self, block: _Block) -> None:
+        old_states = (block.learned_states or b"").ljust(len(block.states), bytes([_ABSENT]))
+        for offer_index, old_state, state in zip(block.offer_indexes, old_states, block.states, strict=True):
+            if old_state == state:
+                continue
+            offer_id = block.offer_ids[offer_index]
+            if old_state == _ABSENT:
+                self._learner.add_decision(offer_id)
+            if state != _PENDING:
+                self._teach_learner(offer_id, max(old_state, _PENDING), state)
+
+    def _teach_learner(self, offer_id: str, old_state: int, state: int) -> None:
+        if old_state == _PENDING:
+            self._learner.add_outcome(offer_id, state == _REDEEMED)
+        elif state == _REDEEMED:
+            self._learner.add_late_redemption(offer_id)

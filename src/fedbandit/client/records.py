@@ -1,0 +1,59 @@
+"""The store's state as encoded records in memory. `Database` reads and writes them."""
+
+import enum
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import TypeVar
+
+from fedbandit.protocol.codec import decode_message, encode_message
+
+T = TypeVar("T")
+
+
+class Table(enum.StrEnum):
+    SECTIONS = "sections"
+    DECISION_BLOCKS = "decision_blocks"
+    SHARED_DECISIONS = "shared_decisions"
+    RELEASES = "releases"
+
+
+class Section(enum.IntEnum):
+    """The row IDs of `Table.SECTIONS`."""
+
+    STORE_ID = 1
+    TIME = 2
+    TRAFFIC = 3
+    LEARNER = 4
+    KEY_SECRET = 5
+    PLAN = 6
+    ACCOUNT = 7
+    UPLOADER = 8
+    VIEW = 9
+    CATALOGUE = 10
+    ESTIMATES = 11
+
+
+class Records:
+    """A set of rows: those that were loaded, or those that await a commit. None stands for a deletion."""
+
+    def __init__(self) -> None:
+        self.tables: defaultdict[Table, dict[int, bytes | None]] = defaultdict(dict)
+
+    def put_row(self, table: Table, row_id: int, record: object) -> None:
+        self.tables[table][int(row_id)] = encode_message(record)
+
+    def delete_row(self, table: Table, row_id: int) -> None:
+        self.tables[table][row_id] = None
+
+    def put_section(self, section: Section, record: object) -> None:
+        self.put_row(Table.SECTIONS, section, record)
+
+    def decode_rows(self, table: Table, record_type: type[T]) -> Iterator[T]:
+        """Yield the records in ascending order of row ID."""
+        for _, body in sorted(self.tables[table].items()):
+            if body is not None:
+                yield decode_message(body, record_type)
+
+    def decode_section(self, section: Section, record_type: type[T]) -> T | None:
+        body = self.tables[Table.SECTIONS].get(section)
+        return None if body is None else decode_message(body, record_type)

@@ -1,0 +1,224 @@
+"""The public client of one store."""
+
+import logging
+import os
+import random
+import threading
+from collections.abc import Collection
+from pathlib import Path
+from types import TracebackType
+from typing import Any, Self
+
+import numpy as np
+
+from fedbandit.client.blocklist import Blocklist
+from fedbandit.client.database import FILE_NAME, Database, StorageError
+from fedbandit.client.decider import Decider, Decision
+from fedbandit.client.decision_log import DecisionLog
+from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
+from fedbandit.client.open_decisions import OutcomeResult
+from fedbandit.client.records import Records
+from fedbandit.client.status import StoreStatus
+from fedbandit.client.transport import HttpsTransport, Transport, TransportError
+from fedbandit.client.uploader import Uploader
+from fedbandit.learning.store_planner import StorePlanner
+from fedbandit.privacy.noise import Sampler, add_noise
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.errors import FedbanditError, InputError, ProtocolError
+from fedbandit.protocol.store_config import StoreConfig
+
+logger = logging.getLogger(__name__)
+
+_REAL_TIME_CLOCK = Clock()
+
+
+class ClosedError(FedbanditError):
+    def __init__(self) -> None:
+        super().__init__("the StoreClient is closed")
+
+
+class StoreClient:
+    """Selects offers for one store, and synchronizes with the coordinator in a background thread. Thread-safe.
+
+    with StoreClient.open("store.toml") as client:
+        decision = client.select_offer(customer_key="card-4711")
+        if decision.offer_id is not None:
+            client.record_outcome(decision.decision_id, redeemed=True)
+    """
+
+    uploader_class: type[Uploader] = Uploader
+    database_class: type[Database] = Database
+
+    def __init__(
+        self,
+        config: StoreConfig,
+        state_directory: Path,
+        *,
+        decision_log_path: Path | None = None,
+        clock: Clock = _REAL_TIME_CLOCK,
+        transport: Transport | None = None,
+        sampler: Sampler = add_noise,
+        random_source: random.Random | None = None,
+        planner: StorePlanner | None = None,
+        start_thread: bool = True,
+    ) -> None:
+        """The parameters after `decision_log_path` are for simulations and tests. No configuration file sets them."""
+        random_source = random_source or random.SystemRandom()
+        generator = np.random.default_rng(random_source.getrandbits(128))
+
+        def create_planner(state: bytes | None) -> StorePlanner:
+            return planner or (StorePlanner.load(state, generator) if state else StorePlanner(generator))
+
+        self._dependencies = Dependencies(
+            clock=clock,
+            transport=transport or HttpsTransport(config),
+            sampler=sampler,
+            random_source=random_source,
+            create_planner=create_planner,
+            uploader_class=self.uploader_class,
+            blocklist=Blocklist(state_directory),
+            decision_log=None if decision_log_path is None else DecisionLog(decision_log_path),
+        )
+        self._database = self.database_class(state_directory)
+        try:
+            self._engine = self._load_engine(config, state_directory)
+        except BaseException:
+            self._database.close()
+            raise
+        self._decider: Decider = self._engine.decider
+        self._is_closed = self._is_sync_requested = False
+        self._step_lock = threading.Lock()
+        self._wake_event = threading.Event()
+        self._thread = threading.Thread(target=self._run_steps, name="fedbandit-store", daemon=True)
+        if start_thread:
+            self._thread.start()
+
+    @classmethod
+    def open(cls, config_path: str | os.PathLike[str], **options: Any) -> Self:
+        """Open the store that `store.toml` describes, without waiting for the network. `options` go to `__init__`."""
+        config, state_directory = load_store_config(Path(config_path))
+        return cls(config, state_directory, **options)
+
+    def select_offer(
+        self, eligible_offer_ids: Collection[str] | None = None, customer_key: str | None = None
+    ) -> Decision:
+        """Decide one checkout, without network or disk access. Call it once per checkout, even if nothing is eligible.
+
+        Args:
+            eligible_offer_ids: The offers that this customer may get, or None for all. Unknown IDs are ignored.
+                For the privacy guarantee they must depend neither on other customers' outcomes nor on the offers
+                that were served earlier.
+            customer_key: A stable identifier of the customer. With it, the budget covers all of that customer's
+                visits to this store. Without it, the budget covers one checkout per increment.
+        """
+        if self._is_closed:
+            raise ClosedError
+        if eligible_offer_ids is not None and type(eligible_offer_ids) not in (set, frozenset):
+            eligible_offer_ids = _convert_offer_ids(eligible_offer_ids)
+        if customer_key is not None and not (isinstance(customer_key, str) and customer_key):
+            raise InputError("customer_key must be a non-empty string or None")
+        return self._decider.select_offer(eligible_offer_ids, customer_key)
+
+    def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
+        """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second."""
+        if self._is_closed:
+            raise ClosedError
+        if redeemed not in (True, False):
+            raise InputError(f"redeemed must be True or False, not {redeemed!r}")
+        if not isinstance(decision_id, str):
+            return OutcomeResult.UNKNOWN
+        return self._decider.record_outcome(decision_id, redeemed)
+
+    def get_status(self) -> StoreStatus:
+        return self._engine.get_status()
+
+    def get_ranking(self) -> list[Offer]:
+        """Return the active offers, best first. The order depends on raw outcomes, so it must stay in the store."""
+        return self._decider.get_ranking()
+
+    def request_sync(self) -> None:
+        """Contact the coordinator now, for example when the link returns. Never call it in reaction to an outcome."""
+        self._is_sync_requested = True
+        self._wake_event.set()
+
+    def run_step(self) -> float:
+        """Do the background work that is due, and return the campaign seconds until more is. Sends at most one request.
+
+        With `start_thread=False`, the caller must call it.
+        """
+        with self._step_lock:
+            if self._is_closed:
+                raise ClosedError
+            if self._is_sync_requested:
+                self._is_sync_requested = False
+                self._engine.synchronizer.cancel_waits()
+            return self._engine.run_step(self._handle_wait)
+
+    def close(self) -> None:
+        """Abandon any request, save the state and release the state directory. A pending increment stays pending."""
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._wake_event.set()
+        with self._step_lock:
+            try:
+                self._engine.commit_state(is_durable=True)
+            finally:
+                self._dependencies.transport.close()
+                self._database.close()
+        if self._thread.is_alive():
+            self._thread.join()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        self.close()
+
+    def _load_engine(self, config: StoreConfig, state_directory: Path) -> Engine:
+        try:
+            return Engine(config, self._dependencies, self._database.load_records(), self._database)
+        except StorageError as error:
+            storage_error = error
+        except ProtocolError as error:
+            storage_error = StorageError(f"{state_directory / FILE_NAME} is damaged: {error}")
+        logger.error("%s", storage_error)
+        return Engine(config, self._dependencies, Records(), storage_error)
+
+    def _handle_wait(self) -> None:
+        if self._is_closed:
+            raise TransportError("the StoreClient is closing")
+        self._engine.persist_if_due()
+
+    def _run_steps(self) -> None:
+        while True:
+            self._wake_event.clear()
+            try:
+                delay_real_s = self._dependencies.clock.to_real_s(self.run_step())
+            except ClosedError:
+                return
+            except Exception as error:  # The thread must survive, or the store would never persist or sync again.
+                logger.exception("a background step failed")
+                self._engine.synchronizer.last_error = f"internal error: {error!r}"
+                delay_real_s = PERSIST_INTERVAL_REAL_S
+            self._wake_event.wait(delay_real_s)
+
+
+def load_store_config(config_path: Path) -> tuple[StoreConfig, Path]:
+    """Return the configuration and its state directory."""
+    config = load_toml(config_path, StoreConfig)
+    return config, config_path.absolute().parent / config.state_directory
+
+
+def _convert_offer_ids(offer_ids: Collection[str]) -> dict[str, None]:
+    """Return a collection with fast look-up that keeps the order, by which ties are broken."""
+    try:
+        if not isinstance(offer_ids, str | bytes):
+            return dict.fromkeys(offer_ids)
+    except TypeError:
+        pass
+    raise InputError(f"eligible_offer_ids must be a collection of strings or None, not {offer_ids!r:.100}")

@@ -1,0 +1,195 @@
+"""The store's side of the conversation with the coordinator, without I/O: what to send when, and what a reply means.
+
+Invariants:
+- Requests and their times depend only on replies, the clock, the random source and the sealed bytes.
+- A reply is used only if its version is at least that of every earlier reply.
+- A view is accepted only if it includes every acknowledged increment.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from http import HTTPStatus
+
+from fedbandit.client.accountant import Accountant
+from fedbandit.client.failover import Failover
+from fedbandit.client.records import Records
+from fedbandit.client.timeline import Timeline
+from fedbandit.client.uploader import Release, ReleaseState, Uploader
+from fedbandit.client.views import DecodedView, decode_view, save_view
+from fedbandit.protocol import messages
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.view import KnownSections, View, ViewVersion
+
+MAX_RETRY_AFTER_S = 3_600.0
+MAX_ERROR_LENGTH = 500
+_FINAL_CODES = (
+    RefusalCode.CONFLICT,
+    RefusalCode.SUPERSEDED,
+    RefusalCode.BUDGET_EXHAUSTED,
+    RefusalCode.MALFORMED,
+    RefusalCode.TOO_LARGE,
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    replica_url: str
+    path: str
+    body: bytes
+    timeout_s: float
+    """In real seconds."""
+    sent_s: float
+    release: Release | None
+
+
+class Synchronizer:
+    """Times are elapsed times. The caller commits `unsaved` durably before it uses `view` or sends sealed bytes."""
+
+    def __init__(
+        self,
+        store_id: str,
+        *,
+        uploader: Uploader,
+        accountant: Accountant,
+        failover: Failover,
+        timeline: Timeline,
+        view: DecodedView | None,
+        unsaved: Records,
+        discard_evidence: Callable[[], None],
+    ) -> None:
+        self._store_id = store_id
+        self._uploader = uploader
+        self._accountant = accountant
+        self._failover = failover
+        self._timeline = timeline
+        self._unsaved = unsaved
+        self._discard_evidence = discard_evidence
+        self.view = view
+        self.last_error: str | None = None
+        self.is_online = False
+        """True if this process has accepted a view, and no request has failed since."""
+        self.next_download_s = -math.inf
+        self._next_upload_s = self._backoff_end_s = self._send_s = -math.inf
+
+    @property
+    def next_request_s(self) -> float:
+        upload_s = math.inf if self._uploader.current is None else self._next_upload_s
+        return max(self._send_s, self._backoff_end_s, min(upload_s, self.next_download_s))
+
+    def schedule_send(self, send_s: float) -> None:
+        """Make the first reservation of a new increment the next request, at `send_s`."""
+        self._next_upload_s = self._send_s = send_s
+
+    def cancel_waits(self) -> None:
+        self._failover.reset_backoff()
+        self._backoff_end_s = self.next_download_s = -math.inf
+
+    def build_request(self, now_s: float) -> Request:
+        known = KnownSections() if self.view is None else self.view.known
+        release = self._uploader.current if now_s >= self._next_upload_s else None
+        message: messages.Message
+        if release is None:
+            path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known)
+        else:
+            message = self._uploader.build_request(release, known)
+            path = messages.RESERVE_PATH if isinstance(message, messages.ReserveRequest) else messages.UPLOAD_PATH
+        failover = self._failover
+        return Request(failover.replica_url, path, encode_message(message), failover.timeout_s, now_s, release)
+
+    def handle_reply(self, request: Request, status: int, body: bytes, now_s: float) -> None:
+        try:
+            if status != HTTPStatus.OK:
+                self._handle_refusal(request, _decode_refusal(status, body), now_s)
+                return
+            if request.release is None:
+                reply = decode_message(body, messages.ViewReply)
+                view = decode_view(reply.view, self.view, request.sent_s)
+                self._observe_ledger(reply.view.version, reply.ledger)
+                self._accept_view(reply.view, view, reply.ledger)
+            elif request.path == messages.RESERVE_PATH:
+                self._handle_grant(request.release, decode_message(body, messages.Grant), now_s)
+            else:
+                self._handle_upload_reply(request, request.release, decode_message(body, messages.UploadReply))
+        except ProtocolError as error:
+            self.handle_failure(request, str(error), now_s)
+        else:
+            self._failover.record_success(self._timeline.clock.to_real_s(now_s - request.sent_s))
+
+    def handle_failure(self, request: Request, reason: str, now_s: float, retry_after_real_s: float = 0.0) -> None:
+        clock = self._timeline.clock
+        delay_real_s = self._failover.record_failure(clock.to_real_s(now_s - request.sent_s), retry_after_real_s)
+        self._backoff_end_s = now_s + delay_real_s * clock.scale
+        self.is_online = False
+        self._report_error(request, reason)
+
+    def _handle_grant(self, release: Release, grant: messages.Grant, now_s: float) -> None:
+        release.check_answer(grant)
+        self._observe_ledger(grant.version, grant.ledger)
+        if release.state is ReleaseState.SEALED and self._accountant.is_overdrawn:
+            self._refuse_release(release, "the charges exceed the budget in the store's configuration", now_s)
+        else:
+            self._uploader.accept_grant(release, now_s)
+
+    def _handle_upload_reply(self, request: Request, release: Release, reply: messages.UploadReply) -> None:
+        release.check_answer(reply.acknowledgement)
+        if reply.view.version < reply.acknowledgement.merged_version or reply.ledger.merged_sequence < release.sequence:
+            raise ProtocolError(f"the view {reply.view.version} lacks the acknowledged sequence {release.sequence}")
+        view = decode_view(reply.view, self.view, request.sent_s)
+        self._observe_ledger(reply.view.version, reply.ledger)
+        self._uploader.accept_acknowledgement(release, reply.acknowledgement)
+        self._accept_view(reply.view, view, reply.ledger)
+
+    def _handle_refusal(self, request: Request, refusal: Refusal, now_s: float) -> None:
+        release, reason = request.release, f"{refusal.code.value}: {refusal.message}"
+        retry_after_s = min(refusal.retry_after_s or 0.0, MAX_RETRY_AFTER_S)
+        if release is None or refusal.version is None or refusal.ledger is None:
+            self.handle_failure(request, reason, now_s, retry_after_s)
+            return
+        self._observe_ledger(refusal.version, refusal.ledger)
+        if refusal.code is RefusalCode.SUPERSEDED and release.state is ReleaseState.ACKNOWLEDGED:
+            self._uploader.settle_release(release)  # The backup that the new epoch started from already had it.
+        elif refusal.code in _FINAL_CODES:
+            self._refuse_release(release, reason, now_s)
+        elif refusal.code is RefusalCode.TOO_EARLY:
+            self.handle_failure(request, reason, now_s)
+            self._next_upload_s = now_s + retry_after_s
+        else:
+            self._uploader.revoke_grant()
+            self.handle_failure(request, reason, now_s, retry_after_s)
+
+    def _refuse_release(self, release: Release, reason: str, now_s: float) -> None:
+        self._uploader.refuse_release(release, reason[:MAX_ERROR_LENGTH], now_s)
+        self.last_error = f"sequence {release.sequence} was refused: {release.refusal}"
+        # Another copy of this store may hold the same shared decisions, and release them under this sequence.
+        self._discard_evidence()
+
+    def _observe_ledger(self, version: ViewVersion, ledger: messages.Ledger) -> None:
+        if version < self._uploader.version:
+            raise ProtocolError(f"the reply's {version} is older than {self._uploader.version}")
+        if self._uploader.observe_ledger(version, ledger):
+            self._discard_evidence()
+
+    def _accept_view(self, view: View, decoded_view: DecodedView, ledger: messages.Ledger) -> None:
+        if self._uploader.resends:
+            self.last_error = f"epoch {view.version.epoch} lacks acknowledged increments, which are being sent again"
+            self.next_download_s = max(self.next_download_s, self._next_upload_s)
+            return
+        if ledger.merged_sequence < self._uploader.confirmed_sequence:
+            sequence = self._uploader.confirmed_sequence
+            raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {sequence}")
+        save_view(view, decoded_view.confirmed_s, self._unsaved)
+        self._timeline.set_coordinator_time(view.time_s)
+        self.view, self.is_online, self.last_error = decoded_view, True, None
+
+    def _report_error(self, request: Request, reason: str) -> None:
+        self.last_error = f"POST {request.replica_url.rstrip('/')}{request.path}: {reason[:MAX_ERROR_LENGTH]}"
+
+
+def _decode_refusal(status: int, body: bytes) -> Refusal:
+    try:
+        return decode_message(body, Refusal)
+    except ProtocolError:
+        raise ProtocolError(f"unexpected HTTP status {status}") from None

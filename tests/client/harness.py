@@ -1,0 +1,251 @@
+"""A real client and the real state machine, joined by a fake link and a manual clock."""
+
+import functools
+import random
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from fedbandit import StoreClient
+from fedbandit.client.transport import TransportError
+from fedbandit.coordinator import genesis
+from fedbandit.coordinator.changes import Enrolment
+from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates, Tick
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.operator_commands import apply_change
+from fedbandit.coordinator.store_api import PARSERS, answer_request
+from fedbandit.learning.model import Demand, SegmentModel, encode_model
+from fedbandit.learning.prior import create_default_prior
+from fedbandit.learning.store_planner import Seal
+from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.increment import Increment
+from fedbandit.protocol.messages import UPLOAD_PATH, UploadRequest
+from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.protocol.view import Estimates, Totals
+from fedbandit.server.http import hash_token
+
+START_S = 1_800_000_000.0
+STORE_ID = "store-1"
+TOKEN = "0123456789abcdef"
+OFFER_IDS = ("apple", "bread", "cheese")
+CATALOGUE = Catalogue(tuple(Offer(offer_id, number) for number, offer_id in enumerate(OFFER_IDS)))
+PRIVACY = PrivacyConfig(1.0, 1e-6)
+BUDGET = convert_to_nanorho(1.0, 1e-6)
+INCREMENT_COST = BUDGET // 5
+REPLICA_URLS = tuple(f"https://replica-{index}.test" for index in range(3))
+
+
+class ManualClock:
+    scale = 1.0
+
+    def __init__(self):
+        self.monotonic_s = 1000.0
+        self.true_s = START_S
+        self.wall_error_s = 0.0
+
+    def get_time_s(self):
+        return self.true_s + self.wall_error_s
+
+    def get_monotonic_s(self):
+        return self.monotonic_s
+
+    def to_real_s(self, duration_s):
+        return duration_s
+
+    def advance_time(self, duration_s):
+        self.monotonic_s += duration_s
+        self.true_s += duration_s
+
+
+class Coordinator:
+    def __init__(self, clock, *, catalogue=CATALOGUE, period_limit=BUDGET, renewal_ms=None, upload_interval_s=600):
+        self.clock = clock
+        self.machine = CoordinatorMachine(
+            genesis.create_state(
+                time_s=clock.true_s,
+                admin_token_hash=hash_token("admin"),
+                upload_interval_s=upload_interval_s,
+                catalogue=catalogue,
+                enrolments=[Enrolment(STORE_ID, "all", hash_token(TOKEN), period_limit, renewal_ms)],
+            )
+        )
+
+    @property
+    def account(self):
+        return self.machine.state.accounts[STORE_ID]
+
+    def apply_command(self, command):
+        self.machine.apply_commands(self.machine.state.version.position + 1, [command])
+
+    def apply_change(self, change):
+        apply_change(self.machine.state, change)
+
+    def answer_request(self, path, body):
+        self.apply_command(Tick("replica", 1, round(self.clock.true_s * 1000)))
+        request = PARSERS[path](hash_token(TOKEN), body)
+        if answer_request(self.machine.state, request) is None:
+            self.apply_command(request.command)
+        response = answer_request(self.machine.state, request)
+        return response.status, response.body
+
+    def publish_demand(self):
+        """Ask every store for 4 to 8 shared decisions of every offer."""
+        state, count = self.machine.state, len(OFFER_IDS)
+        demand = Demand(1.0, INCREMENT_COST, np.ones(count), np.full(count, 8.0), np.full(count, 4.5))
+        prior = create_default_prior(count + 1, self.clock.true_s)
+        model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), 30.0))
+        update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())
+        self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,), b""))
+
+    def create_backup(self):
+        return genesis.encode_state(self.machine.state)
+
+    def restore_backup(self, backup):
+        epoch = self.machine.state.version.epoch
+        state = genesis.decode_state(backup)
+        genesis.start_epoch(state, time_s=self.clock.true_s, unix_time_s=epoch + 1)
+        self.machine = CoordinatorMachine(state)
+
+
+@dataclass
+class Exchange:
+    time_s: float
+    replica_url: str
+    path: str
+    body: bytes
+
+
+@dataclass
+class FakeLink:
+    coordinator: Coordinator
+    is_down: bool = False
+    lost_reply_paths: set = field(default_factory=set)
+    rewrite_reply: object = None
+    exchanges: list = field(default_factory=list)
+
+    def post(self, replica_url, path, body, timeout_s, on_wait):
+        self.exchanges.append(Exchange(self.coordinator.clock.true_s, replica_url, path, body))
+        if self.is_down:
+            raise TransportError("the link is down")
+        reply = self.coordinator.answer_request(path, body)
+        if path in self.lost_reply_paths:
+            raise TransportError("the reply was lost")
+        return self.rewrite_reply(path, *reply) if self.rewrite_reply else reply
+
+    def close(self):
+        pass
+
+    def list_sent_bytes(self):
+        uploads = [exchange for exchange in self.exchanges if exchange.path == UPLOAD_PATH]
+        return [decode_message(exchange.body, UploadRequest).sealed_bytes for exchange in uploads]
+
+    def list_increments(self):
+        return [decode_message(sealed_bytes, Increment) for sealed_bytes in dict.fromkeys(self.list_sent_bytes())]
+
+
+class FixedPlanner:
+    """Shares "apple" at every checkout, and seals `decision_count` mature decisions as soon as it may."""
+
+    def __init__(self, decision_count=4):
+        self.decision_count = decision_count
+        self.open_count = 0
+
+    def select_shared_offer(self):
+        self.open_count -= 1
+        return "apple" if self.open_count >= 0 else None
+
+    def advance(self, status):
+        self.open_count = self.decision_count - sum(status.shared_counts.values())
+        if status.budget_left < INCREMENT_COST:
+            self.open_count = 0
+        elif self.open_count <= 0 and status.is_mature and status.now_s >= status.earliest_seal_s:
+            return Seal(("apple",), 1000, INCREMENT_COST - 1000)
+        return None
+
+    def set_model(self, model, catalogue):
+        pass
+
+    def cancel_plan(self):
+        self.open_count = 0
+
+    def draw_download_delay_s(self):
+        return 60.0
+
+    def dump(self):
+        return b""
+
+
+def add_no_noise(values, cost):
+    return list(values)
+
+
+def create_config(**overrides):
+    fields = {
+        "format_version": 1,
+        "store_id": STORE_ID,
+        "token": TOKEN,
+        "replica_urls": REPLICA_URLS,
+        "ca_certificate": "",
+        "privacy": PRIVACY,
+        "catalogue": CATALOGUE,
+    }
+    return StoreConfig(**(fields | overrides))
+
+
+class Store:
+    """A `StoreClient` without a thread, which a test can stop, crash and start again."""
+
+    def __init__(self, coordinator, directory, *, config=None, create_planner=FixedPlanner, seed=0, **options):
+        self.coordinator, self.clock, self.directory = coordinator, coordinator.clock, directory
+        self.link = FakeLink(coordinator)
+        self.create_planner = create_planner
+        self.create_client = functools.partial(
+            options.pop("client_class", StoreClient),
+            config or create_config(),
+            directory,
+            clock=self.clock,
+            transport=self.link,
+            random_source=random.Random(seed),
+            start_thread=False,
+            **({"sampler": add_no_noise} | options),
+        )
+        self.start_client()
+
+    @property
+    def status(self):
+        return self.client.get_status()
+
+    def start_client(self):
+        self.client = self.create_client(planner=self.create_planner())
+        self.run_for(0)
+
+    def crash_client(self):
+        """Release the files without the commit that `close` makes, as the death of the process would."""
+        self.client._database.close()
+
+    def restart_after_crash(self):
+        self.crash_client()
+        self.start_client()
+
+    def run_for(self, duration_s):
+        end_s = self.clock.true_s + duration_s
+        while (delay_s := self.client.run_step()) < end_s - self.clock.true_s or delay_s == 0:
+            self.clock.advance_time(delay_s + 1e-6)
+        self.clock.advance_time(max(0, end_s - self.clock.true_s))
+
+    def skip_time(self, duration_s):
+        """Like `run_for`, without the steps in between."""
+        self.clock.advance_time(duration_s)
+        self.run_for(2)
+
+    def serve_customers(self, count, *, redeemed=True, **arguments):
+        decisions = [self.client.select_offer(**arguments) for _ in range(count)]
+        for decision in decisions:
+            self.client.record_outcome(decision.decision_id, redeemed)
+        return decisions
+
+    def release_increment(self):
+        self.serve_customers(4)
+        self.skip_time(601)

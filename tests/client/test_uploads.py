@@ -1,0 +1,245 @@
+"""Exactly once, noised once."""
+
+import shutil
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from fedbandit.client.audit import read_releases
+from fedbandit.client.uploader import ReleaseState
+from fedbandit.coordinator.changes import SetStoreToken
+from fedbandit.privacy.noise import add_noise
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, Grant, UploadReply, ViewReply
+from fedbandit.server.http import hash_token
+from tests.client.harness import INCREMENT_COST, STORE_ID, TOKEN, Coordinator, ManualClock, Store, create_config
+
+
+def list_paths(store):
+    return [exchange.path for exchange in store.link.exchanges if exchange.path != VIEW_PATH]
+
+
+def test_increment_is_reserved_uploaded_and_acknowledged(store, coordinator):
+    store.serve_customers(3, redeemed=True)
+    store.serve_customers(5, redeemed=False)
+    store.run_for(32)
+    (increment,) = store.link.list_increments()
+    (release,) = read_releases(store.directory)
+    assert list_paths(store) == [RESERVE_PATH, UPLOAD_PATH]
+    assert (increment.decision_counts, list(increment.unpack_values())) == ((4,), [(4, 3)])
+    assert release.state is ReleaseState.ACKNOWLEDGED
+    assert store.client.select_offer().view_version >= release.acknowledgement.merged_version
+    assert store.status.lifetime_cost == coordinator.account.lifetime_cost == INCREMENT_COST
+
+
+def test_default_planner_uploads_on_demand(coordinator, tmp_path):
+    coordinator.publish_demand()
+    store = Store(coordinator, tmp_path, create_planner=lambda: None)
+    for _ in range(300):
+        store.serve_customers(1)
+        store.run_for(1)
+    assert store.status.acknowledged_sequence == coordinator.account.merged_count == 1
+
+
+@pytest.mark.parametrize("path", [RESERVE_PATH, UPLOAD_PATH])
+def test_lost_replies_and_a_crash_change_neither_bytes_nor_cost(coordinator, tmp_path, path):
+    store = Store(coordinator, tmp_path, sampler=add_noise)
+    store.link.lost_reply_paths = {path}
+    store.release_increment()
+    assert store.status.pending_sequence == 1
+    assert "the reply was lost" in store.status.last_error
+    store.link.lost_reply_paths = set()
+    request_count = len(store.link.exchanges)
+    store.restart_after_crash()
+    assert [exchange.path for exchange in store.link.exchanges[request_count:]] == [RESERVE_PATH, UPLOAD_PATH]
+    assert set(store.link.list_sent_bytes()) == {read_releases(tmp_path)[0].sealed_bytes}
+    assert (store.status.acknowledged_sequence, store.status.last_error) == (1, None)
+    assert store.status.lifetime_cost == coordinator.account.lifetime_cost == INCREMENT_COST
+
+
+def test_send_time_does_not_depend_on_the_samplers_running_time(tmp_path):
+    def get_send_time_s(running_time_s):
+        def add_noise_slowly(values, cost):
+            clock.advance_time(running_time_s)
+            return list(values)
+
+        clock = ManualClock()
+        store = Store(Coordinator(clock), tmp_path / str(running_time_s), sampler=add_noise_slowly)
+        store.release_increment()
+        return next(exchange.time_s for exchange in store.link.exchanges if exchange.path == RESERVE_PATH)
+
+    assert get_send_time_s(0.001) == pytest.approx(get_send_time_s(0.02), abs=1e-4)
+
+
+def test_increments_are_an_upload_interval_apart_across_a_restart(store):
+    store.serve_customers(4)
+    store.run_for(32)
+    store.restart_after_crash()
+    store.serve_customers(4)
+    store.run_for(640)
+    first_s, second_s = (exchange.time_s for exchange in store.link.exchanges if exchange.path == RESERVE_PATH)
+    assert second_s - first_s >= 600
+
+
+def test_store_waits_for_the_coordinators_longer_interval(coordinator, tmp_path):
+    store = Store(coordinator, tmp_path, config=create_config(upload_interval_s=0))
+    for _ in range(2):
+        store.serve_customers(4)
+        store.run_for(32)
+    assert "too_early" in store.status.last_error
+    store.run_for(600)
+    assert store.status.acknowledged_sequence == 2
+    assert list_paths(store).count(RESERVE_PATH) <= 4
+
+
+def test_payload_outlives_a_revoked_token(store, coordinator):
+    store.link.lost_reply_paths = {RESERVE_PATH}
+    store.release_increment()
+    store.link.lost_reply_paths = set()
+    coordinator.apply_change(SetStoreToken(STORE_ID, None))
+    store.run_for(60)
+    assert "unauthenticated" in store.status.last_error
+    coordinator.apply_change(SetStoreToken(STORE_ID, hash_token(TOKEN)))
+    store.run_for(10)
+    assert store.status.acknowledged_sequence == 1
+
+
+def test_restored_store_adopts_the_ledger_and_drops_its_evidence(store, coordinator, tmp_path):
+    store.serve_customers(4)
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "backup")
+    store.start_client()
+    store.skip_time(601)
+    restored = Store(coordinator, tmp_path / "backup", seed=1)
+    restored.skip_time(601)
+    assert restored.link.list_sent_bytes() == []
+    assert restored.status.lifetime_cost == INCREMENT_COST
+    restored.release_increment()
+    assert [increment.sequence for increment in restored.link.list_increments()] == [2]
+
+
+def test_clone_never_reveals_its_second_noise(store, coordinator, tmp_path):
+    store.serve_customers(4)
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "clone")
+    store.start_client()
+    clone = Store(coordinator, tmp_path / "clone", seed=1)
+    store.run_for(32)
+    clone.run_for(2)
+    (release,) = read_releases(clone.directory)
+    assert (release.state, release.granted_epoch) == (ReleaseState.REFUSED, 0)
+    assert "conflict" in clone.status.last_error
+    assert clone.link.list_sent_bytes() == []
+    assert coordinator.account.merged_count == 1
+
+
+def test_wiped_store_regains_no_budget(store, coordinator, tmp_path):
+    for _ in range(5):
+        store.release_increment()
+    wiped = Store(coordinator, tmp_path / "wiped", seed=1)
+    wiped.release_increment()
+    assert wiped.status.lifetime_cost == 5 * INCREMENT_COST
+    assert list_paths(wiped) == []
+
+
+@pytest.mark.parametrize("has_pending", [False, True])
+@pytest.mark.parametrize("kept_count", [0, 1, 3])
+def test_new_epoch_recovers_what_the_backup_lacked(store, coordinator, kept_count, has_pending):
+    backups = [coordinator.create_backup()]
+    for _ in range(3):
+        store.release_increment()
+        backups.append(coordinator.create_backup())
+    if has_pending:
+        store.link.lost_reply_paths = {RESERVE_PATH}
+        store.release_increment()
+        store.link.lost_reply_paths = set()
+    coordinator.restore_backup(backups[kept_count])
+
+    def check_view(path, status, body):
+        if store.status.view_version.epoch == 2:
+            assert coordinator.account.merged_count >= 3
+        return status, body
+
+    store.link.rewrite_reply = check_view
+    store.run_for(70)
+    assert store.status.view_version.epoch == 2
+    assert coordinator.account.merged_count == len(store.link.list_increments()) == 3 + has_pending
+    assert coordinator.account.lifetime_cost == store.status.lifetime_cost
+
+
+def test_view_of_a_new_epoch_is_rejected_until_the_resends_finish(store, coordinator):
+    backup = coordinator.create_backup()
+    store.release_increment()
+    coordinator.restore_backup(backup)
+    store.link.lost_reply_paths = {RESERVE_PATH}
+    store.run_for(70)
+    store.restart_after_crash()
+    assert store.status.view_version.epoch == 1
+    store.link.lost_reply_paths = set()
+    store.run_for(10)
+    assert (store.status.view_version.epoch, coordinator.account.merged_count) == (2, 1)
+
+
+def test_stale_view_is_rejected_and_the_next_replica_is_asked(store, coordinator):
+    stale_reply = coordinator.answer_request(VIEW_PATH, store.link.exchanges[0].body)
+    store.release_increment()
+    version = store.status.view_version
+    store.link.rewrite_reply = lambda *reply: stale_reply
+    store.run_for(70)
+    assert store.status.view_version == version
+    assert store.status.view_age_s >= 70
+    assert "older than" in store.status.last_error
+    assert len({exchange.replica_url for exchange in store.link.exchanges[-3:]}) == 3
+
+
+def test_view_without_an_acknowledged_increment_is_rejected(store):
+    def drop_increment(path, status, body):
+        reply = decode_message(body, ViewReply)
+        return status, encode_message(replace(reply, ledger=replace(reply.ledger, merged_sequence=0)))
+
+    store.release_increment()
+    version = store.status.view_version
+    store.link.rewrite_reply = drop_increment
+    store.run_for(70)
+    assert store.status.view_version == version
+    assert "lacks the acknowledged sequence 1" in store.status.last_error
+
+
+def test_grant_for_other_bytes_releases_nothing(store):
+    def change_digest(path, status, body):
+        if path == RESERVE_PATH:
+            body = encode_message(replace(decode_message(body, Grant), digest=bytes(32)))
+        return status, body
+
+    store.link.rewrite_reply = change_digest
+    store.release_increment()
+    assert store.link.list_sent_bytes() == []
+
+
+def test_acknowledgement_is_not_taken_without_a_usable_view(store):
+    def break_view(path, status, body):
+        if path == UPLOAD_PATH:
+            reply = decode_message(body, UploadReply)
+            body = encode_message(replace(reply, view=replace(reply.view, catalogue=b"\xc1")))
+        return status, body
+
+    store.link.rewrite_reply = break_view
+    store.release_increment()
+    assert (store.status.pending_sequence, store.status.acknowledged_sequence) == (1, 0)
+
+
+@given(path=st.sampled_from([VIEW_PATH, RESERVE_PATH, UPLOAD_PATH]), index=st.integers(0), byte=st.integers(0, 255))
+def test_damaged_reply_never_raises_or_lowers_the_charges(tmp_path_factory, path, index, byte):
+    def change_byte(reply_path, status, body):
+        position = index % len(body)
+        return status, body[:position] + bytes([byte]) + body[position + 1 :] if reply_path == path else body
+
+    coordinator = Coordinator(ManualClock())
+    store = Store(coordinator, tmp_path_factory.mktemp("state"))
+    coordinator.publish_demand()
+    store.link.rewrite_reply = change_byte
+    store.release_increment()
+    assert store.status.lifetime_cost >= coordinator.account.lifetime_cost
+    store.client.close()
