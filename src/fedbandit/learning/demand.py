@@ -28,6 +28,7 @@ RUN_SCALE = 1.0
 TRIGGER_STORE_COUNT = 1200.0
 RESPONSE_PLANS = 3.0
 SETTLED_OFFER_COUNT = 3.0
+PENDING_SCALE = 1.0
 BUDGET_RESERVE = 0.5
 ROUND_BUDGET_SHARE = 0.4
 
@@ -48,8 +49,8 @@ class Situation:
     download_interval_s: float
 
 
-def compute_demands(fit: Fit, situation: Situation) -> list[Demand]:
-    """Return the demand of each segment."""
+def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], FloatArray]:
+    """Return the demand of each segment, and by offer the error variance that it is about to remove."""
     chain, offers, spread = situation.chain, situation.offers, fit.spread
     store_count = np.maximum(np.array(chain.segment_store_counts, dtype=np.float64), 1e-3)
     start_s = np.maximum(offers.start_s, chain.now_s)
@@ -57,7 +58,7 @@ def compute_demands(fit: Fit, situation: Situation) -> list[Demand]:
     is_open = ~offers.is_paused & (offers.start_s <= chain.now_s + situation.download_interval_s) & (remaining_s > 0)
     cost = max(2, int(min(chain.budget_limit * INCREMENT_BUDGET_SHARE, MAX_INCREMENT_COST)))
     if not is_open.any() or not len(store_count):
-        return [Demand(0.0, cost, *np.zeros((3, len(is_open))))] * len(store_count)
+        return [Demand(0.0, cost, *np.zeros((3, len(is_open))))] * len(store_count), np.zeros(len(is_open))
 
     log_rate = fit.compute_log_rates()[:, :, -1]
     rate = np.exp(log_rate + fit.cell_variance / 2)
@@ -116,12 +117,16 @@ def compute_demands(fit: Fit, situation: Situation) -> list[Demand]:
     response = RESPONSE_PLANS * np.maximum((mix * gap).sum(axis=0), 0.01) * latency
     available_count = store_count * max(chain.budget_left_fraction, 0.1) ** 1.5
     start_probability = np.minimum(increment_count / (available_count * response + 1e-12), 1)
-    return [
+    supply = min(1, (increment_count * inclusion).sum() / total_row_count.sum())
+    reachable = 1 / fit.chain_variance + supply * np.maximum(chain_target - 1 / fit.chain_variance, 0)
+    pending_variance = PENDING_SCALE * (fit.chain_variance - 1 / reachable)
+    demands = [
         Demand(float(probability), cost, *columns)
         for probability, *columns in zip(
             start_probability, inclusion.T, (run_length * is_useful).T, (trigger_count * is_useful).T, strict=True
         )
     ]
+    return demands, pending_variance
 
 
 def _compute_contention(log_revenue: FloatArray, sd: FloatArray) -> FloatArray:

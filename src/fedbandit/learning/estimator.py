@@ -9,7 +9,7 @@ from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
-from fedbandit.learning.prior import DAY_S, Prior
+from fedbandit.learning.prior import DAY_S, FloatArray, Prior
 
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000
@@ -34,9 +34,10 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     situation = Situation(chain, offers, rows.eligibility, _estimate_checkouts_per_s(table), download_interval_s)
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
+    demands, pending_variance = compute_demands(fit, situation)
     models = [
         encode_model(SegmentModel(offers.number, prior, demand, chain.now_s - evidence_time_s, download_interval_s))
-        for prior, demand in zip(_build_priors(fit), compute_demands(fit, situation), strict=True)
+        for prior, demand in zip(_build_priors(fit, pending_variance), demands, strict=True)
     ]
     return Estimate(models, fit)
 
@@ -56,7 +57,7 @@ def _list_offers(chain: ChainDescription) -> OfferColumns:
     )
 
 
-def _build_priors(fit: Fit) -> list[Prior]:
+def _build_priors(fit: Fit, pending_variance: FloatArray) -> list[Prior]:
     components, spread = fit.components, fit.spread
     log_rate = np.vstack([fit.compute_log_rates()[:, :, -1], components.intercept + fit.segment_level])
     new_offer_variance = np.full_like(fit.segment_level, components.offer_variance + components.segment_variance)
@@ -71,6 +72,7 @@ def _build_priors(fit: Fit) -> list[Prior]:
             loadings=np.zeros((0, len(log_rate))),
             level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
             store_drift_variance_per_day=STORE_DRIFT_SHARE * components.drift_variance_per_day,
+            pending_variance=np.append(pending_variance, 0),
         )
         for segment_log_rate, segment_variance in zip(log_rate.T, variance.T, strict=True)
     ]

@@ -121,8 +121,9 @@ _PROBABILITY = _LogScale(1e-4, 1, has_zero=True)
 _COUNT = _LogScale(4, 1e5, has_zero=True)
 _AGE = _LogScale(1, 1e9)
 _LOADING_STEP = 1 / 64
+_SHARE_LEVEL_COUNT = 256
 _NUMBER_BYTES = 6
-_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 9
+_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 10
 
 _Variance = Annotated[float, Meta(ge=1e-9, le=10)]
 
@@ -145,6 +146,8 @@ def encode_model(model: SegmentModel) -> bytes:
     prior, demand = model.prior, model.demand
     number_gaps = np.append(np.diff(model.offer_numbers, prepend=-1) - 1, 0)
     rate_levels = _RATE.encode_values(prior.mean_rate)
+    pending_variance = 0.0 if prior.pending_variance is None else prior.pending_variance
+    pending_share = np.clip(pending_variance / prior.mean_variance, 0, 0.99)
     columns = [
         *(number_gaps >> 8 * index for index in range(_NUMBER_BYTES)),
         rate_levels >> 8,
@@ -152,6 +155,7 @@ def encode_model(model: SegmentModel) -> bytes:
         _VARIANCE.encode_values(prior.mean_variance),
         _VARIANCE.encode_values(prior.store_variance),
         _VARIANCE.encode_values(prior.drift_variance_per_day),
+        np.floor(pending_share * _SHARE_LEVEL_COUNT).astype(np.int64),
         _PROBABILITY.encode_values(np.append(demand.inclusion_probability, 0)),
         _COUNT.encode_values(np.append(demand.run_length, 0)),
         _COUNT.encode_values(np.append(demand.trigger_count, 0)),
@@ -183,8 +187,8 @@ def decode_model(data: bytes) -> SegmentModel:
     except (zlib.error, ValueError) as error:
         raise ProtocolError(f"invalid model: its columns do not describe {encoded.offer_count} offers") from error
     number_gaps = 256 ** np.arange(_NUMBER_BYTES) @ columns[:_NUMBER_BYTES, :-1]
-    rate_high, rate_low, mean_variance, store_variance, drift_variance = columns[_NUMBER_BYTES : _NUMBER_BYTES + 5]
-    inclusion, run_length, trigger_count, age = columns[_NUMBER_BYTES + 5 : _FIXED_COLUMN_COUNT, :-1]
+    rate_high, rate_low, mean_variance, store_variance, drift_variance, pending_share = columns[_NUMBER_BYTES:][:6]
+    inclusion, run_length, trigger_count, age = columns[_NUMBER_BYTES + 6 : _FIXED_COLUMN_COUNT, :-1]
     return SegmentModel(
         offer_numbers=np.cumsum(number_gaps + 1) - 1,
         prior=Prior(
@@ -196,6 +200,7 @@ def decode_model(data: bytes) -> SegmentModel:
             loadings=(columns[_FIXED_COLUMN_COUNT:].astype(np.float64) - 128) * _LOADING_STEP,
             level_variance=encoded.level_variance,
             store_drift_variance_per_day=encoded.store_drift_variance_per_day,
+            pending_variance=_VARIANCE.decode_levels(mean_variance) * pending_share / _SHARE_LEVEL_COUNT,
         ),
         demand=Demand(
             start_probability=encoded.start_probability,

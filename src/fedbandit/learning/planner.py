@@ -66,10 +66,10 @@ class Planner:
         is_starting = wait_counts < checkout_counts[stores]
         for store in stores[is_starting]:
             self._start_plan(store, is_active)
-        planned_counts = np.where(self.has_plan, checkout_counts, 0)
+        planned_counts = checkout_counts.copy()
         planned_counts[stores[is_starting]] -= wait_counts[is_starting].astype(np.int64)
         np.minimum(self.shared_allowance, SHARED_DECISION_BURST, out=self.shared_allowance)
-        return planned_counts
+        return planned_counts * self.has_plan
 
     def allocate_decisions(self, stores: IndexArray, checkout_counts: IntArray, is_active: BoolArray) -> IntArray:
         """Return, by slot, the shared decisions among the next `checkout_counts` checkouts of `stores`."""

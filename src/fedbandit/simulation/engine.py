@@ -42,6 +42,8 @@ class Settings:
     eligibility: float = 1.0
     end_s: float = np.inf
     max_step_s: float = 1200.0
+    renew_every_days: float | None = None
+    min_download_interval_s: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -128,6 +130,12 @@ class Step:
         value = customers.rates[stores, offers] * self._workload.offer_value[offers]
         np.add.at(customers.regret, stores, served * (best_value - value))
         return served, draw_batch_redemptions(customers.streams, customers.rates, stores, offers, served)
+
+    def get_transfer_s(self, stores: IntArray, round_trip_count: int, byte_count: int) -> FloatArray:
+        """Return how long an exchange takes on the links of `stores`."""
+        workload = self._workload
+        bytes_per_s = 125 * workload.bandwidth_kbit_s[stores]
+        return round_trip_count * workload.round_trip_ms[stores] / 1000 + byte_count / bytes_per_s
 
     def draw_reply_loss(self, stores: IntArray) -> BoolArray:
         """Return, for one request from each of `stores`, whether its reply is lost."""

@@ -54,6 +54,17 @@ class LearnerListCommand(click.Command):
     default=1.0,
     help="Probability that a class of customers is eligible for an offer.",
 )
+@click.option(
+    "--renew-every-days", type=click.FloatRange(min=0.01), help="Renew each store's budget. By default it never renews."
+)
+@click.option(
+    "--min-download-interval",
+    "min_download_interval_s",
+    metavar="SECONDS",
+    type=click.FloatRange(min=0),
+    default=0.0,
+    help="A lower bound on the download interval that a view suggests.",
+)
 @click.option("--json", "json_path", type=click.Path(dir_okay=False, path_type=Path), help="Write the results here.")
 def command(workload_path: Path, names: tuple[str, ...], json_path: Path | None, **options: Any) -> None:
     """Run learners on a workload in virtual time and print their regret."""
