@@ -26,9 +26,13 @@ MAX_PRECISION_GROWTH = 6.0
 KEEP_FACTOR = 2.0
 RUN_SCALE = 1.0
 TRIGGER_STORE_COUNT = 1200.0
-RESPONSE_PLANS = 3.0
+SPEED = 1.0
+DEADLINE_PER_AGE = 0.2
+CALM_SHARE = 0.1
+MIN_WASTE_GAP = 0.02
 SETTLED_OFFER_COUNT = 3.0
 PENDING_SCALE = 1.0
+MAX_OVERSHOOT = 8.0
 BUDGET_RESERVE = 0.5
 ROUND_BUDGET_SHARE = 0.4
 
@@ -44,6 +48,7 @@ class Situation:
 
     chain: ChainDescription
     offers: OfferColumns
+    store_count: FloatArray
     eligibility: FloatArray
     checkouts_per_s: float
     download_interval_s: float
@@ -52,13 +57,13 @@ class Situation:
 def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], FloatArray]:
     """Return the demand of each segment, and by offer the error variance that it is about to remove."""
     chain, offers, spread = situation.chain, situation.offers, fit.spread
-    store_count = np.maximum(np.array(chain.segment_store_counts, dtype=np.float64), 1e-3)
+    store_count = situation.store_count
     start_s = np.maximum(offers.start_s, chain.now_s)
     remaining_s = np.minimum(offers.end_s, _get_horizon_s(chain)) - start_s - offers.outcome_window_s
     is_open = ~offers.is_paused & (offers.start_s <= chain.now_s + situation.download_interval_s) & (remaining_s > 0)
     cost = max(2, int(min(chain.budget_limit * INCREMENT_BUDGET_SHARE, MAX_INCREMENT_COST)))
     if not is_open.any() or not len(store_count):
-        return [Demand(0.0, cost, *np.zeros((3, len(is_open))))] * len(store_count), np.zeros(len(is_open))
+        return [Demand(0.0, cost, *np.zeros((4, len(is_open))))] * len(store_count), np.zeros(len(is_open))
 
     log_rate = fit.compute_log_rates()[:, :, -1]
     rate = np.exp(log_rate + fit.cell_variance / 2)
@@ -104,26 +109,44 @@ def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], Float
 
     total_row_count = row_count.sum(axis=0) + 1e-12
     mix = row_count / total_row_count
-    urgency = 1 - (mix * trigger_redemptions / full_redemptions).sum(axis=0)
     affordable = store_count * _get_spendable_fraction(chain) * chain.budget_limit / cost + 1e-12
+    mean_length = (mix * trigger_count).sum(axis=0)
+    delay = situation.checkouts_per_s * (situation.download_interval_s + offers.outcome_window_s @ mix)
+    chain_gain = fit.chain_variance - 1 / (1 / fit.chain_variance + chain_need)
+    own_gain = fit.own_variance - 1 / (1 / fit.own_variance + own_need)
+    loss_ratio = (density / 2 * (chain_gain[:, None] + own_gain)).sum(axis=0) / (
+        (mix * gap).sum(axis=0) + MIN_WASTE_GAP
+    )
+    # Sharing a fraction f of the checkouts finishes `work` after work / f, and wastes f * latency on abandoned plans.
+    work = total_row_count * mean_length / store_count
+    single_share = SPEED * np.sqrt(loss_ratio * work / (mean_length + delay + 1))
     offer_count = np.clip(
-        total_row_count / affordable, np.where(urgency > 0.3, 1, SETTLED_OFFER_COUNT), MAX_PLAN_OFFER_COUNT
+        total_row_count / affordable,
+        np.clip(CALM_SHARE / (single_share + 1e-12), 1, SETTLED_OFFER_COUNT),
+        MAX_PLAN_OFFER_COUNT,
     )
     inclusion = np.minimum(offer_count * mix, 1)
     increment_count = np.minimum(total_row_count / np.maximum(inclusion.sum(axis=0), 1e-12), affordable)
     plan_length = (inclusion * trigger_count).sum(axis=0)
-    delay_s = situation.download_interval_s + offers.outcome_window_s @ mix
-    latency = plan_length + situation.checkouts_per_s * delay_s
-    response = RESPONSE_PLANS * np.maximum((mix * gap).sum(axis=0), 0.01) * latency
-    available_count = store_count * max(chain.budget_left_fraction, 0.1) ** 1.5
-    start_probability = np.minimum(increment_count / (available_count * response + 1e-12), 1)
+    work = increment_count * plan_length / store_count
+    latency = plan_length + delay + 1
+    shared_fraction = np.minimum(SPEED * np.sqrt(loss_ratio * work / latency), MAX_OVERSHOOT * work / latency)
+    shared_fraction /= max(chain.budget_left_fraction, 0.1) ** 1.5
+    start_probability = np.minimum(shared_fraction / (plan_length + 1) / np.maximum(1 - shared_fraction, 0.02), 1)
+    age_s = np.maximum(chain.now_s - offers.start_s, 0) + situation.download_interval_s
+    deadline_s = DEADLINE_PER_AGE * age_s[:, None] / (gap**2 + 1e-6) * is_useful
     supply = min(1, (increment_count * inclusion).sum() / total_row_count.sum())
     reachable = 1 / fit.chain_variance + supply * np.maximum(chain_target - 1 / fit.chain_variance, 0)
     pending_variance = PENDING_SCALE * (fit.chain_variance - 1 / reachable)
     demands = [
         Demand(float(probability), cost, *columns)
         for probability, *columns in zip(
-            start_probability, inclusion.T, (run_length * is_useful).T, (trigger_count * is_useful).T, strict=True
+            start_probability,
+            inclusion.T,
+            (run_length * is_useful).T,
+            (trigger_count * is_useful).T,
+            deadline_s.T,
+            strict=True,
         )
     ]
     return demands, pending_variance

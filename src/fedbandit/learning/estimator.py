@@ -27,11 +27,13 @@ class Estimate:
 
 def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit | None = None) -> Estimate:
     offers = _list_offers(chain)
-    segment_count = len(chain.segment_store_counts)
-    rows = extract_observations(table, offers.number, segment_count, chain.now_s)
-    fit = fit_rates(rows, offers, segment_count, chain.now_s, previous)
+    store_count = np.maximum(np.array(chain.segment_store_counts, dtype=np.float64), 1e-3)
+    rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
+    fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
     download_interval_s = _suggest_download_interval_s(offers, chain.now_s)
-    situation = Situation(chain, offers, rows.eligibility, _estimate_checkouts_per_s(table), download_interval_s)
+    situation = Situation(
+        chain, offers, store_count, rows.eligibility, _estimate_checkouts_per_s(table), download_interval_s
+    )
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
     demands, pending_variance = compute_demands(fit, situation)

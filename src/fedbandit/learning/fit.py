@@ -82,7 +82,10 @@ class Fit:
         return np.clip(log_rates, MIN_LOG_RATE, 0)
 
 
-def fit_rates(rows: Observations, offers: OfferColumns, segment_count: int, now_s: float, previous: Fit | None) -> Fit:
+def fit_rates(
+    rows: Observations, offers: OfferColumns, segment_share: FloatArray, now_s: float, previous: Fit | None
+) -> Fit:
+    segment_count = len(segment_share)
     knot, knot_s = _assign_knots(rows.time_s, now_s)
     log_value = np.log(offers.value)
     log_value -= log_value.sum() / max(len(log_value), 1)
@@ -94,7 +97,7 @@ def fit_rates(rows: Observations, offers: OfferColumns, segment_count: int, now_
         weight, mean_rate, spread = _pool_rows(rows, cell, fit)
         fit = replace(fit, spread=spread)
         for _ in range(NEWTON_STEP_COUNT):
-            fit = _take_newton_step(fit, weight, mean_rate, log_value, elapsed_days)
+            fit = _take_newton_step(fit, weight, mean_rate, log_value, elapsed_days, segment_share)
     return fit
 
 
@@ -157,13 +160,20 @@ def _pool_rows(rows: Observations, cell: IndexArray, fit: Fit) -> tuple[FloatArr
     weight = trust / (sampling_variance + store_variance + level_variance * rows.spread_share) / rate**2
     cell_weight = sum_by_index(cell, weight, cell_rate.size).reshape(cell_rate.shape)
     cell_sum = sum_by_index(cell, weight * (rows.rate - level * rate), cell_rate.size).reshape(cell_rate.shape)
-    spread_trust = trust * np.exp(-fit_variance / (0.3 * (sampling_variance + fit.spread.store_variance)))
-    spread = estimate_spread(rows, residual, sampling_variance, spread_trust, fit.spread)
+    # A row pulls the fit towards itself, which shrinks its residual by its leverage.
+    leverage = np.minimum(weight * rate**2 * fit.cell_variance[rows.offer, rows.segment], 0.5)
+    residual /= np.sqrt(1 - leverage)
+    spread = estimate_spread(rows, residual, sampling_variance, trust * (1 - 2 * leverage), fit.spread)
     return cell_weight, cell_sum / np.maximum(cell_weight, 1e-30), spread
 
 
 def _take_newton_step(
-    fit: Fit, weight: FloatArray, mean_rate: FloatArray, log_value: FloatArray, elapsed_days: FloatArray
+    fit: Fit,
+    weight: FloatArray,
+    mean_rate: FloatArray,
+    log_value: FloatArray,
+    elapsed_days: FloatArray,
+    segment_share: FloatArray,
 ) -> Fit:
     components = fit.components
     log_rate = fit.compute_log_rates()
@@ -179,7 +189,7 @@ def _take_newton_step(
     prior_step_variance = np.column_stack(
         [np.full(len(log_value), components.offer_variance), components.drift_variance_per_day * elapsed_days + 1e-8]
     )
-    smoothed = smooth_paths(precision, response, prior_step_variance, components.segment_variance)
+    smoothed = smooth_paths(precision, response, prior_step_variance, components.segment_variance, segment_share)
 
     effect_information = 1 - smoothed.effect_variance / components.segment_variance
     level_ratio = components.segment_variance / PRIOR_SEGMENT_LEVEL_VARIANCE

@@ -38,6 +38,7 @@ class Demand:
         inclusion_probability: The probability that a new plan names the offer.
         run_length: The most shared decisions of the offer in one plan. 0 means that its evidence is not useful.
         trigger_count: The number of shared decisions from which the offer's evidence is worth an upload.
+        deadline_s: A store serves the offer only while its traffic would reach `trigger_count` within this time.
     """
 
     start_probability: float
@@ -45,6 +46,7 @@ class Demand:
     inclusion_probability: FloatArray
     run_length: FloatArray
     trigger_count: FloatArray
+    deadline_s: FloatArray
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +70,7 @@ class SegmentModel:
             inclusion_probability=np.append(self.demand.inclusion_probability, 0)[indexes],
             run_length=np.append(self.demand.run_length, 0)[indexes],
             trigger_count=np.append(self.demand.trigger_count, 0)[indexes],
+            deadline_s=np.append(self.demand.deadline_s, 0)[indexes],
         )
 
     def get_rate_intervals(self) -> tuple[FloatArray, FloatArray]:
@@ -123,7 +126,7 @@ _AGE = _LogScale(1, 1e9)
 _LOADING_STEP = 1 / 64
 _SHARE_LEVEL_COUNT = 256
 _NUMBER_BYTES = 6
-_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 10
+_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 11
 
 _Variance = Annotated[float, Meta(ge=1e-9, le=10)]
 
@@ -159,6 +162,7 @@ def encode_model(model: SegmentModel) -> bytes:
         _PROBABILITY.encode_values(np.append(demand.inclusion_probability, 0)),
         _COUNT.encode_values(np.append(demand.run_length, 0)),
         _COUNT.encode_values(np.append(demand.trigger_count, 0)),
+        _AGE.encode_values(np.append(demand.deadline_s, 0)),
         _AGE.encode_values(np.append(model.evidence_age_s, np.inf)),
         *np.rint(np.clip(prior.loadings / _LOADING_STEP, -127, 127)).astype(np.int64) + 128,
     ]
@@ -188,7 +192,7 @@ def decode_model(data: bytes) -> SegmentModel:
         raise ProtocolError(f"invalid model: its columns do not describe {encoded.offer_count} offers") from error
     number_gaps = 256 ** np.arange(_NUMBER_BYTES) @ columns[:_NUMBER_BYTES, :-1]
     rate_high, rate_low, mean_variance, store_variance, drift_variance, pending_share = columns[_NUMBER_BYTES:][:6]
-    inclusion, run_length, trigger_count, age = columns[_NUMBER_BYTES + 6 : _FIXED_COLUMN_COUNT, :-1]
+    inclusion, run_length, trigger_count, deadline, age = columns[_NUMBER_BYTES + 6 : _FIXED_COLUMN_COUNT, :-1]
     return SegmentModel(
         offer_numbers=np.cumsum(number_gaps + 1) - 1,
         prior=Prior(
@@ -208,6 +212,7 @@ def decode_model(data: bytes) -> SegmentModel:
             inclusion_probability=_PROBABILITY.decode_levels(inclusion),
             run_length=_COUNT.decode_levels(run_length),
             trigger_count=_COUNT.decode_levels(trigger_count),
+            deadline_s=_AGE.decode_levels(deadline),
         ),
         evidence_age_s=np.where(age < _AGE.level_count - 1, _AGE.decode_levels(age), np.inf),
         download_interval_s=encoded.download_interval_s,

@@ -24,6 +24,8 @@ SHARED_DECISION_BURST = 3_000.0
 DEMAND_LIFETIME_S = 3 * MAX_DOWNLOAD_INTERVAL_S
 COUNT_COST_SHARE = 0.03
 MIN_COST_FRACTION = 0.4
+TRAFFIC_MEMORY_COUNT = 100.0
+TRAFFIC_MEMORY_S = 1_800.0
 DOWNLOAD_JITTER = 0.3
 MAX_DOWNLOADS_PER_DAY = 230.0
 DOWNLOAD_BURST = 70.0
@@ -42,6 +44,9 @@ class Planner:
         self.shared_allowance = np.full(store_count, SHARED_DECISION_BURST)
         self._run_length = np.zeros(shape, dtype=np.int64)
         self._trigger_count = np.zeros(shape, dtype=np.int64)
+        self._deadline_s = np.zeros(shape)
+        self._recent_checkout_count = np.zeros(store_count)
+        self._recent_duration_s = np.zeros(store_count)
         self._demands = np.full(store_count, None, dtype=object)
         self._start_probability = np.zeros(store_count)
         self._increment_cost = np.full(store_count, 2, dtype=np.int64)
@@ -56,10 +61,18 @@ class Planner:
         self._set_targets(stores[self.has_plan[stores]], demand)
 
     def add_checkouts(
-        self, checkout_counts: IntArray, view_age_s: FloatArray, budget_left: IntArray, is_active: BoolArray
+        self,
+        checkout_counts: IntArray,
+        elapsed_s: float,
+        view_age_s: FloatArray,
+        budget_left: IntArray,
+        is_active: BoolArray,
     ) -> IntArray:
         """Start plans, and return how many of each store's checkouts came while it had a plan."""
         self.shared_allowance += MAX_SHARED_FRACTION * checkout_counts
+        retention = np.exp(-checkout_counts / TRAFFIC_MEMORY_COUNT - elapsed_s / TRAFFIC_MEMORY_S)
+        self._recent_checkout_count = retention * self._recent_checkout_count + checkout_counts
+        self._recent_duration_s = retention * self._recent_duration_s + elapsed_s
         may_start = ~self.has_plan & (view_age_s < DEMAND_LIFETIME_S) & self._has_budget(budget_left)
         stores = np.flatnonzero(may_start & (checkout_counts > 0) & (self._start_probability > 0))
         wait_counts = np.floor(self._random_source.standard_exponential(len(stores)) / self._start_probability[stores])
@@ -74,6 +87,8 @@ class Planner:
     def allocate_decisions(self, stores: IndexArray, checkout_counts: IntArray, is_active: BoolArray) -> IntArray:
         """Return, by slot, the shared decisions among the next `checkout_counts` checkouts of `stores`."""
         is_served = np.append(is_active, False)[self.offers[stores]] & ~self.is_maturing[stores, None]
+        deadline_counts = self._get_checkouts_per_s(stores)[:, None] * self._deadline_s[stores]
+        is_served &= self._trigger_count[stores] - self.shared_counts[stores] <= deadline_counts
         missing = np.maximum(self._run_length[stores] - self.shared_counts[stores], 0) * is_served
         limit = np.clip(self.shared_allowance[stores], 0, checkout_counts).astype(np.int64)
         cumulative: IntArray = np.minimum(missing.cumsum(axis=1), limit[:, None])
@@ -115,6 +130,9 @@ class Planner:
         self._download_debt_s[stores] = np.maximum(debt_s - delay_s, 0)
         return delay_s
 
+    def _get_checkouts_per_s(self, stores: IndexArray) -> FloatArray:
+        return self._recent_checkout_count[stores] / (self._recent_duration_s[stores] + 1)
+
     def _has_budget(self, budget_left: IntArray) -> BoolArray:
         return (budget_left >= MIN_COST_FRACTION * self._increment_cost) & (budget_left >= 2)
 
@@ -125,11 +143,14 @@ class Planner:
         points = self._random_source.random() + np.arange(MAX_PLAN_OFFER_COUNT)
         chosen = np.searchsorted(demand.inclusion_probability[candidates].cumsum(), points, side="right")
         offers = candidates[chosen[chosen < len(candidates)]]
+        stores = np.array([store])
+        offers = offers[demand.trigger_count[offers] <= self._get_checkouts_per_s(stores) * demand.deadline_s[offers]]
         self.offers[store, : len(offers)] = offers
         self.has_plan[store] = len(offers) > 0
-        self._set_targets(np.array([store]), demand)
+        self._set_targets(stores, demand)
 
     def _set_targets(self, stores: IndexArray, demand: Demand) -> None:
         offers = self.offers[stores]
         self._run_length[stores] = np.append(demand.run_length, 0)[offers]
+        self._deadline_s[stores] = np.append(demand.deadline_s, 0)[offers]
         self._trigger_count[stores] = np.minimum(np.append(demand.trigger_count, 0)[offers], self._run_length[stores])

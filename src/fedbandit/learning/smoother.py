@@ -15,7 +15,7 @@ class Smoothed:
     """Posterior moments. `step` is the first value of `path`, followed by its differences.
 
     Attributes:
-        chain_variance: Of the last value of `path`, by offer.
+        chain_variance: Of the last value of `path` plus the mean of `effect` weighted by `segment_share`, by offer.
         cell_variance: Of the last value of `path` plus `effect`, by offer and segment.
         own_variance: Of `effect` given `path`: the part that only the segment's own evidence can remove.
     """
@@ -31,7 +31,11 @@ class Smoothed:
 
 
 def smooth_paths(
-    precision: FloatArray, response: FloatArray, prior_step_variance: FloatArray, prior_effect_variance: float
+    precision: FloatArray,
+    response: FloatArray,
+    prior_step_variance: FloatArray,
+    prior_effect_variance: float,
+    segment_share: FloatArray,
 ) -> Smoothed:
     """Condition on `response ~ N(path[offer, knot] + effect[offer, segment], 1 / precision)`. All prior means are 0.
 
@@ -58,13 +62,15 @@ def smooth_paths(
     step_variance[:, 1:] += path_variance[:, :-1] - 2 * covariance[:, knots[1:], knots[:-1]]
     projected = gain @ covariance
     effect_variance = own_variance + np.einsum("kgb,kgb->kg", projected, gain)
+    chain_error = np.eye(len(knots))[-1] - segment_share @ gain
     return Smoothed(
         path=path,
         step=np.diff(path, axis=1, prepend=0),
         step_variance=step_variance,
         effect=own_mean - np.einsum("kgb,kb->kg", gain, path),
         effect_variance=effect_variance,
-        chain_variance=path_variance[:, -1],
+        chain_variance=np.einsum("ka,kab,kb->k", chain_error, covariance, chain_error)
+        + own_variance @ segment_share**2,
         cell_variance=effect_variance + path_variance[:, -1:] - 2 * projected[:, :, -1],
         own_variance=own_variance,
     )

@@ -8,7 +8,7 @@ from fedbandit.learning.observations import Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_STORE_VARIANCE, FloatArray
 
 PRIOR_LEVEL_VARIANCE = 0.05
-PRIOR_STANDARD_ERROR = 0.04
+PRIOR_STANDARD_ERROR = 0.025
 MIN_VARIANCE = 5e-4
 MAX_VARIANCE = 3.0
 STORE_VARIANCE_MARGIN = 0.5
@@ -62,16 +62,16 @@ def estimate_spread(
     contrast_noise = sampling_variance[paired] + sum_other_rows(weight**2 * sampling_variance) / other_weight**2
     multiple = 1 + sum_other_rows(weight**2 * rows.repeat_count) / other_weight**2
     # The n contrasts of a store have n - 1 degrees of freedom.
-    contrast_weight = trust[paired] / (contrast_noise + multiple * previous.store_variance) ** 2
+    contrast_weight = trust[paired] / multiple / (contrast_noise + multiple * previous.store_variance) ** 2
     store_variance, standard_error = _pool_moments(
         float(contrast_weight @ (contrast**2 - contrast_noise)), float(contrast_weight @ multiple), total / 2
     )
-    store_variance = min(store_variance + STORE_VARIANCE_MARGIN * standard_error, 1.2 * total)
-    return Spread(store_variance, max(total - store_variance, 0.1 * total))
+    store_variance = min(store_variance, total)
+    return Spread(store_variance + STORE_VARIANCE_MARGIN * standard_error, max(total - store_variance, 0.1 * total))
 
 
 def _pool_moments(weighted_excess: float, weight: float, prior_variance: float) -> tuple[float, float]:
     """Combine a moment estimate, whose precision is `weight` / 2, with a prior. Return it with its standard error."""
-    prior_weight = 2 / max(PRIOR_STANDARD_ERROR, 0.7 * prior_variance) ** 2
+    prior_weight = 2 / max(PRIOR_STANDARD_ERROR, 0.4 * prior_variance) ** 2
     estimate = (weighted_excess + prior_weight * prior_variance) / (weight + prior_weight)
     return float(np.clip(estimate, MIN_VARIANCE, MAX_VARIANCE)), float(np.sqrt(2 / (weight + prior_weight)))

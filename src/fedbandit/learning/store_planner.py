@@ -67,6 +67,7 @@ class StorePlanner:
         self._queue: list[str] = []
         self._queued_count = 0
         self._checkout_count = 0
+        self._counted_until_s = np.inf
 
     def set_model(self, model: SegmentModel, catalogue: Catalogue) -> None:
         self._offers = catalogue.offers
@@ -104,8 +105,9 @@ class StorePlanner:
             return Seal(offer_ids, int(count_cost[0]), int(sum_cost[0])) if len(sealing) and offer_ids else Discard()
 
         is_active = np.array([offer.is_active(status.now_s) for offer in self._offers], dtype=np.bool_)
-        planner.add_checkouts(np.array([self._checkout_count]), view_age_s, budget_left, is_active)
-        self._checkout_count = 0
+        elapsed_s = max(status.now_s - self._counted_until_s, 0.0)
+        planner.add_checkouts(np.array([self._checkout_count]), elapsed_s, view_age_s, budget_left, is_active)
+        self._checkout_count, self._counted_until_s = 0, status.now_s
         if planner.has_plan[0]:
             self._plan_offer_ids = self._plan_offer_ids or tuple(
                 self._offers[index].offer_id for index in planner.offers[0] if index != NO_OFFER

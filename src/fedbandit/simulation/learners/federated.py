@@ -165,7 +165,9 @@ class FederatedLearner(Learner):
         planner, checkout_counts = self._planner, step.decision_count.copy()
         self._checkout_count += checkout_counts
         view_age_s = step.start_s - self._view_time_s
-        planned_counts = planner.add_checkouts(checkout_counts, view_age_s, self._budget_left, step.active)
+        planned_counts = planner.add_checkouts(
+            checkout_counts, step.end_s - step.start_s, view_age_s, self._budget_left, step.active
+        )
         stores = np.flatnonzero(planned_counts)
         counts = planner.allocate_decisions(stores, planned_counts[stores], step.active)
         serving = stores[counts.any(axis=1)]
