@@ -1,12 +1,14 @@
 """Decides which evidence the chain asks for, by weighing its value against the regret and budget that it costs.
 
 An error variance v in a log rate costs about `stake * v` of regret, and one unit of precision costs `price`, so the
-target precision is sqrt(stake / price). Arrays are indexed by (offer, segment).
+target precision is sqrt(stake / price). Arrays are indexed by (offer, segment), and cover the open offers only.
+journal/sharing.md gives what each constant gains.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedbandit.learning.evidence import ChainDescription
 from fedbandit.learning.fit import Fit, OfferColumns
@@ -16,25 +18,30 @@ from fedbandit.learning.prior import DAY_S, FloatArray
 from fedbandit.privacy.budget import compute_noise_variance
 
 DEFAULT_HORIZON_S = 28 * DAY_S
-INCREMENT_BUDGET_SHARE = 0.5
+INCREMENT_BUDGET_SHARE = 1.0
 MAX_INCREMENT_COST = 10**8
+BUDGET_RESERVE = 0.5
+ROUND_BUDGET_SHARE = 0.4
+
 VALUE_SCALE = 1.0
+DRIFT_VALUE_SCALE = 1.0
 LOCAL_HORIZON = 15.0
 TAIL_WIDTH = 1.2
+TAIL_SHRINKAGE = 0.7
+OPTIMISM_SD = 1.0
 MIN_GAP = 0.1
 MAX_PRECISION_GROWTH = 6.0
 KEEP_FACTOR = 2.0
+
 RUN_SCALE = 1.0
 TRIGGER_STORE_COUNT = 1200.0
 SPEED = 1.0
+MAX_OVERSHOOT = 8.0
+MIN_WASTE_GAP = 0.02
 DEADLINE_PER_AGE = 0.2
 CALM_SHARE = 0.1
-MIN_WASTE_GAP = 0.02
 SETTLED_OFFER_COUNT = 3.0
 PENDING_SCALE = 1.0
-MAX_OVERSHOOT = 8.0
-BUDGET_RESERVE = 0.5
-ROUND_BUDGET_SHARE = 0.4
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +49,7 @@ class Situation:
     """What the demand depends on besides the fit.
 
     Attributes:
+        store_count: By segment.
         eligibility: By offer, the probability that a shared decision contributes.
         checkouts_per_s: The mean over the stores.
     """
@@ -54,114 +62,177 @@ class Situation:
     download_interval_s: float
 
 
+@dataclass(frozen=True, slots=True)
+class _Standing:
+    """Where each offer stands against the segment's best.
+
+    Attributes:
+        gap: The regret of serving the offer, as a fraction of `best_revenue`.
+        density: The density, in log revenue, of the stores at which the offer ties with its best alternative.
+        design_rate: The optimistic rate at which runs are sized: evidence matters only if the offer is that good.
+        chain_variance: As in `Fit`, for the upper tail. It has shape (offer, 1).
+    """
+
+    best_revenue: FloatArray
+    gap: FloatArray
+    density: FloatArray
+    design_rate: FloatArray
+    chain_variance: FloatArray
+    own_variance: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class _Need:
+    """The precision to gather in this round, and the regret per checkout that it removes, relative to the best."""
+
+    precision: FloatArray
+    is_useful: NDArray[np.bool_]
+    relative_loss: FloatArray
+    target_ratio: FloatArray
+
+
 def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], FloatArray]:
     """Return the demand of each segment, and by offer the error variance that it is about to remove."""
-    chain, offers, spread = situation.chain, situation.offers, fit.spread
-    store_count = situation.store_count
+    chain, offers, store_count = situation.chain, situation.offers, situation.store_count
+    cost = max(2, int(min(chain.budget_limit * INCREMENT_BUDGET_SHARE, MAX_INCREMENT_COST)))
     start_s = np.maximum(offers.start_s, chain.now_s)
     remaining_s = np.minimum(offers.end_s, _get_horizon_s(chain)) - start_s - offers.outcome_window_s
-    is_open = ~offers.is_paused & (offers.start_s <= chain.now_s + situation.download_interval_s) & (remaining_s > 0)
-    cost = max(2, int(min(chain.budget_limit * INCREMENT_BUDGET_SHARE, MAX_INCREMENT_COST)))
-    if not is_open.any() or not len(store_count):
-        return [Demand(0.0, cost, *np.zeros((4, len(is_open))))] * len(store_count), np.zeros(len(is_open))
+    is_open = ~offers.is_paused & (start_s <= chain.now_s + situation.download_interval_s) & (remaining_s > 0)
+    columns, pending_variance = np.zeros((4, len(is_open), len(store_count))), np.zeros(len(is_open))
+    start_probability = np.zeros(len(store_count))
+    if is_open.any() and len(store_count):
+        standing = _rank_offers(fit, offers.value, is_open)
+        row_spread = fit.spread.store_variance + fit.spread.level_variance / SETTLED_OFFER_COUNT
+        noise_variance = compute_noise_variance(cost)
+        yield_rate = standing.design_rate * situation.eligibility[is_open, None]
 
-    log_rate = fit.compute_log_rates()[:, :, -1]
-    rate = np.exp(log_rate + fit.cell_variance / 2)
-    revenue = rate * offers.value[:, None]
-    best_revenue = revenue[is_open].max(axis=0)
-    density = np.zeros_like(rate)
-    density[is_open] = _compute_contention(
-        (log_rate + np.log(offers.value)[:, None])[is_open], np.sqrt(spread.store_variance + fit.cell_variance[is_open])
-    )
+        def get_row_precision(redemptions: FloatArray | float) -> FloatArray:
+            return np.asarray(1 / ((noise_variance / redemptions + 1) / redemptions + row_spread))
 
-    # A run is most efficient where privacy noise and the spread between stores are equal.
-    noise_variance = compute_noise_variance(cost)
-    row_spread = spread.store_variance + spread.level_variance / SETTLED_OFFER_COUNT
-    full_redemptions = RUN_SCALE * np.sqrt(noise_variance / row_spread)
-    trigger_precision = TRIGGER_STORE_COUNT / store_count.sum() / fit.chain_variance[:, None]
-    trigger_redemptions = np.minimum(np.sqrt(noise_variance * trigger_precision), full_redemptions)
-    yield_rate = rate * situation.eligibility[:, None]
-    run_length, trigger_count = full_redemptions / yield_rate, trigger_redemptions / yield_rate
-    row_precision = 1 / ((noise_variance / trigger_redemptions + 1) / trigger_redemptions + row_spread)
-    gap = np.maximum(1 - revenue / best_revenue, 0)
-    price = (gap + MIN_GAP) * best_revenue * trigger_count / row_precision
+        # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
+        full_redemptions = RUN_SCALE * float(np.sqrt(noise_variance / row_spread))
+        run_length = full_redemptions / yield_rate
+        price = (standing.gap + MIN_GAP) * standing.best_revenue * run_length / get_row_precision(full_redemptions)
+        need = _compute_need(fit, situation, standing, price, remaining_s[is_open, None])
 
-    # An error matters until the store's own data overrule it, the offer ends, or drift supersedes it.
-    local_horizon = LOCAL_HORIZON / rate / (spread.store_variance + fit.cell_variance)
-    horizon = 1 / (1 / local_horizon + 1 / (situation.checkouts_per_s * np.maximum(remaining_s, 1)[:, None]))
-    flow = VALUE_SCALE * store_count * best_revenue * density / 2
-    own_target = np.sqrt(flow * horizon / price)
-    share = store_count / price**2
-    share /= share.sum(axis=1, keepdims=True)
-    chain_price = (share * price).sum(axis=1)
-    drift_per_checkout = fit.components.drift_variance_per_day / DAY_S / situation.checkouts_per_s
-    chain_target = np.minimum(
-        np.sqrt((flow * horizon).sum(axis=1) / chain_price),
-        np.cbrt(flow.sum(axis=1) / (2 * chain_price * drift_per_checkout)),
-    )
-    chain_need = np.clip(chain_target * fit.chain_variance - 1, 0, MAX_PRECISION_GROWTH) / fit.chain_variance
-    own_need = np.clip(own_target * fit.own_variance - 1, 0, 1) / fit.own_variance
-    own_need *= fit.own_variance / (fit.own_variance + fit.chain_variance[:, None])
-    row_count = np.maximum(chain_need[:, None] * share, own_need) / row_precision
-    is_useful = (
-        KEEP_FACTOR * np.maximum((chain_target * fit.chain_variance)[:, None], own_target * fit.own_variance) > 1
-    )
-
-    total_row_count = row_count.sum(axis=0) + 1e-12
-    mix = row_count / total_row_count
-    affordable = store_count * _get_spendable_fraction(chain) * chain.budget_limit / cost + 1e-12
-    mean_length = (mix * trigger_count).sum(axis=0)
-    delay = situation.checkouts_per_s * (situation.download_interval_s + offers.outcome_window_s @ mix)
-    chain_gain = fit.chain_variance - 1 / (1 / fit.chain_variance + chain_need)
-    own_gain = fit.own_variance - 1 / (1 / fit.own_variance + own_need)
-    loss_ratio = (density / 2 * (chain_gain[:, None] + own_gain)).sum(axis=0) / (
-        (mix * gap).sum(axis=0) + MIN_WASTE_GAP
-    )
-    # Sharing a fraction f of the checkouts finishes `work` after work / f, and wastes f * latency on abandoned plans.
-    work = total_row_count * mean_length / store_count
-    single_share = SPEED * np.sqrt(loss_ratio * work / (mean_length + delay + 1))
-    offer_count = np.clip(
-        total_row_count / affordable,
-        np.clip(CALM_SHARE / (single_share + 1e-12), 1, SETTLED_OFFER_COUNT),
-        MAX_PLAN_OFFER_COUNT,
-    )
-    inclusion = np.minimum(offer_count * mix, 1)
-    increment_count = np.minimum(total_row_count / np.maximum(inclusion.sum(axis=0), 1e-12), affordable)
-    plan_length = (inclusion * trigger_count).sum(axis=0)
-    work = increment_count * plan_length / store_count
-    latency = plan_length + delay + 1
-    shared_fraction = np.minimum(SPEED * np.sqrt(loss_ratio * work / latency), MAX_OVERSHOOT * work / latency)
-    shared_fraction /= max(chain.budget_left_fraction, 0.1) ** 1.5
-    start_probability = np.minimum(shared_fraction / (plan_length + 1) / np.maximum(1 - shared_fraction, 0.02), 1)
-    age_s = np.maximum(chain.now_s - offers.start_s, 0) + situation.download_interval_s
-    deadline_s = DEADLINE_PER_AGE * age_s[:, None] / (gap**2 + 1e-6) * is_useful
-    supply = min(1, (increment_count * inclusion).sum() / total_row_count.sum())
-    reachable = 1 / fit.chain_variance + supply * np.maximum(chain_target - 1 / fit.chain_variance, 0)
-    pending_variance = PENDING_SCALE * (fit.chain_variance - 1 / reachable)
-    demands = [
-        Demand(float(probability), cost, *columns)
-        for probability, *columns in zip(
-            start_probability,
-            inclusion.T,
-            (run_length * is_useful).T,
-            (trigger_count * is_useful).T,
-            deadline_s.T,
-            strict=True,
+        affordable = store_count * _get_spendable_fraction(chain) * chain.budget_limit / cost + 1e-12
+        trigger_precision = np.maximum(
+            TRIGGER_STORE_COUNT / store_count.sum() / standing.chain_variance, need.precision.sum(axis=0) / affordable
         )
+        spread_share = np.minimum(trigger_precision * row_spread, 0.99)
+        trigger_redemptions = np.minimum(
+            np.sqrt(noise_variance * trigger_precision / (1 - spread_share)), full_redemptions
+        )
+        trigger_count = trigger_redemptions / yield_rate
+        row_count = need.precision / get_row_precision(trigger_redemptions)
+        delay_s = situation.download_interval_s + offers.outcome_window_s[is_open].mean()
+        inclusion, start_probability, supply = _size_plans(
+            situation, need, standing.gap, row_count, trigger_count, affordable, delay_s
+        )
+        age_s = chain.now_s - np.minimum(offers.start_s[is_open, None], chain.now_s) + situation.download_interval_s
+        deadline_s = DEADLINE_PER_AGE * age_s / (standing.gap**2 + 1e-6)
+        columns[:, is_open] = np.array([inclusion, run_length, trigger_count, deadline_s]) * need.is_useful
+        growth = supply * np.maximum(need.target_ratio - 1, 0)
+        pending_variance[is_open] = PENDING_SCALE * fit.chain_variance[is_open] * growth / (1 + growth)
+    demands = [
+        Demand(float(start_probability[index]), cost, *columns[:, :, index]) for index in range(len(store_count))
     ]
     return demands, pending_variance
 
 
-def _compute_contention(log_revenue: FloatArray, sd: FloatArray) -> FloatArray:
-    """Return the density, in log revenue, of the stores at which each offer ties with the best alternative."""
+def _rank_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> _Standing:
+    log_rate, cell_variance = fit.compute_log_rates()[is_open, :, -1], fit.cell_variance[is_open]
+    log_revenue = log_rate + np.log(value[is_open, None])
+    revenue = np.exp(log_revenue + cell_variance / 2)
+    log_gap = log_revenue.max(axis=0) - log_revenue
+    # Noise is additive, so the data rule out a high rate more firmly than the log-scale variance at a low rate says.
+    measured_share = np.maximum(1 - cell_variance / fit.components.offer_variance, 0)
+    shrinkage = np.exp(-TAIL_SHRINKAGE * measured_share * np.minimum(log_gap, 2))
+    sd = np.sqrt(fit.spread.store_variance + cell_variance * shrinkage)
+    # The threshold is the log revenue that one offer exceeds on average in a store.
     low, high = (log_revenue - 4 * sd).max(axis=0), (log_revenue + 4 * sd).max(axis=0)
     for _ in range(10):
         threshold = (low + high) / 2
         is_too_low = (1 + np.tanh(0.85 * (log_revenue - threshold) / sd)).sum(axis=0) > 2
         low, high = np.where(is_too_low, threshold, low), np.where(is_too_low, high, threshold)
     width = TAIL_WIDTH * sd
-    density: FloatArray = np.exp(-0.5 * ((log_revenue - low) / width) ** 2) / (np.sqrt(2 * np.pi) * width)
-    return density
+    return _Standing(
+        best_revenue=revenue.max(axis=0),
+        gap=1 - revenue / revenue.max(axis=0),
+        density=np.exp(-0.5 * ((log_revenue - low) / width) ** 2) / (np.sqrt(2 * np.pi) * width),
+        design_rate=np.minimum(
+            np.exp(log_rate + np.clip(low - log_revenue, 0, OPTIMISM_SD * np.sqrt(cell_variance))), 1
+        ),
+        chain_variance=fit.chain_variance[is_open, None] * shrinkage.mean(axis=1, keepdims=True),
+        own_variance=fit.own_variance[is_open],
+    )
+
+
+def _compute_need(
+    fit: Fit, situation: Situation, standing: _Standing, price: FloatArray, remaining_s: FloatArray
+) -> _Need:
+    """Set one target for an offer's chain-wide error, which any segment's rows reduce, and one for each segment."""
+    chain_variance, own_variance = standing.chain_variance, standing.own_variance
+    # An error matters until the store's own data overrule it, the offer ends, or drift supersedes it.
+    contender_rate = np.minimum(standing.design_rate / np.maximum(1 - standing.gap, 0.2), 1)
+    local_horizon = LOCAL_HORIZON / contender_rate / (fit.spread.store_variance + chain_variance + own_variance)
+    horizon = 1 / (1 / local_horizon + 1 / (situation.checkouts_per_s * remaining_s))
+    stake_per_checkout = VALUE_SCALE * situation.store_count * standing.best_revenue * standing.density / 2
+    share = situation.store_count / price**2
+    share /= share.sum(axis=1, keepdims=True)
+    chain_price = (share * price).sum(axis=1, keepdims=True)
+    drift_per_checkout = fit.components.drift_variance_per_day / DAY_S / situation.checkouts_per_s
+    chain_ratio = chain_variance * np.minimum(
+        np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price),
+        np.cbrt(
+            DRIFT_VALUE_SCALE * stake_per_checkout.sum(axis=1, keepdims=True) / (2 * chain_price * drift_per_checkout)
+        ),
+    )
+    own_ratio = own_variance * np.sqrt(stake_per_checkout * horizon / price)
+    chain_growth = np.clip(chain_ratio - 1, 0, MAX_PRECISION_GROWTH)
+    own_growth = np.clip(own_ratio - 1, 0, 1) * own_variance / (own_variance + chain_variance)
+    removed = chain_variance * chain_growth / (1 + chain_growth) + own_variance * own_growth / (1 + own_growth)
+    return _Need(
+        precision=np.maximum(share * chain_growth / chain_variance, own_growth / own_variance),
+        is_useful=KEEP_FACTOR * np.maximum(chain_ratio, own_ratio) > 1,
+        relative_loss=(standing.density * removed).sum(axis=0) / 2,
+        target_ratio=chain_ratio[:, 0],
+    )
+
+
+def _size_plans(
+    situation: Situation,
+    need: _Need,
+    gap: FloatArray,
+    row_count: FloatArray,
+    trigger_count: FloatArray,
+    affordable: FloatArray,
+    delay_s: float,
+) -> tuple[FloatArray, FloatArray, float]:
+    """Return the inclusion and start probabilities, and the fraction of `row_count` that the budget pays for.
+
+    Sharing a fraction f of the checkouts finishes `work` decisions per store after work / f checkouts, and wastes
+    f * latency decisions on plans that the view overtakes. The best f balances the two regrets.
+    """
+    total_row_count = row_count.sum(axis=0) + 1e-12
+    mix = row_count / total_row_count
+    delay = situation.checkouts_per_s * delay_s + 1
+    loss_ratio = need.relative_loss / ((mix * gap).sum(axis=0) + MIN_WASTE_GAP)
+
+    def get_shared_fraction(increment_count: FloatArray, plan_length: FloatArray) -> FloatArray:
+        load = increment_count * plan_length / situation.store_count / (plan_length + delay)
+        return np.minimum(SPEED * np.sqrt(loss_ratio * load), MAX_OVERSHOOT * load)
+
+    # One offer per plan answers soonest. Several cancel the store level and share one budget charge.
+    urgency = get_shared_fraction(total_row_count, (mix * trigger_count).sum(axis=0))
+    min_offer_count = np.clip(CALM_SHARE / (urgency + 1e-12), 1, SETTLED_OFFER_COUNT)
+    inclusion = np.minimum(np.clip(total_row_count / affordable, min_offer_count, MAX_PLAN_OFFER_COUNT) * mix, 1)
+    increment_count = np.minimum(total_row_count / np.maximum(inclusion.sum(axis=0), 1e-12), affordable)
+    plan_length = (inclusion * trigger_count).sum(axis=0)
+    # Busy stores spend their budget first, so the traffic that can take part falls faster than the budget.
+    fraction = get_shared_fraction(increment_count, plan_length) / max(situation.chain.budget_left_fraction, 0.1) ** 1.5
+    start_probability = np.minimum(fraction / (plan_length + 1) / np.maximum(1 - fraction, 0.02), 1)
+    return inclusion, start_probability, min(1.0, float((increment_count * inclusion).sum() / total_row_count.sum()))
 
 
 def _get_horizon_s(chain: ChainDescription) -> float:
