@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from fedbandit.learning.index import DEFAULT_TUNING
 from fedbandit.learning.prior import DAY_S, Prior
 from fedbandit.simulation.engine import Learner
 from fedbandit.simulation.population import StorePopulation
@@ -11,9 +10,9 @@ from fedbandit.simulation.population import StorePopulation
 class OraclePriorLearner(Learner):
     """Each store is told its segment's true mean rates and the true variance components, but no factors."""
 
-    def __init__(self, workload, campaign, settings, tuning=DEFAULT_TUNING):
+    def __init__(self, workload, campaign, settings):
         self._workload, self._phase = workload, -1
-        self._population = StorePopulation(campaign, settings, tuning)
+        self._population = StorePopulation(campaign, settings)
         self._members = [np.flatnonzero(campaign.segment == label) for label in np.unique(campaign.segment)]
         self._chain_drift = self._store_drift = 0.0
         if len(workload.phase_start_s) > 1:

@@ -8,8 +8,8 @@ import numba
 import numpy as np
 
 from fedbandit.learning import store_state as layout
-from fedbandit.learning.index import DEFAULT_TUNING, Tuning
-from fedbandit.learning.prior import MAX_RANK, Prior, create_default_prior
+from fedbandit.learning.index import DEFAULT_TUNING
+from fedbandit.learning.prior import MAX_RANK, FloatArray, Prior, create_default_prior
 from fedbandit.simulation.engine import Campaign, Settings, Step
 from fedbandit.simulation.outcomes import IntArray
 from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, run_decisions
@@ -35,14 +35,8 @@ class StorePopulation:
     In every step, call `run_shared_decisions` any number of times and then `run_private_decisions` once.
     """
 
-    def __init__(
-        self,
-        campaign: Campaign,
-        settings: Settings,
-        tuning: Tuning = DEFAULT_TUNING,
-        batch_growth: float = BATCH_GROWTH,
-    ) -> None:
-        self._campaign, self._settings, self._tuning, self._batch_growth = campaign, settings, tuning, batch_growth
+    def __init__(self, campaign: Campaign, settings: Settings, batch_growth: float = BATCH_GROWTH) -> None:
+        self._campaign, self._settings, self._batch_growth = campaign, settings, batch_growth
         self._rng = np.random.default_rng([settings.seed, 1])
         store_count, offer_count = shape = campaign.store_count, campaign.offer_count
         self.state = StoreArrays(
@@ -74,6 +68,11 @@ class StorePopulation:
         self.state.prior_row_count[slot] = len(packed)
         self.state.prior_slot[stores] = slot
         self.state.needs_refresh[stores] = True
+
+    def shift_evidence(self, log_shift: FloatArray) -> None:
+        """Tell the stores that their log rates have changed by `log_shift`, of shape (stores, offers)."""
+        self.state.tables[:, layout.EXPOSURE] *= np.exp(-log_shift)
+        self.state.tables[:, layout.LOG_RATE] += log_shift
 
     def run_shared_decisions(
         self, step: Step, stores: IntArray, offers: IntArray, counts: IntArray
@@ -115,7 +114,7 @@ class StorePopulation:
         store_count = self._campaign.store_count
 
         def run_task(first_store: int) -> None:
-            run_decisions(state, arrays, first_store, min(first_store + STORES_PER_TASK, store_count), self._tuning)
+            run_decisions(state, arrays, first_store, min(first_store + STORES_PER_TASK, store_count), DEFAULT_TUNING)
 
         list(_executor.map(run_task, range(0, store_count, STORES_PER_TASK)))
         step.decision_count[:] = 0

@@ -1,0 +1,170 @@
+"""Empirical Bayes fit of the chain's hierarchical model to every store's evidence.
+
+The fit maximizes the marginal likelihood, in which each store's effects are integrated out. Unlike pooled
+rates, that is unbiased although each store prefers the offers that do well there.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning.prior import DEFAULT_MEAN_RATE, MAX_RANK, FloatArray
+
+Columns = NDArray[np.intp]
+
+INITIAL_OFFER_VARIANCE = 0.3
+INITIAL_SEGMENT_VARIANCE = 0.03
+INITIAL_STORE_VARIANCE = 0.05
+INITIAL_LEVEL_VARIANCE = 0.05
+MIN_COMPONENT_VARIANCE = 1e-4
+PRIOR_DEGREES_OF_FREEDOM = 3.0
+OFFER_SPREAD_PRECISION = 20.0
+LOADING_PRECISION = 50.0
+LOADING_STEP = 0.7
+LOADING_PERTURBATION = 0.003
+
+
+class Evidence(NamedTuple):
+    """Shape (stores, offers): a Gaussian approximation of each likelihood, on the scale of the log rate.
+
+    `outlier_variance` is what the store has added to its prior variance because the prior does not fit it.
+    """
+
+    information: FloatArray
+    weighted_log_rate: FloatArray
+    outlier_variance: FloatArray
+
+
+class _Residuals(NamedTuple):
+    """Per store: the likelihood's derivatives in the segment means, and the factors' posterior."""
+
+    precision: FloatArray
+    score: FloatArray
+    curvature: FloatArray
+    factors: FloatArray
+    factor_covariance: FloatArray
+    whitened: FloatArray
+
+
+class Hierarchy:
+    """`log_mean[segment, offer]` is the mean log rate. Row 0 of `loadings` is the store level's."""
+
+    def __init__(self, members: list[Columns], offer_value: FloatArray, rng: np.random.Generator) -> None:
+        self._members, self._rng = members, rng
+        self._offer_features = np.column_stack([np.ones(len(offer_value)), np.log(offer_value / offer_value.mean())])
+        shape = len(members), len(offer_value)
+        self.log_mean = np.full(shape, np.log(DEFAULT_MEAN_RATE))
+        self.mean_variance = np.full(shape, INITIAL_OFFER_VARIANCE + INITIAL_SEGMENT_VARIANCE)
+        self.store_variance = np.full(shape[1], INITIAL_STORE_VARIANCE)
+        self.loadings = np.zeros((1 + MAX_RANK, shape[1]))
+        self.loadings[0] = INITIAL_LEVEL_VARIANCE**0.5
+        self._offer_variance = INITIAL_OFFER_VARIANCE
+        self._segment_variance = INITIAL_SEGMENT_VARIANCE
+        self._common_store_variance = INITIAL_STORE_VARIANCE
+
+    def refit(self, evidence: Evidence, offers: Columns) -> None:
+        """Take one step for every parameter. `evidence` has one column for each of `offers`."""
+        residuals = self._compute_residuals(evidence, offers)
+        self._fit_means(residuals, offers)
+        residuals = self._compute_residuals(evidence, offers)
+        self._fit_store_variance(residuals, offers)
+        self._fit_loadings(residuals, offers)
+
+    def _compute_residuals(self, evidence: Evidence, offers: Columns) -> _Residuals:
+        loadings = self.loadings[:, offers]
+        rank = len(loadings)
+        log_mean = np.empty_like(evidence.information)
+        for segment, stores in enumerate(self._members):
+            log_mean[stores] = self.log_mean[segment, offers]
+        weight = 1 / (1 + evidence.information * (self.store_variance[offers] + evidence.outlier_variance))
+        precision = evidence.information * weight
+        score = (evidence.weighted_log_rate - evidence.information * log_mean) * weight
+        products = (loadings[:, None] * loadings).reshape(rank * rank, -1)
+        covariance = np.linalg.inv(np.eye(rank) + (precision @ products.T).reshape(-1, rank, rank))
+        factors = np.einsum("sij,sj->si", covariance, score @ loadings.T)
+        whitened = (np.linalg.cholesky(covariance).mT.reshape(-1, rank) @ loadings).reshape(len(score), rank, -1)
+        whitened *= precision[:, None]
+        curvature = precision - np.einsum("sik,sik->sk", whitened, whitened)
+        return _Residuals(precision, score - precision * (factors @ loadings), curvature, factors, covariance, whitened)
+
+    def _fit_means(self, residuals: _Residuals, offers: Columns) -> None:
+        """One Newton step for all segment means, which are shrunk to a chain mean that regresses on log value."""
+        identity, between = np.eye(len(offers)), self._segment_variance
+        information = np.empty((len(self._members), len(offers), len(offers)))
+        linear = np.empty(information.shape[:2])
+        for segment, stores in enumerate(self._members):
+            whitened = residuals.whitened[stores].reshape(-1, len(offers))
+            information[segment] = np.diag(residuals.precision[stores].sum(axis=0)) - whitened.T @ whitened
+            linear[segment] = information[segment] @ self.log_mean[segment, offers] + residuals.score[stores].sum(
+                axis=0
+            )
+        covariance = np.linalg.inv(information + identity / between)
+        shrinkage, own_part = covariance / between, np.einsum("gkl,gl->gk", covariance, linear)
+
+        features = self._offer_features * [1.0, 0.5]
+        prior_precision = np.linalg.inv(self._offer_variance * identity + features[offers] @ features[offers].T)
+        chain_covariance = np.linalg.inv((identity - shrinkage).sum(axis=0) / between + prior_precision)
+        center = np.log(DEFAULT_MEAN_RATE)
+        chain_mean = chain_covariance @ (own_part.sum(axis=0) / between + center * prior_precision.sum(axis=1))
+        log_mean = own_part + shrinkage @ chain_mean
+        own_variance = np.einsum("gkk->gk", covariance)
+
+        step = np.clip(log_mean - self.log_mean[:, offers], -1.0, 1.0)
+        pull = prior_precision @ (chain_mean - center)
+        unstarted = np.flatnonzero(self.mean_variance[0] >= INITIAL_OFFER_VARIANCE + INITIAL_SEGMENT_VARIANCE)
+        updated = self.log_mean[:, offers] + step
+        self.log_mean[:, unstarted] = center + features[unstarted] @ (features[offers].T @ pull)
+        self.log_mean[:, offers] = updated
+        self.mean_variance[:, offers] = own_variance + ((shrinkage @ chain_covariance) * shrinkage).sum(axis=2)
+
+        complement = identity - shrinkage
+        deviation_variance = own_variance + ((complement @ chain_covariance) * complement).sum(axis=2)
+        self._segment_variance = _update_variance(
+            ((log_mean - chain_mean) ** 2).sum(), (1 - deviation_variance / between).sum(), INITIAL_SEGMENT_VARIANCE
+        )
+        offer_degrees = np.trace(prior_precision - prior_precision @ chain_covariance @ prior_precision)
+        self._offer_variance = _update_variance(
+            self._offer_variance**2 * pull @ pull, self._offer_variance * offer_degrees, INITIAL_OFFER_VARIANCE
+        )
+
+    def _fit_store_variance(self, residuals: _Residuals, offers: Columns) -> None:
+        """Fisher scoring for each offer's variance, shrunk to the offers' common variance."""
+        information = 0.5 * (residuals.curvature**2).sum(axis=0)
+        weighted = information * self.store_variance[offers] + 0.5 * (residuals.score**2 - residuals.curvature).sum(0)
+        common = self._common_store_variance
+        spread_precision = OFFER_SPREAD_PRECISION / common**2
+        weight = spread_precision / (spread_precision + information)
+        prior_precision = PRIOR_DEGREES_OF_FREEDOM / INITIAL_STORE_VARIANCE**2
+        target = (weight @ weighted + prior_precision * INITIAL_STORE_VARIANCE) / (
+            weight @ information + prior_precision
+        )
+        common = max(float(np.clip(target, common / 1.5, common * 1.5)), MIN_COMPONENT_VARIANCE)
+        self.store_variance[:] = self._common_store_variance = common
+        own = (weighted + spread_precision * common) / (information + spread_precision)
+        self.store_variance[offers] = np.clip(own, common / 3, common * 30)
+
+    def _fit_loadings(self, residuals: _Residuals, offers: Columns) -> None:
+        """A damped scoring step. Zero loadings are a saddle point, so each step adds a small perturbation."""
+        factors, loadings = residuals.factors, self.loadings[:, offers]
+        store_count, rank = factors.shape
+        covariance = residuals.factor_covariance.reshape(store_count, -1)
+        expected = (residuals.precision.T @ covariance).reshape(-1, rank, rank)
+        gradient = residuals.score.T @ factors - np.einsum("kij,jk->ki", expected, loadings)
+        products = (factors[:, 1:, None] * factors[:, None, 1:]).reshape(store_count, -1)
+        hessian = (residuals.precision.T @ products).reshape(-1, rank - 1, rank - 1)
+        hessian += 0.1 * expected[:, 1:, 1:] + LOADING_PRECISION * np.eye(rank - 1)
+        step = np.linalg.solve(hessian, (gradient[:, 1:] - LOADING_PRECISION * loadings[1:].T)[..., None])[..., 0].T
+        perturbation = self._rng.normal(0, LOADING_PERTURBATION, step.shape)
+        self.loadings[1:, offers] += np.clip(LOADING_STEP * step, -0.1, 0.1) + perturbation
+
+        level_variance = _update_variance(
+            loadings[0, 0] ** 2 * (factors[:, 0] ** 2).sum(), (1 - covariance[:, 0]).sum(), INITIAL_LEVEL_VARIANCE
+        )
+        self.loadings[0] = level_variance**0.5
+
+
+def _update_variance(sum_of_squares: float, degrees_of_freedom: float, initial_variance: float) -> float:
+    """MacKay's fixed-point update of a variance component, shrunk to `initial_variance`."""
+    total = sum_of_squares + PRIOR_DEGREES_OF_FREEDOM * initial_variance
+    return max(float(total / (degrees_of_freedom + PRIOR_DEGREES_OF_FREEDOM)), MIN_COMPONENT_VARIANCE)

@@ -1,0 +1,176 @@
+"""The centralized learner's step: explore for the chain, decide per store, track drift, refit the prior."""
+
+import numpy as np
+
+from fedbandit.learning import store_state as layout
+from fedbandit.learning.index import DEFAULT_TUNING, compute_index
+from fedbandit.learning.prior import DAY_S, DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, FloatArray, Prior
+from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.simulation.learners.centralized.drift import DriftFilter
+from fedbandit.simulation.learners.centralized.hierarchy import Evidence, Hierarchy
+from fedbandit.simulation.population import Outcomes, StorePopulation
+
+REFIT_GROWTH = 0.15
+MAX_REFIT_INTERVAL_S = 4 * 3600.0
+CONTENDER_REACH = 1.5
+TARGET_ERROR_SHARE = 0.3
+MIN_TARGET_VARIANCE = 0.003
+PROBE_INFORMATION_GROWTH = 0.5
+MONITORING_SCALE = 0.02
+
+
+class CentralizedLearner(Learner):
+    def __init__(self, campaign: Campaign, settings: Settings) -> None:
+        self._campaign, self._settings = campaign, settings
+        self._rng = np.random.default_rng([settings.seed, 2])
+        self._population = StorePopulation(campaign, settings)
+        labels, self._segment = np.unique(campaign.segment, return_inverse=True)
+        self._members = [np.flatnonzero(campaign.segment == label) for label in labels]
+        self._hierarchy = Hierarchy(self._members, campaign.offer_value, self._rng)
+        self._shape = shape = len(labels), campaign.offer_count
+        # Change that is common to all offers, to one offer in all segments, and to one offer in one segment.
+        self._drift_filters = {(0, 1): DriftFilter((1, 1)), (0,): DriftFilter((1, shape[1])), (): DriftFilter(shape)}
+        self._pending_probes = np.zeros(shape)
+        self._decision_count = np.zeros(len(labels))
+        self._active = np.zeros(campaign.offer_count, bool)
+        self._outcomes_since_new_offer = self._outcomes_since_refit = 0
+        self._refit_time_s = 0.0
+
+    def run_step(self, step: Step) -> None:
+        if not step.decision_count.any():
+            self._track_drift([], step.end_s - step.start_s)
+            return
+        if (step.active & ~self._active).any():
+            self._outcomes_since_new_offer = 0
+        self._active = step.active
+        self._decision_count += np.bincount(self._segment, step.decision_count)
+        demand = self._compute_demand(step)
+        self._publish_priors(step.start_s, demand > 0)
+        self._run_probes(step, demand)
+        outcomes = self._population.run_private_decisions(step)
+        self._track_drift(outcomes, step.end_s - step.start_s)
+
+        outcome_count = sum(int(batch.shown.sum()) for batch in outcomes)
+        self._outcomes_since_new_offer += outcome_count
+        self._outcomes_since_refit += outcome_count
+        has_grown = self._outcomes_since_refit > REFIT_GROWTH * self._outcomes_since_new_offer
+        if has_grown or step.end_s - self._refit_time_s >= MAX_REFIT_INTERVAL_S:
+            self._refit_time_s, self._outcomes_since_refit = step.end_s, 0
+            self._refit_hierarchy()
+
+    def get_statistics(self) -> dict[str, float]:
+        hierarchy = self._hierarchy
+        return {
+            "store_variance": float(np.median(hierarchy.store_variance)),
+            "level_variance": float(hierarchy.loadings[0, 0] ** 2),
+            "factor_variance": float((hierarchy.loadings[1:] ** 2).sum(axis=0).mean()),
+            "drift_variance_per_day": self._drift_filters[(0,)].drift_variance_per_day,
+        }
+
+    def _get_mean_variance(self) -> FloatArray:
+        filters = self._drift_filters
+        return self._hierarchy.mean_variance + filters[(0,)].variance + filters[()].variance
+
+    def _get_spread(self) -> FloatArray:
+        """Return each offer's variance between the stores of a segment, without the store level."""
+        spread: FloatArray = self._hierarchy.store_variance + (self._hierarchy.loadings[1:] ** 2).sum(axis=0)
+        return spread
+
+    def _compute_demand(self, step: Step) -> FloatArray:
+        """Return, per segment and offer, the probes that are worth their regret to the whole segment."""
+        campaign, variance, spread = self._campaign, self._get_mean_variance(), self._get_spread()
+        rate = np.minimum(np.exp(self._hierarchy.log_mean), layout.MAX_RATE)
+        remaining_s = np.maximum(campaign.offer_end_s - self._settings.outcome_delay_s - step.start_s, 0.0)
+        horizon = np.outer(self._decision_count / step.end_s, remaining_s)
+        trials = 1 / (variance * rate)
+        bound = compute_index(rate * trials, trials, self._pending_probes, horizon, DEFAULT_TUNING)
+        best_value = (rate * campaign.offer_value)[:, step.active].max(axis=1, keepdims=True)
+        is_contender = campaign.offer_value * bound * np.exp(CONTENDER_REACH * np.sqrt(spread)) > best_value
+        target_variance = np.maximum(TARGET_ERROR_SHARE * spread, MIN_TARGET_VARIANCE)
+        is_imprecise = (trials + self._pending_probes) * rate * target_variance < 1
+        is_affordable = trials < 0.01 * horizon
+        return PROBE_INFORMATION_GROWTH * trials * (is_contender & is_imprecise & is_affordable & step.active)
+
+    def _publish_priors(self, now_s: float, is_probed: FloatArray) -> None:
+        hierarchy, variance = self._hierarchy, self._get_mean_variance()
+        level_variance = float(hierarchy.loadings[0, 0] ** 2)
+        mean_rate = np.exp(hierarchy.log_mean + 0.5 * (self._get_spread() + level_variance))
+        for segment, stores in enumerate(self._members):
+            prior = Prior(
+                time_s=now_s,
+                mean_rate=mean_rate[segment],
+                mean_variance=variance[segment],
+                store_variance=hierarchy.store_variance,
+                drift_variance_per_day=np.zeros(self._shape[1]),  # `_track_drift` moves the evidence itself.
+                loadings=hierarchy.loadings[1:],
+                level_variance=level_variance,
+                store_drift_variance_per_day=DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY,
+                pending_variance=variance[segment] * is_probed[segment],
+            )
+            self._population.set_prior(stores, prior)
+
+    def _run_probes(self, step: Step, demand: FloatArray) -> None:
+        """Spread `demand` over random checkouts, and add a trickle on every offer to detect sudden change."""
+        decisions_per_day = self._decision_count.sum() * DAY_S / step.end_s
+        monitoring_share = min(MONITORING_SCALE / np.sqrt(decisions_per_day), 0.001)
+        probes = []
+        for segment, stores in enumerate(self._members):
+            cumulative = np.cumsum(step.decision_count[stores])
+            expected = demand[segment] + step.active * monitoring_share * cumulative[-1]
+            offers = self._rng.permutation(np.repeat(np.arange(len(expected)), self._rng.poisson(expected)))
+            checkouts = self._rng.choice(cumulative[-1], min(len(offers), cumulative[-1]), replace=False)
+            probes.append([stores[np.searchsorted(cumulative, checkouts, "right")], offers[: len(checkouts)]])
+        stores, offers = np.hstack(probes)
+        self._population.run_shared_decisions(step, stores, offers, np.ones_like(stores))
+
+    def _track_drift(self, outcomes: list[Outcomes], elapsed_s: float) -> None:
+        """Estimate shared change from new outcomes, and move the means and all stores' evidence by it."""
+        tables = self._population.state.tables
+        score, information, prior_information = np.zeros((3, *self._shape))
+        for stores, offers, shown, redeemed in outcomes:
+            variance = tables[stores, layout.LOG_VARIANCE, offers]
+            expected = shown * np.exp(tables[stores, layout.LOG_RATE, offers] + 0.5 * variance)
+            weight = 1 / (1 + expected * variance)
+            cells = self._segment[stores], offers
+            np.add.at(score, cells, weight * (redeemed - expected))
+            np.add.at(information, cells, weight * expected)
+            prior_share = variance / (self._hierarchy.store_variance[offers] + self._hierarchy.mean_variance[cells])
+            np.add.at(prior_information, cells, weight * expected * np.minimum(prior_share, 1))
+        # An error of the segment mean looks like drift to the extent that predictions rest on that mean.
+        discount = 1 / (
+            1 + len(self._members) * self._hierarchy.mean_variance * prior_information**2 / (information + 1e-9)
+        )
+        score, information = score * discount, information * discount
+        total_shift = np.zeros(self._shape)
+        for axes, drift_filter in self._drift_filters.items():
+            weight = np.ones(self._shape)
+            if len(axes) == 2:  # No single offer may decide the common change.
+                weight = weight / (1 + 0.01 * information.sum(axis=0))
+            shift = drift_filter.estimate_shift(
+                (weight * score).sum(axis=axes, keepdims=True),
+                (weight * information).sum(axis=axes, keepdims=True),
+                elapsed_s,
+            )
+            score = score - information * np.expm1(shift)
+            information = information * np.exp(shift)
+            total_shift += shift
+        total_shift *= self._active
+        self._hierarchy.log_mean += total_shift
+        self._population.shift_evidence(total_shift[self._segment])
+
+    def _refit_hierarchy(self) -> None:
+        offers = np.flatnonzero(self._active)
+        tables = self._population.state.tables
+
+        def get_row(row: int) -> FloatArray:
+            return np.take(tables[:, row], offers, axis=1)
+
+        redeemed = get_row(layout.REDEEMED) + get_row(layout.NEW_REDEEMED)
+        exposure = get_row(layout.EXPOSURE) + get_row(layout.NEW_EXPOSURE)
+        log_rate = get_row(layout.LOG_RATE)
+        rate = np.exp(log_rate + 0.5 * get_row(layout.LOG_VARIANCE))
+        dispersion = np.maximum(1 - rate, 0.1)
+        information = exposure * rate / dispersion
+        evidence = Evidence(information, information * (log_rate - 1) + redeemed / dispersion, np.zeros_like(rate))
+        self._hierarchy.refit(evidence, offers)
+        self._pending_probes = np.array([tables[stores, layout.PENDING].sum(axis=0) for stores in self._members])
