@@ -65,7 +65,6 @@ class PublishEstimates(LoggedCommand, frozen=True, tag=4):
     previous_revision: int
     basis: "EstimationBasis"
     segments: tuple[SegmentEstimates, ...]
-    estimator_state: bytes
 
 
 class EstimationBasis(LoggedCommand, frozen=True):

@@ -11,12 +11,11 @@ MAX_EVIDENCE_ROW_COUNT = 200_000
 
 EVIDENCE_COLUMNS = {
     "store_index": "I",
+    "sequence": "I",
     "segment_index": "H",
     "count_cost": "q",
     "sum_cost": "q",
-    "evidence_start_ms": "q",
-    "evidence_end_ms": "q",
-    "merged_ms": "q",
+    "time_ms": "q",
     "checkouts_per_day": "q",
     "offer_number": "I",
     "decision_count": "I",
@@ -26,6 +25,10 @@ EVIDENCE_COLUMNS = {
 """The `struct` format of each column. A row describes one offer of one increment."""
 
 EVIDENCE_ROW = struct.Struct("<" + "".join(EVIDENCE_COLUMNS.values()))
+
+
+def trim_evidence(rows: bytearray) -> None:
+    del rows[: -MAX_EVIDENCE_ROW_COUNT * EVIDENCE_ROW.size]
 
 
 class RunningTotals:

@@ -69,4 +69,3 @@ def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None
         segment.recent = RunningTotals.from_difference(segment.recent.freeze(), update.absorbed)
     state.estimates_revision += 1
     state.estimation_basis = command.basis
-    state.estimator_state = command.estimator_state

@@ -15,11 +15,8 @@ from fedbandit.coordinator.state import CoordinatorState, Segment
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
-from fedbandit.protocol.refusals import Refusal, RefusalCode
 
 RETAINED_OUTCOME_COUNT = 1_000
-
-WRONG_ADMIN_TOKEN = Refusal(RefusalCode.UNAUTHENTICATED, "the admin token is missing or wrong")
 
 T = TypeVar("T")
 
@@ -35,16 +32,13 @@ class Plan:
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
-    """Record the outcome in `state.change_outcomes`, unless the command's ID is already there."""
-    if command.command_id in state.change_outcomes:
+    """Record the outcome of an authorized command in `state.change_outcomes`, unless its ID is already there."""
+    if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
         return
-    outcome: ChangeSummary | Refusal = WRONG_ADMIN_TOKEN
-    if command.admin_token_hash == state.admin_token_hash:
-        try:
-            outcome = apply_change(state, command.change)
-        except InputError as error:
-            outcome = Refusal(RefusalCode.MALFORMED, str(error))
-    state.change_outcomes[command.command_id] = outcome
+    try:
+        state.change_outcomes[command.command_id] = apply_change(state, command.change)
+    except InputError as error:
+        state.change_outcomes[command.command_id] = str(error)
     if len(state.change_outcomes) > RETAINED_OUTCOME_COUNT:
         del state.change_outcomes[next(iter(state.change_outcomes))]
 

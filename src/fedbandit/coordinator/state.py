@@ -15,7 +15,6 @@ from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import Ledger
-from fedbandit.protocol.refusals import Refusal
 from fedbandit.protocol.view import Estimates, Totals, ViewVersion, compute_tag
 
 
@@ -73,12 +72,13 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """How many offers got their number from an increment, because a restored backup lacked them."""
 
     merged_count: int = 0
+    merged_row_count: int = 0
+    """How many rows were ever appended to `evidence`."""
     change_count: int = 0
-    change_outcomes: dict[str, ChangeSummary | Refusal] = {}
-    """The outcomes of the most recent operator commands, by command ID."""
+    change_outcomes: dict[str, ChangeSummary | str] = {}
+    """The summaries or error messages of the most recent operator commands, by command ID."""
     estimates_revision: int = 0
     estimation_basis: EstimationBasis = EstimationBasis()
-    estimator_state: bytes = b""
 
     accounts: dict[str, Account] = {}
     contacts: dict[str, Contact] = {}
@@ -97,6 +97,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     def get_period_index(self, renewal_ms: int | None) -> int:
         return 0 if renewal_ms is None else (self.logged_time.time_ms - self.created_ms) // renewal_ms
+
+    def get_period_end_ms(self, renewal_ms: int) -> int:
+        return self.created_ms + (self.get_period_index(renewal_ms) + 1) * renewal_ms
 
     def build_ledger(self, account: Account) -> Ledger:
         period_index = self.get_period_index(account.renewal_ms)

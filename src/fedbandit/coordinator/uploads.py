@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Reserve
-from fedbandit.coordinator.evidence import EVIDENCE_ROW, MAX_EVIDENCE_ROW_COUNT
+from fedbandit.coordinator.evidence import EVIDENCE_ROW, trim_evidence
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.increment import unpack_values
 from fedbandit.protocol.refusals import Refusal, RefusalCode
@@ -43,7 +43,7 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> Verdict:
 
     period_index = state.get_period_index(account.renewal_ms)
     if account.renewal_ms and command.period_index > period_index:
-        next_period_ms = state.created_ms + (period_index + 1) * account.renewal_ms
+        next_period_ms = state.get_period_end_ms(account.renewal_ms)
         message = f"budget period {command.period_index} has not started"
         return _refuse(state, account, RefusalCode.TOO_EARLY, message, next_period_ms - state.time_ms)
     _, period_cost = _charge_period(state, account, command)
@@ -106,16 +106,16 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         return
     segment, offer_numbers, evidence = state.segments[account.segment], state.offer_numbers, state.evidence
     known_offer_count = len(offer_numbers)
-    time_ms = state.logged_time.time_ms
-    end_ms = min(command.evidence_end_ms, time_ms)
+    sequence = command.sequence
+    end_ms = min(command.evidence_end_ms, state.logged_time.time_ms)
+    start_ms = min(command.evidence_start_ms, end_ms)
     shared_columns = (
         account.index,
+        sequence,
         segment.index,
         command.count_cost,
         command.sum_cost,
-        min(command.evidence_start_ms, end_ms),
-        end_ms,
-        time_ms,
+        max((start_ms + end_ms) // 2, state.created_ms),
         command.checkouts_per_day,
     )
     rows = zip(command.offer_ids, command.decision_counts, unpack_values(command.noised_values), strict=True)
@@ -123,12 +123,12 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         number = offer_numbers.setdefault(offer_id, len(offer_numbers))
         segment.recent.add_row(number, 1, decision_count, noised_count, noised_sum)
         evidence += EVIDENCE_ROW.pack(*shared_columns, number, decision_count, noised_count, noised_sum)
-    del evidence[: -MAX_EVIDENCE_ROW_COUNT * EVIDENCE_ROW.size]
+    trim_evidence(evidence)
 
     unlisted_count = len(offer_numbers) - known_offer_count
     state.unlisted_offer_count += unlisted_count
     state.merged_count += 1
-    sequence = command.sequence
+    state.merged_row_count += len(command.offer_ids)
     grants = [
         replace(grant, merged_version=state.version) if grant.sequence == sequence else grant
         for grant in account.grants

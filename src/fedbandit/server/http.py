@@ -12,6 +12,7 @@ from fedbandit.protocol.codec import CONTENT_TYPE, encode_message
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 
 CONTINUE_STATUS = 100
+UNAVAILABLE = Refusal(RefusalCode.UNAVAILABLE, "no quorum answered in time; the request may still take effect", 0.2)
 
 
 class HttpRequest(msgspec.Struct, frozen=True, array_like=True, tag=0):
@@ -49,13 +50,20 @@ def hash_token(token: str) -> bytes:
 
 
 def encode_refusal(refusal: Refusal) -> Response:
-    headers = [("content-type", CONTENT_TYPE)]
+    """For a path that has a `RequestParser`."""
+    return _build_refusal_response(refusal, encode_message(refusal), [("content-type", CONTENT_TYPE)])
+
+
+def encode_json_refusal(refusal: Refusal) -> Response:
+    """For every other path."""
+    headers = [("content-type", "application/json")]
+    if refusal.code is RefusalCode.UNAUTHENTICATED:
+        headers.append(("www-authenticate", 'Basic realm="fedbandit"'))
+    body = msgspec.json.encode({"code": refusal.code, "message": refusal.message})
+    return _build_refusal_response(refusal, body, headers)
+
+
+def _build_refusal_response(refusal: Refusal, body: bytes, headers: list[tuple[str, str]]) -> Response:
     if refusal.retry_after_s is not None:
         headers.append(("retry-after", str(math.ceil(refusal.retry_after_s))))
-    return Response(refusal.code.http_status, encode_message(refusal), headers)
-
-
-UNAVAILABLE_RESPONSE = encode_refusal(
-    Refusal(RefusalCode.UNAVAILABLE, "no quorum answered in time; the request may still take effect", 0.2)
-)
-OVERLOADED_RESPONSE = encode_refusal(Refusal(RefusalCode.OVERLOADED, "the replica's request queue is full", 1.0))
+    return Response(refusal.code.http_status, body, headers)

@@ -1,0 +1,86 @@
+"""`fedbandit init`: create a deployment directory."""
+
+import shlex
+from pathlib import Path
+
+import click
+
+from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
+from fedbandit.coordinator.deployment import (
+    DEFAULT_PRIVACY,
+    STORES_DIRECTORY_NAME,
+    DeploymentOptions,
+    create_deployment,
+)
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
+from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.spreadsheets.readers import CsvOptions, read_offers, read_stores
+
+DEFAULT_PORT = 8440
+DEFAULT_REPLICA_COUNT = 3
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--replicas", "replica_count", type=int, help="1, 3 or 5.  [default: one for each --host, or 3]")
+@click.option(
+    "--host",
+    "hosts",
+    multiple=True,
+    default=["127.0.0.1"],
+    help="The name or IP address at which stores and the other replicas reach a replica. Repeat it for each replica.",
+)
+@click.option(
+    "--port",
+    type=click.IntRange(1, 65_535),
+    default=DEFAULT_PORT,
+    help="The first HTTPS port. Each replica on a host takes three consecutive ports.",
+)
+@click.option("--stores", "stores_path", type=INPUT_FILE, help="CSV file of the stores to enrol.")
+@click.option("--offers", "offers_path", type=INPUT_FILE, help="CSV file of the offers.")
+@click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="Each store's privacy budget.")
+@click.option("--delta", default=DEFAULT_PRIVACY.delta, help="The δ of that budget.")
+@click.option("--renew-every-days", type=float, help="Renew the budget with this period.  [default: never]")
+@click.option(
+    "--upload-interval",
+    "upload_interval_s",
+    default=DEFAULT_UPLOAD_INTERVAL_S,
+    metavar="SECONDS",
+    help="The least time between two increments of one store.",
+)
+@add_csv_options
+def command(
+    directory: Path,
+    replica_count: int | None,
+    hosts: tuple[str, ...],
+    port: int,
+    stores_path: Path | None,
+    offers_path: Path | None,
+    epsilon: float,
+    delta: float,
+    renew_every_days: float | None,
+    upload_interval_s: float,
+    csv_options: CsvOptions,
+) -> None:
+    """Create certificates, tokens and configuration files in DIRECTORY, which must be new or empty."""
+    if replica_count is None:
+        replica_count = len(hosts) if len(hosts) > 1 else DEFAULT_REPLICA_COUNT
+    options = DeploymentOptions(
+        replica_count=replica_count,
+        hosts=hosts,
+        base_port=port,
+        catalogue=Catalogue(tuple(read_offers(offers_path, csv_options) if offers_path else ())),
+        privacy=PrivacyConfig(epsilon, delta, renew_every_days),
+        upload_interval_s=upload_interval_s,
+    )
+    deployment = create_deployment(directory, options, read_stores(stores_path, csv_options) if stores_path else {})
+    for path, url in zip(deployment.replica_config_paths, deployment.admin_config.replica_urls, strict=True):
+        click.echo(f"Replica at {url}: {path}")
+    click.echo(f"Admin token: {deployment.admin_config_path}")
+    if deployment.store_configs:
+        click.echo(f"{len(deployment.store_configs):,} stores: {directory / STORES_DIRECTORY_NAME}/ID/store.toml")
+    if len(set(hosts)) == 1:
+        click.echo(f"Start the replicas with: fedbandit cluster up {shlex.quote(str(directory))}")
+    else:
+        click.echo("Copy each replica's directory to its host, and run there: fedbandit serve DIRECTORY/replica.toml")

@@ -1,0 +1,71 @@
+"""What the operator holds (`admin.toml`), and what enrolment gives to the coordinator and to each store."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Literal
+from urllib.parse import quote
+
+import msgspec
+from msgspec import Meta
+
+from fedbandit.coordinator.changes import Enrolment
+from fedbandit.coordinator.logged_time import to_milliseconds
+from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.codec import write_private_file
+from fedbandit.protocol.limits import Seconds
+from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig
+from fedbandit.server.http import hash_token
+
+SECONDS_PER_DAY = 86_400
+STORE_FILE_NAME = "store.toml"
+
+
+class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: Literal[1]
+    token: Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{16,128}\Z")]
+    replica_urls: Annotated[tuple[ReplicaUrl, ...], Meta(min_length=1)]
+    ca_certificate: str
+    upload_interval_s: Seconds
+    privacy: PrivacyConfig
+    """The budget of the stores that this operator enrols."""
+
+
+def create_enrolment(store_id: str, segment: str, token: str, privacy: PrivacyConfig) -> Enrolment:
+    renewal_days = privacy.renew_every_days
+    renewal_ms = None if renewal_days is None else max(1, to_milliseconds(renewal_days * SECONDS_PER_DAY))
+    period_limit = convert_to_nanorho(privacy.epsilon, privacy.delta)
+    return Enrolment(store_id, segment, hash_token(token), period_limit, renewal_ms)
+
+
+def build_store_config(admin: AdminConfig, store_id: str, token: str, catalogue: Catalogue) -> StoreConfig:
+    return StoreConfig(
+        format_version=1,
+        store_id=store_id,
+        token=token,
+        replica_urls=admin.replica_urls,
+        ca_certificate=admin.ca_certificate,
+        upload_interval_s=admin.upload_interval_s,
+        privacy=admin.privacy,
+        catalogue=catalogue,
+    )
+
+
+def get_store_config_path(stores_directory: Path, store_id: str) -> Path:
+    """Each store has a directory, whose name is its ID with unsafe characters and a leading dot percent-encoded."""
+    name = "".join(character if character.isalnum() else quote(character, safe="") for character in store_id)
+    return stores_directory / ("%2E" + name[1:] if name.startswith(".") else name) / STORE_FILE_NAME
+
+
+def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig]) -> None:
+    """Encoding TOML is slow, so what consecutive stores share is encoded once."""
+    shared_config, shared_text = None, b""
+    for config in configs:
+        if (anonymous := msgspec.structs.replace(config, store_id="", token="")) != shared_config:
+            fields = msgspec.to_builtins(anonymous)
+            del fields["store_id"], fields["token"]
+            shared_config, shared_text = anonymous, msgspec.toml.encode(fields)
+        path = get_store_config_path(stores_directory, config.store_id)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        identity_text = msgspec.toml.encode({"store_id": config.store_id, "token": config.token})
+        write_private_file(path, identity_text + shared_text)

@@ -1,0 +1,91 @@
+"""The messages between the leader's core and its estimator process."""
+
+import itertools
+import statistics
+from collections import Counter
+
+import msgspec
+
+from fedbandit.coordinator.commands import EstimationBasis, PublishEstimates
+from fedbandit.coordinator.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.view import Totals
+
+BUDGET_SAMPLE_SIZE = 1_000
+
+
+class SegmentInput(msgspec.Struct, frozen=True):
+    name: str
+    store_count: int
+    estimates: bytes
+    recent: Totals
+
+
+class BudgetSummary(msgspec.Struct, frozen=True):
+    """Of a sample of the stores."""
+
+    median_limit: int
+    mean_left_fraction: float
+    period_end_s: float | None
+
+
+class EstimationJob(msgspec.Struct, frozen=True):
+    position: int
+    previous_revision: int
+    basis: EstimationBasis
+    catalogue: Catalogue
+    segments: list[SegmentInput]
+    budget: BudgetSummary
+    excluded_store_indices: list[int]
+    new_evidence: bytes
+    """The rows that the process has not received in an earlier job."""
+
+
+class EstimationResult(msgspec.Struct, frozen=True):
+    command: PublishEstimates
+    cpu_time_s: float
+
+
+class JobBuilder:
+    """Builds the successive jobs of one estimator process, in one epoch."""
+
+    def __init__(self) -> None:
+        self._sent_row_count = 0
+        self._change_count = -1
+        self._store_counts: Counter[str] = Counter()
+        self._excluded_store_indices: list[int] = []
+
+    def build_job(self, state: CoordinatorState) -> EstimationJob:
+        if self._change_count != state.change_count:
+            self._change_count = state.change_count
+            accounts = state.accounts.values()
+            self._store_counts = Counter([account.segment for account in accounts if not account.is_excluded])
+            self._excluded_store_indices = [account.index for account in accounts if account.is_excluded]
+        new_bytes = (state.merged_row_count - self._sent_row_count) * EVIDENCE_ROW.size
+        self._sent_row_count = state.merged_row_count
+        return EstimationJob(
+            state.version.position,
+            state.estimates_revision,
+            EstimationBasis(state.time_ms, state.merged_count, state.change_count),
+            state.catalogue,
+            [
+                SegmentInput(name, self._store_counts[name], segment.estimates.encoded, segment.recent.freeze())
+                for name, segment in state.segments.items()
+            ],
+            _summarize_budget(state),
+            self._excluded_store_indices,
+            bytes(memoryview(state.evidence)[max(0, len(state.evidence) - new_bytes) :]),
+        )
+
+
+def _summarize_budget(state: CoordinatorState) -> BudgetSummary:
+    step = len(state.accounts) // BUDGET_SAMPLE_SIZE + 1
+    accounts = sorted(itertools.islice(state.accounts.values(), 0, None, step), key=lambda item: item.period_limit)
+    median = accounts[len(accounts) // 2]
+    left_fractions = [
+        max(0, ledger.period_limit - ledger.period_cost) / max(1, ledger.period_limit)
+        for ledger in map(state.build_ledger, accounts)
+    ]
+    period_end_s = state.get_period_end_ms(median.renewal_ms) / 1000 if median.renewal_ms else None
+    return BudgetSummary(median.period_limit, statistics.fmean(left_fractions), period_end_s)

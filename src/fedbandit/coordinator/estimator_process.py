@@ -1,0 +1,61 @@
+"""The leader's estimator process: the only part of a replica that computes in floating point."""
+
+import os
+import socket
+import time
+
+import numpy as np
+
+from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
+from fedbandit.coordinator.estimation_job import EstimationJob, EstimationResult
+from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS, add_totals, trim_evidence
+from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.evidence import ChainDescription, create_evidence_table
+from fedbandit.learning.fit import Fit
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.view import Estimates
+from fedbandit.server.channel import Channel
+
+NICENESS = 10
+
+_ROW_DTYPE = np.dtype([(name, "<" + code) for name, code in EVIDENCE_COLUMNS.items()])
+
+
+class JobRunner:
+    def __init__(self) -> None:
+        self._evidence = bytearray()
+        self._fit: Fit | None = None
+
+    def run_job(self, job: EstimationJob) -> EstimationResult:
+        start_s = time.process_time()
+        self._evidence += job.new_evidence
+        trim_evidence(self._evidence)
+        rows = np.frombuffer(bytes(self._evidence), _ROW_DTYPE)
+        rows = rows[~np.isin(rows["store_index"], job.excluded_store_indices)]
+        columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name != "time_ms"}
+        chain = ChainDescription(
+            now_s=job.basis.time_ms / 1000,
+            catalogue=job.catalogue,
+            segment_store_counts=[segment.store_count for segment in job.segments],
+            budget_limit=job.budget.median_limit,
+            budget_left_fraction=job.budget.mean_left_fraction,
+            budget_end_s=job.budget.period_end_s,
+        )
+        estimate = estimate_models(create_evidence_table(time_s=rows["time_ms"] / 1000, **columns), chain, self._fit)
+        self._fit = estimate.fit
+        segments = []
+        for segment, model in zip(job.segments, estimate.models, strict=True):
+            totals = add_totals(decode_message(segment.estimates, Estimates).totals, segment.recent)
+            encoded = encode_message(Estimates(job.position, totals, model))
+            segments.append(SegmentEstimates(segment.name, encoded, segment.recent))
+        command = PublishEstimates(job.previous_revision, job.basis, tuple(segments))
+        return EstimationResult(command, time.process_time() - start_s)
+
+
+async def run_estimator(connection: socket.socket, settings: None) -> None:
+    """Answer each job with its command. An exception closes the channel, and the core starts a new process."""
+    os.nice(NICENESS)
+    runner = JobRunner()
+    channel: Channel = Channel(EstimationJob, lambda job: channel.send(runner.run_job(job)))
+    await channel.connect(connection)
+    await channel.closed.wait()

@@ -1,0 +1,83 @@
+"""On the leader, runs the estimator in a child process and logs its results.
+
+Invariant: nothing waits for the estimator. While it fails or hangs, views keep the last estimates and `recent` grows.
+"""
+
+import asyncio
+import contextlib
+import logging
+
+from fedbandit.coordinator.estimation_job import EstimationResult, JobBuilder
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.log import LogUnavailableError
+from fedbandit.server.channel import Channel
+from fedbandit.server.children import run_child
+
+logger = logging.getLogger(__name__)
+
+ESTIMATOR_NAME = "fedbandit.coordinator.estimator_process:run_estimator"
+ACTIVE_INTERVAL_MS = 1_000
+IDLE_INTERVAL_MS = 60_000
+POLL_INTERVAL_S = 0.05
+MAX_DUTY_CYCLE = 0.5
+MAX_REST_S = 10.0
+MAX_LOGGED_BYTES_PER_S = 1_000_000
+JOB_TIMEOUT_S = 600.0
+RESTART_DELAY_S = 5.0
+
+
+def is_estimation_due(state: CoordinatorState) -> bool:
+    basis = state.estimation_basis
+    if not (state.accounts and state.catalogue.offers):
+        return False
+    if state.change_count != basis.change_count:
+        return True
+    interval_ms = IDLE_INTERVAL_MS if state.merged_count == basis.merged_count else ACTIVE_INTERVAL_MS
+    return state.time_ms - basis.time_ms >= interval_ms
+
+
+async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine]) -> None:
+    while True:
+        while not _is_leading(group_commit):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        results: asyncio.Queue[EstimationResult] = asyncio.Queue()
+        channel = Channel(EstimationResult, results.put_nowait)
+        try:
+            async with run_child(ESTIMATOR_NAME, None, channel), asyncio.TaskGroup() as tasks:
+                exit_watcher = tasks.create_task(_raise_on_close(channel))
+                await _run_jobs(group_commit, channel, results)
+                exit_watcher.cancel()
+        except* OSError as errors:
+            logger.error("the estimator failed, and restarts in %s s: %r", RESTART_DELAY_S, errors.exceptions[0])
+            await asyncio.sleep(RESTART_DELAY_S)
+
+
+def _is_leading(group_commit: GroupCommit[CoordinatorMachine]) -> bool:
+    return group_commit.is_available and group_commit.log.get_status().is_leader
+
+
+async def _raise_on_close(channel: Channel) -> None:
+    await channel.closed.wait()
+    raise ChildProcessError("the estimator process exited")
+
+
+async def _run_jobs(
+    group_commit: GroupCommit[CoordinatorMachine], channel: Channel, results: asyncio.Queue[EstimationResult]
+) -> None:
+    """Return when this replica stops leading, or the epoch changes."""
+    machine, builder = group_commit.replicated.machine, JobBuilder()
+    epoch = machine.state.version.epoch
+    while _is_leading(group_commit) and machine.state.version.epoch == epoch:
+        if not is_estimation_due(machine.state):
+            await asyncio.sleep(POLL_INTERVAL_S)
+            continue
+        channel.send(builder.build_job(machine.state))
+        result = await asyncio.wait_for(results.get(), JOB_TIMEOUT_S)
+        if machine.state.version.epoch == epoch:
+            with contextlib.suppress(LogUnavailableError):
+                await group_commit.commit(result.command)
+        logged_bytes = sum(len(segment.estimates) for segment in result.command.segments)
+        rest_s = max(result.cpu_time_s * (1 / MAX_DUTY_CYCLE - 1), logged_bytes / MAX_LOGGED_BYTES_PER_S)
+        await asyncio.sleep(min(rest_s, MAX_REST_S))

@@ -1,0 +1,104 @@
+"""The coordinator as a replicated service.
+
+Invariant: every answer from the state follows a round of group commit that started after the request arrived. Only a
+request that is authenticated and would change the state is written to the log; any other waits for a quorum read.
+"""
+
+import asyncio
+import functools
+from collections import Counter
+from typing import Any
+
+import msgspec
+
+from fedbandit.coordinator import store_api
+from fedbandit.coordinator.accounts import Account
+from fedbandit.coordinator.changes import Change, ChangeSummary
+from fedbandit.coordinator.commands import ApplyChange
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.operator_commands import plan_change
+from fedbandit.coordinator.publisher import publish_estimates
+from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.store_api import StoreRequest, answer_request, check_request
+from fedbandit.coordinator.timekeeper import Timekeeper
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.log import Log
+from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.http import UNAVAILABLE, Respond, encode_refusal
+from fedbandit.server.routes import Routes
+
+UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
+
+
+class Coordinator:
+    parsers_name = f"{store_api.__name__}:PARSERS"
+    request_type: Any = StoreRequest
+
+    def __init__(
+        self, config: ReplicaConfig, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, routes: Routes[Any]
+    ) -> None:
+        self.config = config
+        self.group_commit = group_commit
+        self.clock = clock
+        self.routes = routes
+        self.response_counts: Counter[int] = Counter()
+        self._machine = group_commit.replicated.machine
+        self._timekeeper = Timekeeper(group_commit, clock, config.name, len(config.replication.members))
+
+    @property
+    def state(self) -> CoordinatorState:
+        """The state changes at every `await`. Its accounts, contacts and catalogue are immutable values."""
+        return self._machine.state
+
+    @property
+    def log(self) -> Log:
+        return self.group_commit.log
+
+    @property
+    def is_ready(self) -> bool:
+        return self.group_commit.is_available and self._timekeeper.is_time_current
+
+    def is_authorized(self, token_hash: bytes) -> bool:
+        return token_hash == self.state.admin_token_hash
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._timekeeper.run())
+            tasks.create_task(publish_estimates(self.group_commit))
+
+    async def submit_change(self, command_id: str, admin_token_hash: bytes, change: Change) -> ChangeSummary:
+        """Apply `change` once for `command_id`. Raises `InputError`, `RefusedError` or `LogUnavailableError`."""
+        if command_id not in self.state.change_outcomes:
+            # A committed command that does not decode would stop every replica.
+            command = decode_message(encode_message(ApplyChange(command_id, admin_token_hash, change)), ApplyChange)
+            plan_change(self.state, command.change)
+            await self.group_commit.commit(command)
+        outcome = self.state.change_outcomes.get(command_id)
+        if outcome is None:
+            raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, "the admin token is no longer valid"))
+        if isinstance(outcome, str):
+            raise InputError(outcome)
+        return outcome
+
+    def handle_request(self, request: StoreRequest, respond: Respond) -> None:
+        if not self.is_ready:
+            respond(UNAVAILABLE_RESPONSE)
+            return
+        is_write = isinstance(check_request(self._machine.state, request), Account)
+        self._enqueue_request(request, respond, request.command if is_write else None)
+
+    def _enqueue_request(self, request: StoreRequest, respond: Respond, command: msgspec.Struct | None) -> None:
+        self.group_commit.enqueue(command, functools.partial(self._finish_request, request, respond))
+
+    def _finish_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
+        response = answer_request(self._machine.state, request) if is_confirmed else UNAVAILABLE_RESPONSE
+        if response is None:  # The state had been stale when the request arrived.
+            self._enqueue_request(request, respond, request.command)
+            return
+        if response.status == 200 and request.known is not None:
+            self._timekeeper.contacted_store_ids.add(request.store_id)
+        respond(response)

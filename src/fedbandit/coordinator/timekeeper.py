@@ -1,0 +1,79 @@
+"""Reports this replica's clock, and the stores that it has served, to the log."""
+
+import asyncio
+import math
+import time
+
+from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.logged_time import to_milliseconds
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.limits import MAX_TIME_S
+from fedbandit.replication.group_commit import QUORUM_TIMEOUT_S, GroupCommit
+from fedbandit.replication.log import LogUnavailableError
+
+MIN_TICK_INTERVAL_S = 0.1
+MAX_TICK_INTERVAL_S = 1.0
+MAX_LAG_S = 3.0
+"""How far, in real seconds, logged time may lag the clock before it counts as stale."""
+STALE_TIME_GRACE_S = 2.0
+"""If logged time stays stale for this long while ticks commit, then it is this replica's clock that is wrong."""
+MAX_SINGLE_CLOCK_RATE = 1.1
+
+
+def choose_report_s(*, clock_s: float, logged_s: float, tick_interval_s: float, ceiling_s: float) -> float:
+    """Return the time to report. Behind logged time, that is a small step, so a slow clock cannot stop logged time."""
+    if clock_s < logged_s:
+        return logged_s + tick_interval_s / 2
+    return min(clock_s, ceiling_s, MAX_TIME_S / 2)
+
+
+class Timekeeper:
+    def __init__(
+        self, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, replica_name: str, replica_count: int
+    ) -> None:
+        self.contacted_store_ids: set[str] = set()
+        self._group_commit = group_commit
+        self._clock = clock
+        self._replica_name = replica_name
+        self._replica_count = replica_count
+        self._interval_s = min(max(clock.to_real_s(1.0), MIN_TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
+        self._ticking_since_s = self._next_tick_deadline_s = -math.inf
+
+    @property
+    def is_time_current(self) -> bool:
+        """False just after an outage, until a majority has reported its clocks again."""
+        if self._ticking_since_s + STALE_TIME_GRACE_S < time.monotonic() < self._next_tick_deadline_s:
+            return True
+        logged_s = self._group_commit.replicated.machine.state.logged_time.time_ms / 1000
+        return self._clock.to_real_s(self._clock.get_time_s() - logged_s) < MAX_LAG_S
+
+    async def run(self) -> None:
+        await self._group_commit.wait_for_state()
+        clock, machine = self._clock, self._group_commit.replicated.machine
+        report_s, reported_at_s, catalogue_revision = math.inf, clock.get_monotonic_s(), 0
+        while True:
+            # A single replica has no other clock to check against, so its monotonic clock bounds forward jumps.
+            elapsed_s = clock.get_monotonic_s() - reported_at_s
+            reported_at_s += elapsed_s
+            report_s = choose_report_s(
+                clock_s=clock.get_time_s(),
+                logged_s=machine.state.time_ms / 1000,
+                tick_interval_s=self._interval_s * clock.scale,
+                ceiling_s=report_s + elapsed_s * MAX_SINGLE_CLOCK_RATE if self._replica_count == 1 else math.inf,
+            )
+            store_ids, self.contacted_store_ids = tuple(self.contacted_store_ids), set()
+            tick = Tick(
+                self._replica_name, self._replica_count, to_milliseconds(report_s), store_ids, catalogue_revision
+            )
+            catalogue_revision = machine.state.catalogue_revision
+            try:
+                await self._group_commit.commit(tick)
+            except LogUnavailableError:
+                self._next_tick_deadline_s = -math.inf
+                continue
+            now_s = time.monotonic()
+            if now_s > self._next_tick_deadline_s:
+                self._ticking_since_s = now_s
+            self._next_tick_deadline_s = now_s + self._interval_s + QUORUM_TIMEOUT_S
+            await asyncio.sleep(self._interval_s if self.is_time_current else MIN_TICK_INTERVAL_S)

@@ -1,0 +1,200 @@
+"""Group commit: one replica's commands and quorum reads, batched into rounds on the log.
+
+Invariant: a callback receives True only when the local state includes its own command, applied exactly once, and every
+entry that committed before the request was queued. False means that the command was applied at most once.
+"""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Awaitable, Callable
+from typing import Generic
+
+import msgspec
+
+from fedbandit.protocol.codec import encode_message
+from fedbandit.replication.log import MAX_RECORD_BYTES, Log, LogUnavailableError, Snapshot
+from fedbandit.replication.state_machine import FORMAT_VERSION, MachineT, Record, ReplicatedState
+
+logger = logging.getLogger(__name__)
+
+ROUND_INTERVAL_S = 0.01
+"""The least time between two rounds. A round costs about the same CPU time whatever its size."""
+QUORUM_TIMEOUT_S = 5.0
+FIRST_ATTEMPT_TIMEOUT_S = 0.2
+"""A proposal that was forwarded to a dead leader hangs, so it is proposed again after this long."""
+ATTEMPT_TIMEOUT_GROWTH = 1.3
+RETRY_DELAY_S = 0.02
+FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
+ENTRY_OVERHEAD_BYTES = 500
+"""What an entry costs to store and replay, beyond its record."""
+SNAPSHOT_RETRY_DELAY_S = 1.0
+
+Callback = Callable[[bool], None]
+
+
+class GroupCommit(Generic[MachineT]):
+    def __init__(self, log: Log, machine: MachineT, replica_name: str, min_snapshot_interval_bytes: int) -> None:
+        self.log = log
+        self.replicated = ReplicatedState(machine)
+        self.is_available = False
+        """Whether the last round reached a quorum."""
+        self.round_count = 0
+        self._replica_name = replica_name
+        self._commands: list[msgspec.Struct] = []
+        self._callbacks: list[Callback] = []
+        self._has_requests = asyncio.Event()
+        self._has_advanced = asyncio.Event()
+        self._proposed_record: Record | None = None
+        self._took_effect: bool | None = None
+        self._min_snapshot_interval_bytes = min_snapshot_interval_bytes
+        self._snapshot_bytes = 0
+        self._logged_bytes = 0
+        self._is_snapshot_due = asyncio.Event()
+
+    @property
+    def has_state(self) -> bool:
+        return self.replicated.position >= 0
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow_log())
+            tasks.create_task(self._run_rounds())
+            tasks.create_task(self._save_snapshots())
+
+    def enqueue(self, command: msgspec.Struct | None, callback: Callback) -> None:
+        """Add `command` to the next round. Without a command, the request is a quorum read."""
+        if command is not None:
+            self._commands.append(command)
+        self._callbacks.append(callback)
+        self._has_requests.set()
+
+    async def commit(self, command: msgspec.Struct | None) -> None:
+        """Like `enqueue`, but wait for the round, and raise `LogUnavailableError` if it fails."""
+        outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self.enqueue(command, outcome.set_result)
+        if not await asyncio.shield(outcome):
+            raise LogUnavailableError(f"no quorum answered within {QUORUM_TIMEOUT_S} s")
+
+    async def confirm_state(self) -> None:
+        """Wait until the local state includes everything that committed before this call."""
+        await self.commit(None)
+
+    async def wait_for_state(self) -> None:
+        """Wait until the machine has loaded its first snapshot."""
+        await self._wait_for_position(0)
+
+    async def encode_snapshot(self) -> Snapshot:
+        """Encode the current state, while requests go on."""
+        position, chunks = self.replicated.position, []
+        for chunk in self.replicated.capture_state():
+            chunks.append(chunk)
+            await asyncio.sleep(0)
+        return Snapshot(position, b"".join(chunks))
+
+    async def _follow_log(self) -> None:
+        async for item in self.log.follow():
+            if isinstance(item, Snapshot):
+                self.replicated.restore_snapshot(item)
+                self._snapshot_bytes, self._logged_bytes = len(item.state), 0
+                self._proposed_record = None  # The snapshot may hold its first copy.
+            else:
+                record, took_effect = self.replicated.apply_entry(item)
+                if record == self._proposed_record:
+                    self._proposed_record, self._took_effect = None, took_effect
+                self._logged_bytes += len(item.record) + ENTRY_OVERHEAD_BYTES
+                if self._logged_bytes > max(self._min_snapshot_interval_bytes, self._snapshot_bytes):
+                    self._is_snapshot_due.set()
+            self._has_advanced.set()
+
+    async def _run_rounds(self) -> None:
+        await self.wait_for_state()
+        while True:
+            await self._has_requests.wait()
+            next_round_s = time.monotonic() + ROUND_INTERVAL_S
+            commands, callbacks = self._take_requests()
+            try:
+                is_confirmed = await (self._commit_batch(encode_message(commands)) if commands else self._read_quorum())
+                self.is_available = True
+            except TimeoutError:
+                is_confirmed = self.is_available = False
+                callbacks += self._take_requests()[1]
+            self.round_count += 1
+            for callback in callbacks:
+                callback(is_confirmed)
+            await asyncio.sleep(next_round_s - time.monotonic())
+
+    def _take_requests(self) -> tuple[list[msgspec.Struct], list[Callback]]:
+        requests = self._commands, self._callbacks
+        self._commands, self._callbacks = [], []
+        self._has_requests.clear()
+        return requests
+
+    async def _read_quorum(self) -> bool:
+        await self._reach_position(self.log.read_commit_position)
+        return True
+
+    async def _commit_batch(self, batch: bytes) -> bool:
+        """Return True if the batch was applied, and False if a snapshot hid its outcome."""
+        payloads = [batch[start : start + FRAGMENT_BYTES] for start in range(0, len(batch), FRAGMENT_BYTES)]
+        while True:
+            nonce = os.urandom(8)
+            for index, payload in enumerate(payloads):
+                position = self.replicated.position
+                record = Record(FORMAT_VERSION, self._replica_name, nonce, position, index, len(payloads), payload)
+                took_effect = await self._commit_record(record)
+                if took_effect is None:
+                    return False
+                if not took_effect:
+                    break  # An abandoned record committed first. No copy of this one can take effect now.
+            else:
+                return True
+
+    async def _commit_record(self, record: Record) -> bool | None:
+        """Return whether the record took effect, or None if that is unknown."""
+        encoded = encode_message(record)
+        self._proposed_record, self._took_effect = record, None
+
+        async def append_unless_seen() -> int:
+            return self.replicated.position if self._proposed_record is None else await self.log.append(encoded)
+
+        await self._reach_position(append_unless_seen)
+        return self._took_effect
+
+    async def _reach_position(self, get_position: Callable[[], Awaitable[int]]) -> None:
+        """Call `get_position` until it succeeds, and apply the log up to its result, or raise `TimeoutError`."""
+        attempt_timeout_s = FIRST_ATTEMPT_TIMEOUT_S
+        async with asyncio.timeout(QUORUM_TIMEOUT_S):
+            while True:
+                try:
+                    async with asyncio.timeout(attempt_timeout_s):
+                        position = await get_position()
+                    break
+                except TimeoutError:
+                    attempt_timeout_s *= ATTEMPT_TIMEOUT_GROWTH
+                except LogUnavailableError:
+                    await asyncio.sleep(RETRY_DELAY_S)
+            await self._wait_for_position(position)
+
+    async def _wait_for_position(self, position: int) -> None:
+        while self.replicated.position < position:
+            self._has_advanced.clear()
+            await self._has_advanced.wait()
+
+    async def _save_snapshots(self) -> None:
+        """On the leader, replace the log by a snapshot whenever the log has outgrown the last one."""
+        while True:
+            await self._is_snapshot_due.wait()
+            if self.is_available and self.log.get_status().is_leader:
+                covered_bytes = self._logged_bytes
+                snapshot = await self.encode_snapshot()
+                try:
+                    await self.log.save_snapshot(snapshot)
+                except LogUnavailableError as error:
+                    logger.warning("cannot save the snapshot at position %d: %s", snapshot.position, error)
+                    await asyncio.sleep(SNAPSHOT_RETRY_DELAY_S)
+                else:
+                    self._snapshot_bytes = len(snapshot.state)
+                    self._logged_bytes = max(0, self._logged_bytes - covered_bytes)
+            self._is_snapshot_due.clear()

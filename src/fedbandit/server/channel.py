@@ -1,0 +1,63 @@
+"""Batches of messages over a Unix socket between two processes of one replica."""
+
+import asyncio
+import socket
+import time
+from collections.abc import Callable
+from typing import Any, cast
+
+import msgspec
+
+_LENGTH_BYTES = 4
+
+
+class Channel(asyncio.Protocol):
+    """Each frame is a length and a MessagePack array. Messages are sent at most once in `flush_interval_s`."""
+
+    def __init__(self, message_type: Any, on_message: Callable[[Any], None], flush_interval_s: float = 0.0) -> None:
+        self.closed = asyncio.Event()
+        self._decode = msgspec.msgpack.Decoder(list[message_type]).decode
+        self._encode = msgspec.msgpack.Encoder().encode
+        self._on_message = on_message
+        self._flush_interval_s = flush_interval_s
+        self._next_flush_s = 0.0
+        self._loop = asyncio.get_running_loop()
+        self._received = bytearray()
+        self._unsent: list[object] = []
+
+    async def connect(self, connection: socket.socket) -> None:
+        await self._loop.create_unix_connection(lambda: self, sock=connection)
+
+    def send(self, message: object) -> None:
+        """Queue `message`. It is dropped if the channel is closed."""
+        if not self._unsent:
+            self._loop.call_later(max(0.0, self._next_flush_s - time.monotonic()), self._flush)
+        self._unsent.append(message)
+
+    def close(self) -> None:
+        self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.closed.set()
+
+    def data_received(self, data: bytes) -> None:
+        received = self._received
+        received += data
+        while len(received) >= _LENGTH_BYTES:
+            end = _LENGTH_BYTES + int.from_bytes(received[:_LENGTH_BYTES])
+            if end > len(received):
+                return
+            messages = self._decode(memoryview(received)[_LENGTH_BYTES:end])
+            del received[:end]
+            for message in messages:
+                self._on_message(message)
+
+    def _flush(self) -> None:
+        messages, self._unsent = self._unsent, []
+        self._next_flush_s = time.monotonic() + self._flush_interval_s
+        if not self._transport.is_closing():
+            frame = self._encode(messages)
+            self._transport.writelines([len(frame).to_bytes(_LENGTH_BYTES), frame])

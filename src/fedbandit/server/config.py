@@ -1,0 +1,73 @@
+"""The file `replica.toml`: all that one replica needs."""
+
+import ipaddress
+import os
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import replace
+
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.limits import Seconds
+from fedbandit.replication.configuration import Port, ReplicationConfiguration, format_address
+from fedbandit.server.https import Listener
+
+DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
+MAX_DEFAULT_WORKER_COUNT = 4
+
+
+class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Relative paths start at the directory of the configuration file."""
+
+    format_version: Literal[1]
+    listen_address: str
+    """The IP address of the HTTPS listener."""
+    port: Port
+    certificate_path: str
+    key_path: str
+    worker_count: Annotated[int, Meta(ge=1, le=256)] | None = None
+    """The number of ingress processes. Default: one less than the number of cores, at least 1 and at most 4."""
+    min_snapshot_interval_bytes: Annotated[int, Meta(ge=1)] = DEFAULT_SNAPSHOT_INTERVAL_BYTES
+    """A snapshot replaces the log when the log exceeds both this size and the size of the last snapshot."""
+    clock_scale: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
+    clock_origin_s: Seconds = 0.0
+    replication: ReplicationConfiguration
+
+    def __post_init__(self) -> None:
+        ipaddress.ip_address(self.listen_address)
+
+    @property
+    def name(self) -> str:
+        return self.replication.name
+
+    @property
+    def host(self) -> str:
+        return self.replication.local_member.host
+
+    @property
+    def url(self) -> str:
+        return f"https://{format_address(self.host, self.port)}"
+
+    @property
+    def clock(self) -> Clock:
+        return Clock(self.clock_scale, self.clock_origin_s)
+
+    @property
+    def listener(self) -> Listener:
+        return Listener(self.listen_address, self.port, self.certificate_path, self.key_path)
+
+    def get_worker_count(self) -> int:
+        return self.worker_count or max(1, min((os.cpu_count() or 1) - 1, MAX_DEFAULT_WORKER_COUNT))
+
+
+def load_replica_config(path: Path) -> ReplicaConfig:
+    config, directory = load_toml(path, ReplicaConfig), path.parent.absolute()
+    return replace(
+        config,
+        certificate_path=str(directory / config.certificate_path),
+        key_path=str(directory / config.key_path),
+        replication=config.replication.resolve_paths(directory),
+    )

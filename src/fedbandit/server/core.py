@@ -1,0 +1,119 @@
+"""The core process of a replica: runs a service and the ingress workers that feed it."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import signal
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, Protocol
+
+import uvloop
+
+from fedbandit.protocol.errors import ConfigurationError, FedbanditError
+from fedbandit.replication.lifecycle import open_log
+from fedbandit.replication.log import Log
+from fedbandit.server import ingress
+from fedbandit.server.channel import Channel
+from fedbandit.server.children import run_child
+from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.http import HttpRequest, Respond, Response
+from fedbandit.server.https import Listener, check_listener
+from fedbandit.server.routes import PROBE_ROUTES, RouteContext, Routes, dispatch_request
+
+logger = logging.getLogger(__name__)
+
+WORKER_RESTART_DELAY_S = 0.5
+PORT_RETRY_COUNT = 10
+PORT_RETRY_DELAY_S = 0.1
+
+
+class Service(RouteContext, Protocol):
+    parsers_name: str
+    """See `IngressSettings`."""
+    request_type: Any
+    """What those parsers return: array-like structs with an integer tag above 0."""
+    response_counts: Counter[int]
+    """By HTTP status, for the requests that reached the core."""
+
+    @property
+    def routes(self) -> Routes[Any]: ...
+
+    def handle_request(self, request: Any, respond: Respond) -> None:
+        """Call `respond` once, now or later, for a parsed request."""
+
+    async def run(self) -> None:
+        """Run the service's background tasks until cancelled."""
+
+
+ServiceFactory = Callable[[ReplicaConfig, Log], Service]
+
+
+def run_replica(config: ReplicaConfig, create_service: ServiceFactory) -> None:
+    """Serve until SIGTERM or SIGINT. A worker that exits is restarted, and any other failure ends the replica."""
+    try:
+        with contextlib.suppress(asyncio.CancelledError):
+            uvloop.run(_run_replica(config, create_service))
+    except* FedbanditError as errors:
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
+
+
+async def _run_replica(config: ReplicaConfig, create_service: ServiceFactory) -> None:
+    main_task = asyncio.current_task()
+    assert main_task is not None
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
+    await _wait_for_listener(config.listener)
+    async with open_log(config.replication) as log, asyncio.TaskGroup() as tasks:
+        service = create_service(config, log)
+        tasks.create_task(service.group_commit.run())
+        tasks.create_task(service.run())
+        settings = ingress.IngressSettings(config.listener, service.parsers_name)
+        for _ in range(config.get_worker_count()):
+            tasks.create_task(_supervise_worker(service, settings, tasks))
+        logger.info("%s listens at %s", config.name, config.url)
+
+
+async def _wait_for_listener(listener: Listener) -> None:
+    """The workers of a core that was just killed hold the port until they have exited."""
+    for _ in range(PORT_RETRY_COUNT):
+        with contextlib.suppress(ConfigurationError):
+            return check_listener(listener)
+        await asyncio.sleep(PORT_RETRY_DELAY_S)
+    check_listener(listener)
+
+
+async def _supervise_worker(service: Service, settings: ingress.IngressSettings, tasks: asyncio.TaskGroup) -> None:
+    while True:
+        channel = _WorkerConnection(service, tasks).channel
+        async with run_child(ingress.WORKER_NAME, settings, channel) as process:
+            await channel.closed.wait()
+        logger.error("ingress worker %d exited with code %s; restarting it", process.pid, process.returncode)
+        await asyncio.sleep(WORKER_RESTART_DELAY_S)
+
+
+class _WorkerConnection:
+    def __init__(self, service: Service, tasks: asyncio.TaskGroup) -> None:
+        request_type = HttpRequest | service.request_type
+        self.channel = Channel(tuple[int, request_type], self._receive_request)  # type: ignore[valid-type]
+        self._service = service
+        self._routes = {**PROBE_ROUTES, **service.routes}
+        self._tasks = tasks
+
+    def _receive_request(self, message: tuple[int, object]) -> None:
+        request_id, request = message
+        if isinstance(request, HttpRequest):
+            self._tasks.create_task(self._answer_route(request_id, request))
+        else:
+            self._service.handle_request(request, functools.partial(self._respond, request_id))
+
+    async def _answer_route(self, request_id: int, request: HttpRequest) -> None:
+        self._respond(request_id, await dispatch_request(self._routes, self._service, request))
+
+    def _respond(self, request_id: int, response: Response) -> None:
+        self._service.response_counts[response.status] += 1
+        self.channel.send((request_id, response))

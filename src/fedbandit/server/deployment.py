@@ -1,0 +1,146 @@
+"""Creates the files of a replicated service: a certificate authority, and a directory to copy to each replica."""
+
+import contextlib
+import ipaddress
+import secrets
+import shutil
+import socket
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.codec import write_private_file
+from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.replication import certificates
+from fedbandit.replication.configuration import SUPPORTED_MEMBER_COUNTS, Member, ReplicationConfiguration
+from fedbandit.replication.lifecycle import initialize_data_directory
+from fedbandit.server.config import DEFAULT_SNAPSHOT_INTERVAL_BYTES, ReplicaConfig, load_replica_config
+
+CA_CERTIFICATE_FILE_NAME = "ca.crt"
+CA_KEY_FILE_NAME = "ca.key"
+REPLICA_FILE_NAME = "replica.toml"
+PORTS_PER_REPLICA = 3
+FREE_PORT_RANGE = range(10_000, 32_768)
+"""Below Linux's ephemeral ports, which an outgoing connection could take while a replica is down."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClusterOptions:
+    replica_count: int = 3
+    hosts: Sequence[str] = ("127.0.0.1",)
+    """One for all replicas, or one for each."""
+    base_port: int | None = None
+    """The replicas of a host take three consecutive ports each, from here: HTTPS, Raft, control. None: free ports."""
+    clock: Clock = field(default_factory=Clock)
+    worker_count: int | None = None
+    min_snapshot_interval_bytes: int = DEFAULT_SNAPSHOT_INTERVAL_BYTES
+
+    def __post_init__(self) -> None:
+        if self.replica_count not in SUPPORTED_MEMBER_COUNTS:
+            raise ConfigurationError(f"the replica count must be 1, 3 or 5, got {self.replica_count}")
+        if len(self.hosts) not in (1, self.replica_count):
+            raise ConfigurationError(f"{self.replica_count} replicas need one host, or one each; got {len(self.hosts)}")
+
+
+@contextlib.contextmanager
+def create_directory(directory: Path) -> Iterator[None]:
+    """Create `directory`, which may exist if it is empty. If the context fails, remove what it wrote."""
+    did_exist = directory.exists()
+    if did_exist and any(directory.iterdir()):
+        raise ConfigurationError(f"{directory} is not empty")
+    directory.mkdir(parents=True, exist_ok=True)
+    try:
+        yield
+    except BaseException:
+        for path in list(directory.iterdir()) if did_exist else [directory]:
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        raise
+
+
+def create_replicas(directory: Path, options: ClusterOptions, genesis_state: bytes) -> list[Path]:
+    """Write the authority and each replica's directory, and return the paths of the configuration files."""
+    try:
+        configs = _build_configs(options)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise ConfigurationError(f"invalid replica settings: {error}") from error
+    authority = certificates.create_authority("fedbandit")
+    authority.save(directory / CA_CERTIFICATE_FILE_NAME, directory / CA_KEY_FILE_NAME)
+    paths = [directory / config.name / REPLICA_FILE_NAME for config in configs]
+    for path, config in zip(paths, configs, strict=True):
+        path.parent.mkdir()
+        write_private_file(path, msgspec.toml.encode(config))
+        resolved = load_replica_config(path)
+        issue_certificates(authority, resolved)
+        certificates.write_bundle(Path(resolved.replication.ca_path), [authority.certificate])
+        initialize_data_directory(resolved.replication, genesis_state)
+    return paths
+
+
+def issue_certificates(authority: certificates.Credential, config: ReplicaConfig) -> None:
+    """Write the replica's HTTPS and peer certificates to the paths in `config`."""
+    server = certificates.issue_server_certificate(authority, config.name, [config.host])
+    server.save(Path(config.certificate_path), Path(config.key_path))
+    peer = certificates.issue_peer_certificate(authority, config.name, [config.host])
+    peer.save(Path(config.replication.certificate_path), Path(config.replication.key_path))
+
+
+def find_replica_configs(directory: Path) -> list[Path]:
+    paths = sorted(directory.glob(f"*/{REPLICA_FILE_NAME}"))
+    if not paths:
+        raise ConfigurationError(f"{directory} has no subdirectory with a {REPLICA_FILE_NAME}; run `fedbandit init`")
+    return paths
+
+
+def _build_configs(options: ClusterOptions) -> list[ReplicaConfig]:
+    hosts = list(options.hosts) * (options.replica_count // len(options.hosts))
+    base_port = options.base_port or _find_free_ports(PORTS_PER_REPLICA * len(hosts))
+    ports = [base_port + PORTS_PER_REPLICA * hosts[:index].count(host) for index, host in enumerate(hosts)]
+    members = tuple(
+        Member(name=f"replica-{index + 1}", host=host, peer_port=port + 1, control_port=port + 2)
+        for index, (host, port) in enumerate(zip(hosts, ports, strict=True))
+    )
+    cluster_id = secrets.token_hex(8)
+    configs = [
+        ReplicaConfig(
+            format_version=1,
+            listen_address=_choose_listen_address(member.host),
+            port=port,
+            certificate_path="server.crt",
+            key_path="server.key",
+            worker_count=options.worker_count,
+            min_snapshot_interval_bytes=options.min_snapshot_interval_bytes,
+            clock_scale=options.clock.scale,
+            clock_origin_s=options.clock.origin_s,
+            replication=ReplicationConfiguration(
+                cluster_id=cluster_id,
+                name=member.name,
+                data_directory="data",
+                members=members,
+                ca_path=CA_CERTIFICATE_FILE_NAME,
+                certificate_path="peer.crt",
+                key_path="peer.key",
+            ),
+        )
+        for member, port in zip(members, ports, strict=True)
+    ]
+    return msgspec.convert(msgspec.to_builtins(configs), list[ReplicaConfig])
+
+
+def _choose_listen_address(host: str) -> str:
+    try:
+        return str(ipaddress.ip_address(host))
+    except ValueError:
+        return "127.0.0.1" if host == "localhost" else "0.0.0.0"
+
+
+def _find_free_ports(count: int) -> int:
+    """Return the first of `count` consecutive ports that are free on the loopback address."""
+    while True:
+        first_port = secrets.choice(FREE_PORT_RANGE[:-count:count])
+        with contextlib.suppress(OSError):
+            for port in range(first_port, first_port + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first_port

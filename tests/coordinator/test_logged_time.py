@@ -1,0 +1,37 @@
+import math
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.logged_time import REPORT_LIFETIME_TICKS, LoggedTime
+from fedbandit.coordinator.timekeeper import choose_report_s
+
+
+@given(st.sampled_from([3, 5]), st.lists(st.tuples(st.integers(0, 4), st.integers(0, 10**14))))
+def test_minority_of_wrong_clocks_cannot_advance_or_reverse_time(replica_count, reports):
+    logged = LoggedTime(0)
+    for true_ms, (index, wrong_ms) in enumerate(reports):
+        index %= replica_count
+        previous_ms = logged.time_ms
+        logged = logged.apply_tick(Tick(str(index), replica_count, wrong_ms if index < replica_count // 2 else true_ms))
+        assert previous_ms <= logged.time_ms <= true_ms
+
+
+def test_bare_majority_advances_time():
+    assert LoggedTime(0).apply_tick(Tick("a", 3, 70)).apply_tick(Tick("b", 3, 50)).time_ms == 50
+
+
+def test_wrong_report_of_a_stopped_replica_expires():
+    logged = LoggedTime(0).apply_tick(Tick("a", 3, 10**12))
+    for time_ms in range(REPORT_LIFETIME_TICKS):
+        logged = logged.apply_tick(Tick("bc"[time_ms % 2], 3, time_ms))
+    assert logged.apply_tick(Tick("b", 3, 10**12)).time_ms < REPORT_LIFETIME_TICKS
+
+
+def test_clock_behind_logged_time_still_reports_progress():
+    assert choose_report_s(clock_s=5, logged_s=100, tick_interval_s=1, ceiling_s=math.inf) == 100.5
+
+
+def test_forward_jump_is_limited_by_the_ceiling():
+    assert choose_report_s(clock_s=1e9, logged_s=100, tick_interval_s=1, ceiling_s=101.1) == 101.1

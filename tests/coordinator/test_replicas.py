@@ -1,0 +1,112 @@
+"""Real replica processes, on the embedded log and on etcd."""
+
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from fedbandit.coordinator.evidence import add_totals
+from fedbandit.learning.model import decode_model
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.view import Estimates
+from fedbandit.server.local_cluster import ClusterError, LocalCluster
+from tests.coordinator.harness import seal_increment
+from tests.coordinator.live import ReplicaClient, create_test_deployment, wait_until
+
+
+@pytest.fixture(params=[1, 3], ids=["sqlite", "etcd"])
+def deployment(request, tmp_path):
+    return create_test_deployment(tmp_path, request.param, min_snapshot_interval_bytes=5_000)
+
+
+@pytest.fixture
+def cluster(deployment):
+    with LocalCluster(deployment.replica_config_paths) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def clients(deployment):
+    return [ReplicaClient(deployment, index) for index in range(len(deployment.replica_config_paths))]
+
+
+def count_increments(client):
+    views = [client.download(store_id).view for store_id in ("store-0", "store-1")]
+    totals = [add_totals(decode_message(view.estimates, Estimates).totals, view.recent) for view in views]
+    return sum(sum(segment_totals.increment_counts) for segment_totals in totals)
+
+
+def download_estimates(client):
+    return decode_message(client.download("store-0").view.estimates, Estimates)
+
+
+def find_children(pid, function_name):
+    return [child for child in psutil.Process(pid).children() if function_name in " ".join(child.cmdline())]
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_duplicates_at_every_replica_count_once_through_kills_and_restarts(deployment, cluster, clients):
+    increments = [seal_increment(store_id, 1) for store_id in deployment.store_configs]
+    with ThreadPoolExecutor(12) as executor:
+        futures = [
+            (sealed, executor.submit(client.exchange, sealed)) for sealed in increments for client in clients * 2
+        ]
+        futures[len(futures) // 4][1].result()
+        leader = cluster.find_leader()
+        cluster.kill_replica(leader)
+        cluster.start_replica(leader)
+        acknowledgements = {(sealed, future.result().acknowledgement) for sealed, future in futures}
+    assert len(acknowledgements) == len(increments)
+
+    for index in range(len(clients)):
+        cluster.kill_replica(index)
+    for index in range(len(clients)):
+        cluster.start_replica(index)
+    assert [count_increments(client) for client in clients] == [len(increments)] * len(clients)
+    assert {(sealed, clients[-1].upload(sealed).acknowledgement) for sealed in increments} == acknowledgements
+
+
+def test_estimates_absorb_increments_and_survive_killed_children(cluster, clients):
+    clients[0].exchange(seal_increment("store-0", 1))
+    wait_until(lambda: download_estimates(clients[-1]).totals.increment_counts == (1,))
+    assert list(decode_model(download_estimates(clients[0]).model).offer_numbers) == [0, 1, 2]
+
+    leader_pid = cluster.get_pid(cluster.find_leader())
+    for child in find_children(leader_pid, "run_estimator") + find_children(cluster.get_pid(0), "run_worker"):
+        child.kill()
+    assert clients[0].exchange(seal_increment("store-0", 2)).ledger.merged_count == 2
+    wait_until(lambda: download_estimates(clients[-1]).totals.increment_counts == (2,))
+
+
+def test_sigterm_stops_a_replica_cleanly(cluster):
+    core = psutil.Process(cluster.get_pid(0))
+    children = core.children(recursive=True)
+    core.terminate()
+    wait_until(cluster.list_exited_replicas)
+    with pytest.raises(ClusterError, match="exited with code 0"):
+        cluster.check_running()
+    wait_until(lambda: all(map(has_exited, children)))
+
+
+def test_no_process_outlives_a_killed_cluster_command(deployment):
+    command = [sys.executable, "-m", "fedbandit", "cluster", "up", str(deployment.directory)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert "is ready at" in process.stdout.readline()
+            descendants = psutil.Process(process.pid).children(recursive=True)
+            for descendant in descendants:
+                os.kill(descendant.pid, signal.SIGSTOP)
+        finally:
+            process.kill()
+    assert len(descendants) >= 2
+    wait_until(lambda: all(map(has_exited, descendants)))

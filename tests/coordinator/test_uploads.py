@@ -1,0 +1,194 @@
+import pytest
+
+from fedbandit.coordinator import evidence, uploads
+from fedbandit.coordinator.changes import RetireOffers, SetStoreToken, UpsertOffers
+from fedbandit.coordinator.store_api import parse_upload_request
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.messages import Grant, UploadReply, UploadRequest
+from fedbandit.protocol.refusals import RefusalCode
+from fedbandit.protocol.view import KnownSections, Totals, compute_tag
+from tests.coordinator.harness import BUDGET, INTERVAL_S, START_S, InMemoryCoordinator, Sealed, seal_increment
+
+DAY_S = 86_400
+
+
+@pytest.fixture
+def coordinator():
+    return InMemoryCoordinator()
+
+
+def upload_increments(coordinator, count, first_sequence=1, **options):
+    increments = [seal_increment("a", first_sequence + index, **options) for index in range(count)]
+    for sealed in increments:
+        assert isinstance(coordinator.exchange(sealed), UploadReply)
+        coordinator.advance_time()
+    return increments
+
+
+def test_repeated_requests_are_charged_and_merged_once(coordinator):
+    sealed = seal_increment("a", 1, {"coffee": (10, -3)})
+    first, second = coordinator.exchange(sealed), coordinator.exchange(sealed)
+    assert first.acknowledgement == second.acknowledgement
+    assert second.view.version >= first.acknowledgement.merged_version
+    assert second.view.recent == Totals((1,), (1,), (12,), (10,), (-3,))
+    assert (second.ledger.lifetime_cost, second.ledger.merged_count) == (100, 1)
+
+
+def test_view_holds_only_its_own_segment(coordinator):
+    coordinator.exchange(seal_increment("a", 1))
+    assert coordinator.download("b").view.recent.increment_counts == (1,)
+    assert coordinator.download("c").view.recent == Totals()
+
+
+def test_known_sections_are_omitted(coordinator):
+    view = coordinator.download("a").view
+    known = KnownSections(compute_tag(view.catalogue), compute_tag(view.estimates))
+    view = coordinator.download("a", known).view
+    assert (view.catalogue, view.estimates) == (None, None)
+
+
+def test_other_bytes_for_a_granted_sequence_conflict(coordinator):
+    coordinator.reserve(seal_increment("a", 1))
+    other = seal_increment("a", 1)
+    assert coordinator.reserve(other).code == coordinator.upload(other).code == RefusalCode.CONFLICT
+    assert coordinator.state.merged_count == 0
+
+
+def test_upload_needs_a_grant(coordinator):
+    assert coordinator.upload(seal_increment("a", 1)).code == RefusalCode.NOT_RESERVED
+
+
+def test_cost_must_equal_the_reserved_cost(coordinator):
+    understated = Sealed("a", 1, 1, seal_increment("a", 1, cost=500).sealed_bytes)
+    assert coordinator.exchange(understated).code == RefusalCode.MALFORMED
+    assert coordinator.state.merged_count == 0
+
+
+def test_increment_must_name_the_requesting_store():
+    body = encode_message(UploadRequest("a", seal_increment("b", 1).sealed_bytes, KnownSections()))
+    with pytest.raises(ProtocolError, match="store_id 'b' differs"):
+        parse_upload_request(b"", body)
+
+
+def test_interval_runs_from_the_last_grant(coordinator):
+    coordinator.exchange(seal_increment("a", 1))
+    coordinator.advance_time(INTERVAL_S - 1)
+    refusal = coordinator.reserve(seal_increment("a", 2))
+    assert (refusal.code, refusal.retry_after_s) == (RefusalCode.TOO_EARLY, 1)
+    coordinator.advance_time(1)
+    assert isinstance(coordinator.reserve(seal_increment("a", 2)), Grant)
+
+
+def test_budget_can_be_spent_exactly_and_not_exceeded(coordinator):
+    upload_increments(coordinator, 2, cost=BUDGET // 2)
+    refusal = coordinator.reserve(seal_increment("a", 3, cost=2), period_index=7)
+    assert (refusal.code, refusal.ledger.lifetime_cost) == (RefusalCode.BUDGET_EXHAUSTED, BUDGET)
+
+
+def test_budget_renews_only_by_logged_time():
+    coordinator = InMemoryCoordinator(renewal_ms=DAY_S * 1000)
+    upload_increments(coordinator, 1, cost=BUDGET)
+    sealed = seal_increment("a", 2, cost=BUDGET)
+    assert coordinator.reserve(sealed, period_index=1).code == RefusalCode.TOO_EARLY
+    coordinator.advance_time(DAY_S)
+    assert coordinator.reserve(sealed, period_index=0).code == RefusalCode.BUDGET_EXHAUSTED
+    ledger = coordinator.reserve(sealed, period_index=1).ledger
+    assert (ledger.period_index, ledger.period_cost, ledger.lifetime_cost) == (1, BUDGET, 2 * BUDGET)
+
+
+def test_old_sequence_is_superseded(coordinator):
+    oldest, *_ = upload_increments(coordinator, 5)
+    assert coordinator.reserve(oldest).code == coordinator.upload(oldest).code == RefusalCode.SUPERSEDED
+    assert coordinator.state.merged_count == 5
+
+
+def test_revoked_token_cannot_merge_a_granted_increment(coordinator):
+    sealed = seal_increment("a", 1)
+    coordinator.reserve(sealed)
+    coordinator.apply_change(SetStoreToken("a", None))
+    refusal = coordinator.upload(sealed)
+    assert (refusal.code, refusal.ledger) == (RefusalCode.UNAUTHENTICATED, None)
+
+
+def test_retired_offer_is_merged_and_unknown_offer_is_not(coordinator):
+    coordinator.apply_change(RetireOffers(("tea",)))
+    assert isinstance(coordinator.exchange(seal_increment("a", 1)), UploadReply)
+    assert coordinator.exchange(seal_increment("b", 1, {"unknown": (1, 1)})).code == RefusalCode.MALFORMED
+
+
+def test_evidence_time_is_clamped_to_logged_time(coordinator):
+    coordinator.exchange(seal_increment("a", 1, evidence_s=START_S + 365 * DAY_S))
+    row = dict(zip(evidence.EVIDENCE_COLUMNS, evidence.EVIDENCE_ROW.unpack(coordinator.state.evidence), strict=True))
+    assert row["time_ms"] == START_S * 1000
+
+
+def test_evidence_table_keeps_the_newest_rows():
+    rows = bytearray(evidence.EVIDENCE_ROW.size * (evidence.MAX_EVIDENCE_ROW_COUNT + 1))
+    rows[-1] = 1
+    evidence.trim_evidence(rows)
+    assert (len(rows) / evidence.EVIDENCE_ROW.size, rows[-1]) == (evidence.MAX_EVIDENCE_ROW_COUNT, 1)
+
+
+def test_resends_recover_what_a_backup_lacked_even_after_a_newer_grant(coordinator):
+    increments = upload_increments(coordinator, 2)
+    backup = coordinator.create_backup()
+    increments += upload_increments(coordinator, 6, first_sequence=3)
+    coordinator.restore_backup(backup)
+    pending = seal_increment("a", 9)
+    assert coordinator.reserve(pending).version.epoch > 1
+    for sealed in increments * 2:
+        reply = coordinator.exchange(sealed, granted_epoch=1)
+        assert isinstance(reply, UploadReply) or reply.code == RefusalCode.SUPERSEDED
+    ledger = coordinator.upload(pending).ledger
+    assert (ledger.merged_count, ledger.lifetime_cost, coordinator.state.merged_count) == (9, 900, 9)
+
+
+def test_resend_of_a_closed_period_is_not_charged_to_the_current_one():
+    coordinator = InMemoryCoordinator(renewal_ms=DAY_S * 1000)
+    backup = coordinator.create_backup()
+    (lost,) = upload_increments(coordinator, 1, cost=BUDGET)
+    coordinator.advance_time(DAY_S)
+    coordinator.restore_backup(backup)
+    coordinator.exchange(seal_increment("a", 3, cost=BUDGET), period_index=1)
+    assert coordinator.exchange(lost, granted_epoch=1).ledger.lifetime_cost == 2 * BUDGET
+    assert coordinator.reserve(seal_increment("a", 2, cost=2), granted_epoch=1).code == RefusalCode.BUDGET_EXHAUSTED
+
+
+@pytest.mark.parametrize(("is_restored", "expected_count"), [(False, 1), (True, 4)])
+def test_false_resends_gain_only_the_intervals_that_were_lost(coordinator, is_restored, expected_count):
+    backup = coordinator.create_backup()
+    coordinator.advance_time(2 * INTERVAL_S)
+    if is_restored:
+        coordinator.restore_backup(backup)
+    replies = [coordinator.reserve(seal_increment("a", number, cost=2), granted_epoch=1) for number in range(1, 20)]
+    assert sum(isinstance(reply, Grant) for reply in replies) == expected_count
+
+
+def test_two_restores_of_one_backup_have_different_epochs(coordinator):
+    backup = coordinator.create_backup()
+    coordinator.restore_backup(backup)
+    first_epoch = coordinator.state.version.epoch
+    coordinator.advance_time(1)
+    coordinator.restore_backup(backup)
+    assert coordinator.state.version.epoch > first_epoch > 1
+
+
+def test_offer_that_the_backup_lacked_keeps_its_evidence_outside_the_catalogue(coordinator):
+    coordinator.restore_backup(coordinator.create_backup())
+    reply = coordinator.exchange(seal_increment("a", 1, {"new": (7, 2)}), granted_epoch=1)
+    assert len(coordinator.state.catalogue.offers) == 3
+    coordinator.apply_change(UpsertOffers((Offer("other"), Offer("new"))))
+    numbers = {offer.offer_id: offer.number for offer in coordinator.state.catalogue.offers}
+    assert reply.view.recent.offer_numbers == (numbers["new"],)
+
+
+def test_too_many_unlisted_offers_wait_for_the_operator(coordinator):
+    coordinator.restore_backup(coordinator.create_backup())
+    values = {f"new-{index}": (1, 1) for index in range(uploads.MAX_UNLISTED_OFFERS_PER_STORE + 1)}
+    sealed = seal_increment("a", 1, values)
+    assert coordinator.exchange(sealed, granted_epoch=1).code.is_retryable
+    assert len(coordinator.state.offer_numbers) == 3
+    coordinator.apply_change(UpsertOffers(tuple(map(Offer, values))))
+    assert isinstance(coordinator.upload(sealed), UploadReply)

@@ -1,0 +1,173 @@
+"""Group commit on an in-memory log whose appends can be lost, duplicated, delayed or left unanswered."""
+
+import asyncio
+import contextlib
+import random
+
+import msgspec
+import pytest
+
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.replication import group_commit
+from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, LogStatus, LogUnavailableError, Snapshot
+from fedbandit.replication.state_machine import Record, ReplicatedState, encode_genesis
+
+
+class ListMachine:
+    def __init__(self):
+        self.commands = []
+
+    def apply_batch(self, position, encoded_commands):
+        self.commands += msgspec.msgpack.decode(encoded_commands)
+
+    def capture_state(self):
+        return iter([encode_message(self.commands)])
+
+    def restore_state(self, parts):
+        self.commands = msgspec.msgpack.decode(parts[0])
+
+
+class MemoryLog:
+    def __init__(self, seed=None):
+        self.records = []
+        self.snapshot = Snapshot(0, encode_genesis(ListMachine()))
+        self.has_quorum = True
+        self._random = None if seed is None else random.Random(seed)
+        self._delayed = []
+
+    async def append(self, record):
+        assert len(record) <= MAX_RECORD_BYTES
+        await self.read_commit_position()
+        fault = self._random and self._random.choice(["none", "none", "lost", "unanswered", "delayed"])
+        if self._delayed and self._random.random() < 0.5:
+            self.records.append(self._random.choice(self._delayed))
+        if fault == "delayed":
+            self._delayed.append(record)
+        elif fault != "lost":
+            self.records.append(record)
+        if fault in ("lost", "unanswered", "delayed"):
+            raise LogUnavailableError(fault)
+        return len(self.records)
+
+    async def follow(self):
+        position = -1
+        while True:
+            if position < self.snapshot.position:
+                position = self.snapshot.position
+                yield self.snapshot
+            elif position < len(self.records):
+                position += 1
+                yield Entry(position, self.records[position - 1])
+            else:
+                await asyncio.sleep(0.001)
+
+    async def read_commit_position(self):
+        if not self.has_quorum:
+            await asyncio.Event().wait()
+        return len(self.records)
+
+    async def save_snapshot(self, snapshot):
+        self.snapshot = max(self.snapshot, snapshot, key=lambda item: item.position)
+
+    def get_status(self):
+        return LogStatus(self.has_quorum, True, "")
+
+
+@contextlib.asynccontextmanager
+async def run_replica(log, name, min_snapshot_interval_bytes=10**9):
+    replica = GroupCommit(log, ListMachine(), name, min_snapshot_interval_bytes)
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(replica.run())
+        yield replica
+        task.cancel()
+
+
+def get_commands(replica):
+    return replica.replicated.machine.commands
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_command_is_applied_once_in_one_order(seed):
+    async def commit_all(replica, commands):
+        for command in commands:
+            await replica.commit(command)
+            assert command in get_commands(replica)
+
+    async def run():
+        log = MemoryLog(seed)
+        async with run_replica(log, "a") as first, run_replica(log, "b") as second:
+            await asyncio.gather(commit_all(first, range(25)), commit_all(second, range(25, 50)))
+            await asyncio.gather(first.confirm_state(), second.confirm_state())
+            assert get_commands(first) == get_commands(second)
+            assert sorted(get_commands(first)) == list(range(50))
+            assert len(log.records) > 50
+
+    asyncio.run(run())
+
+
+def test_concurrent_commands_share_a_record_and_reads_need_none():
+    async def run():
+        log = MemoryLog()
+        async with run_replica(log, "a") as replica:
+            await asyncio.gather(*map(replica.commit, range(1_000)))
+            await replica.confirm_state()
+        assert len(log.records) == 1
+
+    asyncio.run(run())
+
+
+def test_command_above_the_record_limit_is_atomic_through_faults():
+    async def run():
+        command = random.Random(0).randbytes(3 * MAX_RECORD_BYTES)
+        async with run_replica(MemoryLog(seed=1), "a") as replica:
+            await replica.commit(command)
+            assert get_commands(replica) == [command]
+
+    asyncio.run(run())
+
+
+def test_late_replica_catches_up_from_a_snapshot():
+    async def run():
+        log = MemoryLog()
+        async with run_replica(log, "a", min_snapshot_interval_bytes=1) as first:
+            for command in range(10):
+                await first.commit(command)
+        assert log.snapshot.position > 0
+        async with run_replica(log, "b") as second:
+            await second.confirm_state()
+            assert get_commands(second) == list(range(10))
+
+    asyncio.run(run())
+
+
+def test_requests_fail_without_a_quorum_and_succeed_after_it_returns():
+    async def run():
+        log = MemoryLog()
+        log.has_quorum = False
+        async with run_replica(log, "a") as replica:
+            outcomes = await asyncio.gather(replica.commit(1), replica.confirm_state(), return_exceptions=True)
+            assert [type(outcome) for outcome in outcomes] == [LogUnavailableError] * 2
+            assert not replica.is_available
+            log.has_quorum = True
+            await replica.commit(2)
+            assert get_commands(replica) == [2]
+
+    asyncio.run(run())
+
+
+def test_snapshot_between_fragments_keeps_the_batch_and_its_deduplication():
+    batch = encode_message([1, 2])
+    records = [Record(1, "a", b"nonce", index, index, 2, part) for index, part in enumerate([batch[:1], batch[1:]])]
+    before, after = ReplicatedState(ListMachine()), ReplicatedState(ListMachine())
+    before.apply_entry(Entry(1, encode_message(records[0])))
+    after.restore_snapshot(Snapshot(1, b"".join(before.capture_state())))
+    for position, index in enumerate([0, 1, 0, 1], start=2):
+        after.apply_entry(Entry(position, encode_message(records[index])))
+    assert after.machine.commands == [1, 2]
+
+
+def test_record_of_a_later_format_stops_the_replica():
+    with pytest.raises(ProtocolError, match="position 7 has format version 2"):
+        ReplicatedState(ListMachine()).apply_entry(Entry(7, encode_message([group_commit.FORMAT_VERSION + 1])))
