@@ -1,0 +1,110 @@
+"""Bad requests to a real replica get a clear refusal and change nothing."""
+
+import contextlib
+import json
+
+import pytest
+
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.increment import compute_digest
+from fedbandit.protocol.limits import MAX_REQUEST_BYTES
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, ReserveRequest, UploadReply, UploadRequest
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.view import KnownSections
+from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN
+from fedbandit.server.local_cluster import ClusterError, LocalCluster
+from tests.coordinator.harness import seal_increment
+from tests.coordinator.live import ReplicaClient, create_test_deployment, wait_until
+
+RESERVATION = encode_message(ReserveRequest("store-0", 1, compute_digest(b""), 100))
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    deployment = create_test_deployment(tmp_path_factory.mktemp("deployment"))
+    with LocalCluster(deployment.replica_config_paths):
+        yield ReplicaClient(deployment)
+
+
+def check_refusal(client, response, expected_code, expected_message):
+    status, body = response
+    refusal = decode_message(body, Refusal)
+    assert (status, refusal.code, refusal.ledger) == (expected_code.http_status, expected_code, None)
+    assert expected_message in refusal.message
+    assert client.download("store-0").ledger.granted_sequence == 0
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "expected_message"),
+    [
+        (RESERVE_PATH, b"", "invalid ReserveRequest"),
+        (RESERVE_PATH, RESERVATION[:-1], "truncated"),
+        (RESERVE_PATH, b'{"store_id": "store-0"}', "invalid ReserveRequest"),
+        (RESERVE_PATH, encode_message(ReserveRequest("store-0", 1, compute_digest(b""), -5)), ">= 1"),
+        (RESERVE_PATH, b"\x91" * MAX_REQUEST_BYTES, "invalid ReserveRequest"),
+        (UPLOAD_PATH, encode_message(UploadRequest("store-0", b"\x00", KnownSections())), "invalid Increment"),
+    ],
+    ids=["empty", "truncated", "json", "negative-cost", "nested", "not-an-increment"],
+)
+def test_malformed_body_is_refused(client, path, body, expected_message):
+    check_refusal(client, client.post(path, "store-0", body), RefusalCode.MALFORMED, expected_message)
+
+
+@pytest.mark.parametrize(
+    ("method", "headers", "expected_code", "expected_message"),
+    [
+        ("POST", {"Content-Length": str(MAX_REQUEST_BYTES + 1)}, RefusalCode.TOO_LARGE, "the limit is 131072"),
+        ("POST", {"Transfer-Encoding": "chunked"}, RefusalCode.MALFORMED, "Content-Length"),
+        ("GET", {}, RefusalCode.MALFORMED, "takes POST"),
+    ],
+)
+def test_request_is_refused_before_its_body_arrives(client, method, headers, expected_code, expected_message):
+    response = client.send(method, RESERVE_PATH, None, client.get_headers("store-0") | headers)
+    check_refusal(client, response, expected_code, expected_message)
+
+
+@pytest.mark.parametrize("token_kind", ["none", "empty", "unknown", "other-store", "admin", "not-ascii"])
+def test_wrong_token_is_refused(client, token_kind):
+    headers = {
+        "none": {},
+        "empty": {"Authorization": "Bearer "},
+        "unknown": {"Authorization": "Bearer 0123456789abcdef"},
+        "other-store": client.get_headers("store-1"),
+        "admin": {"Authorization": f"Bearer {client.deployment.admin_config.token}"},
+        "not-ascii": {"Authorization": "Bearer \xe9\xff"},
+    }[token_kind]
+    check_refusal(client, client.send("POST", RESERVE_PATH, RESERVATION, headers), RefusalCode.UNAUTHENTICATED, "token")
+
+
+def test_unknown_path_is_refused_in_json(client):
+    status, body = client.send("POST", "/v2/reserve", None, {})
+    assert (status, json.loads(body)["code"]) == (404, "not_found")
+
+
+def test_probes_need_no_token(client):
+    assert client.send("GET", "/healthz", None, {}) == (200, b"ok\n")
+    assert client.send("GET", "/readyz", None, {}) == (200, b"ready: leader\n")
+
+
+def test_stalled_requests_exhaust_only_their_own_store_limit(client):
+    def request_once():
+        with client.connect() as connection:
+            connection.request("POST", RESERVE_PATH, b"", client.get_headers("store-2"))
+            response = connection.getresponse()
+            return response.status == 503 and response.getheader("Retry-After")
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(MAX_REQUESTS_PER_TOKEN):
+            connection = stack.enter_context(client.connect())
+            connection.request("POST", RESERVE_PATH, None, client.get_headers("store-2") | {"Content-Length": "10"})
+        assert wait_until(request_once) == "1"
+        assert isinstance(client.exchange(seal_increment("store-3", 1)), UploadReply)
+    assert isinstance(client.exchange(seal_increment("store-2", 1)), UploadReply)
+
+
+def test_second_replica_cannot_share_the_port(client, tmp_path):
+    port = int(client.deployment.admin_config.replica_urls[0].rpartition(":")[2])
+    cluster = LocalCluster(create_test_deployment(tmp_path, base_port=port).replica_config_paths)
+    with contextlib.closing(cluster), pytest.raises(ClusterError, match=r"cannot listen on 127\.0\.0\.1"):
+        cluster.start_replica(0)
+        wait_until(cluster.check_running)
