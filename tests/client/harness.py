@@ -93,7 +93,9 @@ class Coordinator:
     def publish_demand(self):
         """Ask every store for 4 to 8 shared decisions of every offer."""
         state, count = self.machine.state, len(OFFER_IDS)
-        demand = Demand(1.0, INCREMENT_COST, np.ones(count), np.full(count, 8.0), np.full(count, 4.5))
+        demand = Demand(
+            1.0, INCREMENT_COST, np.ones(count), np.full(count, 8.0), np.full(count, 4.5), np.full(count, 1e6)
+        )
         prior = create_default_prior(count + 1, self.clock.true_s)
         model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), 30.0))
         update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())

@@ -38,6 +38,7 @@ IDLE_COMMIT_INTERVAL_REAL_S = 60.0
 PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
 KEEP_ALIVE_REAL_S = 0.2
+MIN_INCREMENT_COST = 2
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -172,7 +173,7 @@ class Engine:
             period_cost=accountant.period_cost,
             period_limit=accountant.period_limit,
             remaining_cost=accountant.remaining_cost,
-            is_budget_exhausted=accountant.remaining_cost == 0,
+            is_budget_exhausted=accountant.remaining_cost < MIN_INCREMENT_COST,
             pending_sequence=None if pending is None else pending.sequence,
             acknowledged_sequence=self._uploader.acknowledged_sequence,
             decision_count=self.decider.traffic.checkout_count,

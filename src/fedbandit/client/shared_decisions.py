@@ -48,6 +48,9 @@ class Evidence(msgspec.Struct, frozen=True):
 class SharedDecisions:
     """Not thread-safe."""
 
+    maturity_s: float
+    """The elapsed time at which the last outcome window closes."""
+
     def __init__(self, saved: Records) -> None:
         self._start_increment(saved.decode_section(Section.KEY_SECRET, bytes))
         for decision in saved.decode_rows(Table.SHARED_DECISIONS, SharedDecision):
@@ -110,7 +113,7 @@ class SharedDecisions:
         self._unsaved_indexes: set[int] = set()
         self.awaiting_indexes: dict[str, int] = {}
         self.decision_counts: Counter[str] = Counter()
-        self.maturity_s: float = -math.inf
+        self.maturity_s = -math.inf
 
 
 def tally_evidence(decisions: Iterable[SharedDecision], offer_ids: Sequence[str], now_s: float) -> Evidence | None:

@@ -1,0 +1,73 @@
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.learning.prior import DAY_S
+from fedbandit.learning.store_planner import Seal
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import VIEW_PATH, ViewReply
+from fedbandit.protocol.store_config import PrivacyConfig
+from tests.client.harness import BUDGET, INCREMENT_COST, Coordinator, FixedPlanner, ManualClock, Store, create_config
+
+RENEWING_CONFIG = create_config(privacy=PrivacyConfig(1.0, 1e-6, renew_every_days=28))
+
+
+def spend_budget(store):
+    for _ in range(8):
+        store.release_increment()
+    return store.coordinator.account.merged_count
+
+
+@pytest.mark.parametrize(("period_limit", "expected_count"), [(100 * BUDGET, 5), (2 * INCREMENT_COST, 2)])
+def test_lower_limit_wins_and_decisions_go_on(tmp_path, period_limit, expected_count):
+    store = Store(Coordinator(ManualClock(), period_limit=period_limit), tmp_path)
+    assert spend_budget(store) == expected_count
+    assert store.status.is_budget_exhausted
+    assert store.status.epsilon_spent == pytest.approx(store.status.epsilon_limit)
+    assert store.status.lifetime_epsilon <= 1
+    assert store.client.select_offer().offer_id is not None
+
+
+def test_planner_cannot_overspend(tmp_path):
+    class OverspendingPlanner(FixedPlanner):
+        def advance(self, status):
+            return super().advance(status) and Seal(("apple",), 1, BUDGET)
+
+    store = Store(Coordinator(ManualClock(), period_limit=100 * BUDGET), tmp_path, create_planner=OverspendingPlanner)
+    assert spend_budget(store) == 0
+
+
+def test_budget_renews_and_lifetime_epsilon_adds_up(tmp_path):
+    store = Store(Coordinator(ManualClock(), renewal_ms=28 * 86_400_000), tmp_path, config=RENEWING_CONFIG)
+    assert spend_budget(store) == 5
+    store.skip_time(27 * DAY_S)
+    assert spend_budget(store) == 5
+    store.skip_time(DAY_S)
+    assert spend_budget(store) == 10
+    assert store.status.epsilon_spent == pytest.approx(1)
+    assert store.status.lifetime_epsilon == pytest.approx(1.445, abs=0.01)
+
+
+def test_unspent_periods_do_not_accumulate(tmp_path):
+    store = Store(Coordinator(ManualClock(), period_limit=100 * BUDGET), tmp_path, config=RENEWING_CONFIG)
+    store.skip_time(90 * DAY_S)
+    assert spend_budget(store) == 5
+
+
+@pytest.mark.parametrize("config", [create_config(), RENEWING_CONFIG])
+def test_neither_the_wall_clock_nor_the_coordinator_creates_budget(tmp_path, config):
+    def claim_new_period(path, status, body):
+        if path == VIEW_PATH:
+            reply = decode_message(body, ViewReply)
+            ledger = replace(reply.ledger, lifetime_cost=0, period_cost=0, period_index=13)
+            body = encode_message(ViewReply(replace(reply.view, time_s=store.clock.get_time_s()), ledger))
+        return status, body
+
+    store = Store(Coordinator(ManualClock(), period_limit=100 * BUDGET), tmp_path, config=config)
+    assert spend_budget(store) == 5
+    store.link.rewrite_reply = claim_new_period
+    store.clock.wall_error_s = 365 * DAY_S
+    assert spend_budget(store) == 5
+    store.client.close()
+    store.clock.monotonic_s, store.clock.wall_error_s = 0.0, 730 * DAY_S  # A reboot.
+    store.start_client()
+    assert spend_budget(store) == 5

@@ -1,0 +1,178 @@
+import json
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fedbandit import Decision, OutcomeResult, StoreClient
+from fedbandit.client.store_client import ClosedError
+from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
+from fedbandit.learning.prior import DAY_S
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.errors import InputError
+from tests.client.harness import OFFER_IDS, START_S, FakeLink, FixedPlanner, Store, create_config
+
+
+@pytest.fixture
+def store(coordinator, tmp_path):
+    """A store that makes only private decisions."""
+    return Store(coordinator, tmp_path, create_planner=lambda: FixedPlanner(0))
+
+
+def train_store(store, best_offer_id):
+    for index, offer_id in enumerate(OFFER_IDS * 400):
+        store.serve_customers(1, eligible_offer_ids=[offer_id], redeemed=offer_id == best_offer_id and index % 4 == 0)
+        store.run_for(0.02)
+
+
+def list_ranking(store):
+    return [offer.offer_id for offer in store.client.get_ranking()]
+
+
+def test_store_that_was_never_online_decides_from_its_configuration(coordinator, tmp_path):
+    with StoreClient(create_config(), tmp_path, transport=FakeLink(coordinator, is_down=True)) as client:
+        decision = client.select_offer()
+    assert decision.offer_id in OFFER_IDS
+    assert (decision.view_version, decision.view_age_s) == (None, None)
+
+
+def test_no_eligible_offer(store):
+    decision = store.client.select_offer(["unknown"])
+    assert decision == Decision(None, None, store.status.view_version, decision.view_age_s)
+    assert store.client.record_outcome(decision.decision_id, False) is OutcomeResult.UNKNOWN
+
+
+@pytest.mark.parametrize(
+    "arguments", [("apple", None), (7, None), ([["apple"]], None), (None, ""), (None, 4711)], ids=repr
+)
+def test_invalid_arguments_change_nothing(store, arguments):
+    with pytest.raises(InputError, match="must be"):
+        store.client.select_offer(*arguments)
+    assert store.status.decision_count == 0
+
+
+def test_outcome_must_be_a_boolean(store):
+    with pytest.raises(InputError, match="redeemed"):
+        store.client.record_outcome(store.client.select_offer().decision_id, "false")
+
+
+@pytest.mark.parametrize(
+    "suffix", ["", "-", "-1", "--1", "-00", "-+0", "-x", "-" + "9" * 5000], ids=lambda text: text[:5]
+)
+def test_unknown_decision_id(store, suffix):
+    prefix = store.client.select_offer().decision_id.partition("-")[0]
+    assert store.client.record_outcome(prefix + suffix, True) is OutcomeResult.UNKNOWN
+
+
+def test_outcome_is_idempotent_days_later_and_across_crashes(store):
+    decision_id = store.client.select_offer().decision_id
+    store.run_for(1)
+    store.restart_after_crash()
+    store.skip_time(34 * DAY_S)
+    assert store.client.record_outcome(decision_id, True) is OutcomeResult.RECORDED
+    store.run_for(1)
+    store.restart_after_crash()
+    assert store.client.record_outcome(decision_id, False) is OutcomeResult.DUPLICATE
+    assert store.status.last_error is None
+
+
+def test_decision_id_is_not_reused_after_a_crash(store):
+    lost_id = store.client.select_offer().decision_id
+    store.restart_after_crash()
+    assert store.client.select_offer().decision_id != lost_id
+    assert store.client.record_outcome(lost_id, True) is OutcomeResult.UNKNOWN
+
+
+def test_old_decisions_are_evicted_with_or_without_an_outcome(store):
+    decision_ids = [store.serve_customers(1)[0].decision_id, store.client.select_offer().decision_id]
+    store.skip_time(37 * DAY_S)
+    store.restart_after_crash()
+    assert {store.client.record_outcome(each, True) for each in decision_ids} == {OutcomeResult.UNKNOWN}
+
+
+def test_late_redemptions_teach_the_learner(store):
+    decisions = [store.client.select_offer([offer_id]) for offer_id in OFFER_IDS * 200]
+    store.skip_time(3 * DAY_S)
+    for decision in decisions[2::12]:
+        store.client.record_outcome(decision.decision_id, True)
+    assert list_ranking(store)[0] == "cheese"
+
+
+def test_reloaded_learner_does_not_explore_as_if_untrained(store):
+    """The learner's last snapshot is from the first second, so the restart must replay the other decisions."""
+    train_store(store, "cheese")
+    store.run_for(1)
+    store.restart_after_crash()
+    assert {decision.offer_id for decision in store.serve_customers(5, redeemed=False)} == {"cheese"}
+
+
+def test_retiring_an_offer_keeps_the_evidence_of_the_others(store, coordinator):
+    train_store(store, "bread")
+    coordinator.apply_change(RetireOffers(("apple",)))
+    store.skip_time(61)
+    assert list_ranking(store) == ["bread", "cheese"]
+
+
+def test_paused_offer_returns_with_its_evidence(store, coordinator):
+    train_store(store, "bread")
+    for is_paused in (True, False):
+        coordinator.apply_change(UpdateOffers(("bread",), is_paused=is_paused))
+        store.skip_time(61)
+        assert (store.client.select_offer(["bread"]).offer_id is None) == is_paused
+    assert list_ranking(store)[0] == "bread"
+
+
+def test_new_offer_is_tried(store, coordinator):
+    store.serve_customers(2000, redeemed=False)
+    coordinator.apply_change(UpsertOffers((Offer("dates"),)))
+    store.skip_time(61)
+    assert "dates" in {decision.offer_id for decision in store.serve_customers(200, redeemed=False)}
+
+
+def test_blocklist_applies_while_running_and_to_shared_decisions(coordinator, tmp_path):
+    store = Store(coordinator, tmp_path)
+    (tmp_path / "blocklist.txt").write_bytes(b"\xef\xbb\xbfapple\r\n\r\n bread \r\n")
+    store.run_for(1)
+    assert {decision.offer_id for decision in store.serve_customers(10)} == {"cheese"}
+    (tmp_path / "blocklist.txt").write_bytes(b"\xff")
+    store.run_for(1)
+    assert list_ranking(store) == ["cheese"]
+    assert "blocklist" in store.status.last_error
+    (tmp_path / "blocklist.txt").unlink()
+    store.run_for(1)
+    assert len(list_ranking(store)) == 3
+
+
+def test_decision_log_has_no_customer_key(coordinator, tmp_path):
+    store = Store(coordinator, tmp_path, decision_log_path=tmp_path / "log.jsonl")
+    (decision,) = store.serve_customers(1, customer_key="card-4711")
+    store.client.close()
+    common = {"time_s": pytest.approx(START_S, abs=1), "decision_id": decision.decision_id}
+    assert [json.loads(line) for line in (tmp_path / "log.jsonl").read_text().splitlines()] == [
+        {"event": "decision", "offer_id": "apple", "is_shared": True, **common},
+        {"event": "outcome", "redeemed": True, **common},
+    ]
+
+
+def test_concurrent_callers_get_distinct_decisions(store):
+    with ThreadPoolExecutor(4) as pool:
+        futures = [pool.submit(store.serve_customers, 3000) for _ in range(4)]
+        while not all(future.done() for future in futures):
+            store.run_for(1)
+    assert len({decision.decision_id for future in futures for decision in future.result()}) == 12_000
+    assert store.status.decision_count == 12_000
+
+
+def test_closed_client_refuses_calls(store):
+    store.client.close()
+    store.client.close()
+    with pytest.raises(ClosedError):
+        store.client.select_offer()
+
+
+def test_client_imports_none_of_the_servers_dependencies():
+    script = "import sys; from fedbandit import StoreClient; print(*{name.split('.')[0] for name in sys.modules})"
+    imported = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
+    assert "opendp" in imported
+    assert not imported & {"aetcd", "granian", "grpc", "google", "numba", "uvloop", "psutil", "cryptography"}

@@ -1,0 +1,150 @@
+"""Apart from the noised values, nothing that leaves a store depends on an outcome or on eligibility.
+
+A history is a public script (checkouts with customer keys, waits, link failures, catalogue changes, restarts and
+crashes) plus a secret for each checkout (eligibility, outcome and the outcome's delay).
+"""
+
+import itertools
+from typing import NamedTuple
+
+from hypothesis import Phase, given, settings
+from hypothesis import strategies as st
+
+from fedbandit import StoreClient
+from fedbandit.coordinator.changes import UpdateOffers
+from tests.client.harness import OFFER_IDS, Coordinator, ManualClock, Store, create_config
+
+CUSTOMER_KEYS = ("ann", "bob", "cy")
+CHECKOUTS_PER_ROUND = 16
+
+
+class Secret(NamedTuple):
+    eligible_offer_ids: frozenset | None
+    redeemed: bool | None
+    """None if the outcome is never reported."""
+    delay_round_count: int
+
+
+class Round(NamedTuple):
+    customer_keys: list
+    event: str
+    duration_s: float
+
+
+class Observation(NamedTuple):
+    exchanges: list
+    statuses: list
+    values_before_noise: list
+
+
+secrets = st.builds(
+    Secret,
+    st.sampled_from([None, None, *map(frozenset, [(), OFFER_IDS[:1], OFFER_IDS[1:]])]),
+    st.sampled_from([True, False, None]),
+    st.sampled_from([0, 0, 1, 3]),
+)
+secret_cycles = st.lists(secrets, min_size=1, max_size=7)
+rounds = st.builds(
+    Round,
+    st.lists(st.sampled_from([None, None, None, *CUSTOMER_KEYS]), min_size=1, max_size=5),
+    st.sampled_from(["none", "none", "crash", "restart", "cut_link", "pause_offer"]),
+    st.sampled_from([0.2, 1.0, 10.0, 33.0]),
+)
+UNDISTURBED_ROUNDS = [Round([None, *CUSTOMER_KEYS], "none", duration_s) for duration_s in (45, 1, 1, 1, 33)]
+scripts = st.lists(rounds, min_size=2, max_size=6).map(lambda script: script + UNDISTURBED_ROUNDS)
+
+
+def observe_history(directory, script, get_secret, client_class=StoreClient):
+    """Run the default planner. The sampler returns constants, so that the views and the bytes are comparable."""
+    values_before_noise = []
+
+    def record_values(values, cost):
+        values_before_noise.append(list(values))
+        return [1] * len(values)
+
+    coordinator = Coordinator(ManualClock(), upload_interval_s=0)
+    coordinator.publish_demand()
+    store = Store(
+        coordinator,
+        directory,
+        config=create_config(upload_interval_s=0),
+        create_planner=lambda: None,
+        sampler=record_values,
+        client_class=client_class,
+    )
+    statuses, outcomes, checkout_indexes = [], [], itertools.count()
+    for round_index, (customer_keys, event, duration_s) in enumerate(script):
+        store.link.is_down = event == "cut_link"
+        coordinator.apply_change(UpdateOffers(("bread",), is_paused=event == "pause_offer"))
+        for customer_key in itertools.islice(itertools.cycle(customer_keys), CHECKOUTS_PER_ROUND):
+            secret = get_secret(next(checkout_indexes), customer_key)
+            decision = store.client.select_offer(secret.eligible_offer_ids, customer_key)
+            if secret.redeemed is not None:
+                outcomes.append((round_index + secret.delay_round_count, decision.decision_id, secret.redeemed))
+        for due_index, decision_id, redeemed in outcomes:
+            if due_index == round_index:
+                store.client.record_outcome(decision_id, redeemed)
+        store.run_for(duration_s)
+        if event == "crash":
+            store.restart_after_crash()
+        elif event == "restart":
+            store.client.close()
+            store.start_client()
+        statuses.append(store.status)
+    store.client.close()
+    return Observation(store.link.exchanges, statuses, values_before_noise)
+
+
+def cycle_secrets(cycle):
+    return lambda index, customer_key: cycle[index % len(cycle)]
+
+
+@settings(max_examples=25, phases=[Phase.generate])
+@given(script=scripts, first=secret_cycles, second=secret_cycles)
+def test_requests_times_and_status_do_not_depend_on_secrets(tmp_path_factory, script, first, second):
+    one, other = (
+        observe_history(tmp_path_factory.mktemp("state"), script, cycle_secrets(cycle)) for cycle in (first, second)
+    )
+    assert one.values_before_noise, "the script must lead to an upload"
+    assert one.exchanges == other.exchanges
+    assert one.statuses == other.statuses
+
+
+@settings(max_examples=25, phases=[Phase.generate])
+@given(
+    script=scripts,
+    cycle=secret_cycles,
+    changed_cycle=secret_cycles,
+    customer=st.sampled_from(CUSTOMER_KEYS) | st.integers(0, 5 * CHECKOUTS_PER_ROUND),
+)
+def test_one_customer_moves_each_vector_by_at_most_one(tmp_path_factory, script, cycle, changed_cycle, customer):
+    """`customer` is a key, all of whose visits change, or the index of one checkout."""
+
+    def get_changed_secret(index, customer_key):
+        return cycle_secrets(changed_cycle if customer in (index, customer_key) else cycle)(index, customer_key)
+
+    one, other = (
+        observe_history(tmp_path_factory.mktemp("state"), script, get_secret).values_before_noise
+        for get_secret in (cycle_secrets(cycle), get_changed_secret)
+    )
+    distances = [
+        sum(abs(left - right) for left, right in zip(*vectors, strict=True)) for vectors in zip(one, other, strict=True)
+    ]
+    assert max(distances) <= 1
+    if isinstance(customer, int):
+        assert sum(distances[0::2]) <= 1 and sum(distances[1::2]) <= 1
+
+
+def test_comparison_catches_a_client_that_skips_checkouts_without_an_eligible_offer(tmp_path):
+    class SkippingClient(StoreClient):
+        def select_offer(self, eligible_offer_ids=None, customer_key=None):
+            if eligible_offer_ids != frozenset():
+                self.last_decision = super().select_offer(eligible_offer_ids, customer_key)
+            return self.last_decision
+
+    eligible, ineligible = Secret(None, True, 0), Secret(frozenset(), None, 0)
+    one = observe_history(tmp_path / "one", UNDISTURBED_ROUNDS, cycle_secrets([eligible]), SkippingClient)
+    other = observe_history(
+        tmp_path / "other", UNDISTURBED_ROUNDS, cycle_secrets([eligible] * 20 + [ineligible]), SkippingClient
+    )
+    assert one.exchanges != other.exchanges

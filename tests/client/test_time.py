@@ -1,0 +1,60 @@
+"""View age and offer dates under clock skew, clock jumps, restarts and reboots."""
+
+import pytest
+
+from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.learning.prior import DAY_S
+from fedbandit.protocol.catalogue import Offer
+from tests.client.harness import START_S, Store
+
+WALL_ERRORS_S = [0, 900 * DAY_S, -900 * DAY_S]
+
+
+@pytest.mark.parametrize("wall_error_s", WALL_ERRORS_S)
+def test_view_age_across_a_clock_jump_and_a_crash(store, wall_error_s):
+    store.link.is_down = True
+    store.skip_time(998)
+    store.crash_client()
+    store.clock.wall_error_s = wall_error_s
+    store.clock.advance_time(500)
+    store.start_client()
+    assert store.client.select_offer().view_age_s == pytest.approx(1500, abs=0.1)
+    store.link.is_down = False
+    store.client.request_sync()
+    store.run_for(0)
+    assert store.status.view_age_s == pytest.approx(0, abs=0.1)
+
+
+def test_view_age_across_a_reboot_ignores_an_earlier_clock_jump(store):
+    store.link.is_down = True
+    store.clock.wall_error_s = 900 * DAY_S
+    store.skip_time(998)
+    store.crash_client()
+    store.clock.advance_time(500)
+    store.clock.monotonic_s = 0.0
+    store.start_client()
+    assert store.status.view_age_s == pytest.approx(1500, abs=0.1)
+
+
+@pytest.mark.parametrize("wall_error_s", WALL_ERRORS_S)
+def test_offer_dates_hold_offline_with_a_wrong_clock(coordinator, tmp_path, wall_error_s):
+    coordinator.apply_change(UpsertOffers((Offer("dates", start_s=START_S + 100, end_s=START_S + 200),)))
+    coordinator.clock.wall_error_s = wall_error_s
+    store = Store(coordinator, tmp_path)
+    store.link.is_down = True
+    store.clock.wall_error_s = -wall_error_s
+    served = []
+    for duration_s in (99, 2, 98, 2):
+        store.clock.advance_time(duration_s)
+        served.append(store.client.select_offer(["dates"]).offer_id)
+    assert served == [None, "dates", "dates", None]
+
+
+@pytest.mark.parametrize("wall_error_s", WALL_ERRORS_S)
+def test_restarted_store_keeps_uploading_after_a_clock_jump(store, wall_error_s):
+    store.release_increment()
+    store.client.close()
+    store.clock.monotonic_s, store.clock.wall_error_s = 0.0, wall_error_s
+    store.start_client()
+    store.release_increment()
+    assert store.status.acknowledged_sequence == 2
