@@ -4,18 +4,18 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from fedbandit.client.decider import Decision
-    from fedbandit.client.open_decisions import OutcomeResult
-    from fedbandit.client.status import StoreStatus
+    from fedbandit.client.agent.terminal import TerminalClient
+    from fedbandit.client.results import Decision, OutcomeResult, StoreStatus
     from fedbandit.client.store_client import StoreClient
 
-__all__ = ["Decision", "OutcomeResult", "StoreClient", "StoreStatus"]
+__all__ = ["Decision", "OutcomeResult", "StoreClient", "StoreStatus", "TerminalClient"]
 
 _MODULE_NAMES = {
-    "Decision": "decider",
-    "OutcomeResult": "open_decisions",
+    "Decision": "results",
+    "OutcomeResult": "results",
     "StoreClient": "store_client",
-    "StoreStatus": "status",
+    "StoreStatus": "results",
+    "TerminalClient": "agent.terminal",
 }
 
 

@@ -2,6 +2,7 @@
 
 import functools
 import random
+import time
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -99,7 +100,7 @@ class Coordinator:
         prior = create_default_prior(count + 1, self.clock.true_s)
         model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), 30.0))
         update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())
-        self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,), b""))
+        self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))
 
     def create_backup(self):
         return genesis.encode_state(self.machine.state)
@@ -251,3 +252,10 @@ class Store:
     def release_increment(self):
         self.serve_customers(4)
         self.skip_time(601)
+
+
+def wait_until(condition, timeout_s=60):
+    end_s = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < end_s, f"the condition did not hold within {timeout_s} s"
+        time.sleep(0.02)

@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fedbandit import Decision, OutcomeResult, StoreClient
-from fedbandit.client.store_client import ClosedError
+from fedbandit.client.arguments import ClosedError
+from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
 from fedbandit.learning.prior import DAY_S
 from fedbandit.protocol.catalogue import Offer
@@ -96,6 +97,15 @@ def test_late_redemptions_teach_the_learner(store):
     store.skip_time(3 * DAY_S)
     for decision in decisions[2::12]:
         store.client.record_outcome(decision.decision_id, True)
+    assert list_ranking(store)[0] == "cheese"
+
+
+def test_decisions_of_a_terminal_teach_the_learner_across_a_crash(store):
+    for index, (stem, offer_id) in enumerate(zip(generate_id_stems(), OFFER_IDS * 400, strict=False)):
+        decision_id = store.client.import_decision(OfflineDecision.parse_id(stem + offer_id))
+        store.client.record_outcome(decision_id, offer_id == "cheese" and index % 4 == 0)
+    store.run_for(1)
+    store.restart_after_crash()
     assert list_ranking(store)[0] == "cheese"
 
 

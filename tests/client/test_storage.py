@@ -8,6 +8,7 @@ import pytest
 from fedbandit import OutcomeResult
 from fedbandit.client.database import FILE_NAME
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.messages import UPLOAD_PATH
 from tests.client.harness import INCREMENT_COST, Store, create_config
 
 
@@ -61,6 +62,18 @@ def test_view_is_not_used_before_it_is_committed(store):
     with fail_writes():
         store.skip_time(61)
     assert store.status.view_version == version
+
+
+def test_acknowledgement_is_not_reported_before_its_view_is_committed(store):
+    store.link.lost_reply_paths = {UPLOAD_PATH}
+    store.release_increment()
+    store.link.lost_reply_paths = set()
+    store.client.request_sync()
+    with fail_writes():
+        store.run_for(0)
+    assert (store.status.pending_sequence, store.status.acknowledged_sequence) == (1, 0)
+    store.run_for(1)
+    assert (store.status.pending_sequence, store.status.acknowledged_sequence) == (None, 1)
 
 
 @pytest.mark.parametrize("has_state", [False, True])

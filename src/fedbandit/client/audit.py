@@ -1,12 +1,98 @@
-"""Reads a store's releases and budget for a privacy audit. It works while the store runs, and changes nothing."""
+"""Reads a store's releases and budget for a privacy audit. It works while the store runs, and changes no record."""
 
+import math
 from pathlib import Path
 
+import msgspec
+
+from fedbandit.client.accountant import Accountant
 from fedbandit.client.database import FILE_NAME, read_records
-from fedbandit.client.records import Table
-from fedbandit.client.uploader import Release
+from fedbandit.client.records import Records, Table
+from fedbandit.client.uploader import Release, ReleaseState
+from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.increment import Increment
+from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.protocol.view import ViewVersion
+
+
+class AuditedOffer(msgspec.Struct, frozen=True):
+    offer_id: str
+    decision_count: int
+    noised_count: int
+    noised_sum: int
+
+
+class AuditedRelease(msgspec.Struct, frozen=True, kw_only=True):
+    sequence: int
+    state: ReleaseState
+    may_have_left_store: bool
+    sealed_at_s: float
+    period_index: int
+    cost: int
+    count_noise_scale: float
+    sum_noise_scale: float
+    offers: list[AuditedOffer]
+    merged_version: ViewVersion | None
+    refusal: str | None
+    sha256: str
+    sealed_bytes: bytes
+    """Base64 in JSON."""
+
+
+class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
+    """Costs are in nanorho."""
+
+    format_version: int = 1
+    store_id: str
+    privacy: PrivacyConfig
+    lifetime_cost: int
+    lifetime_epsilon: float
+    adopted_cost: int
+    """The part of `lifetime_cost` that the coordinator's ledger showed for another copy of this store."""
+    period_cost: int
+    period_limit: int
+    remaining_cost: int
+    releases: list[AuditedRelease]
 
 
 def read_releases(state_directory: Path) -> list[Release]:
     """Return every increment that the store has sealed, in ascending order of sequence number."""
     return list(read_records(state_directory / FILE_NAME, [Table.RELEASES]).decode_rows(Table.RELEASES, Release))
+
+
+def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditReport:
+    records = read_records(state_directory / FILE_NAME, [Table.SECTIONS, Table.RELEASES])
+    accountant = Accountant(config.privacy, records, Records())
+    releases = [_describe_release(release) for release in records.decode_rows(Table.RELEASES, Release)]
+    return AuditReport(
+        store_id=config.store_id,
+        privacy=config.privacy,
+        lifetime_cost=accountant.lifetime_cost,
+        lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost, config.privacy.delta),
+        adopted_cost=accountant.lifetime_cost - sum(release.cost for release in releases),
+        period_cost=accountant.period_cost,
+        period_limit=accountant.period_limit,
+        remaining_cost=accountant.remaining_cost,
+        releases=releases,
+    )
+
+
+def _describe_release(release: Release) -> AuditedRelease:
+    increment = decode_message(release.sealed_bytes, Increment)
+    rows = zip(increment.offer_ids, increment.decision_counts, increment.unpack_values(), strict=True)
+    return AuditedRelease(
+        sequence=release.sequence,
+        state=release.state,
+        may_have_left_store=release.granted_epoch > 0,
+        sealed_at_s=release.sealed_at_s,
+        period_index=release.period_index,
+        cost=release.cost,
+        count_noise_scale=math.sqrt(compute_noise_variance(increment.count_cost)),
+        sum_noise_scale=math.sqrt(compute_noise_variance(increment.sum_cost)),
+        offers=[AuditedOffer(offer_id, decision_count, *values) for offer_id, decision_count, values in rows],
+        merged_version=None if release.acknowledgement is None else release.acknowledgement.merged_version,
+        refusal=release.refusal,
+        sha256=release.digest.hex(),
+        sealed_bytes=release.sealed_bytes,
+    )

@@ -11,8 +11,10 @@ from collections.abc import Collection
 import msgspec
 
 from fedbandit.client.decision_log import DecisionLog
-from fedbandit.client.open_decisions import OpenDecisions, OutcomeResult
+from fedbandit.client.offline_decisions import OfflineDecision
+from fedbandit.client.open_decisions import OpenDecisions
 from fedbandit.client.records import Records, Section
+from fedbandit.client.results import Decision, OutcomeResult, RankedOffer
 from fedbandit.client.shared_decisions import SharedDecision, SharedDecisions
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.traffic import Traffic
@@ -21,20 +23,10 @@ from fedbandit.learning import store_learner
 from fedbandit.learning.store_learner import StoreLearner
 from fedbandit.learning.store_planner import Discard, Seal, SharingStatus, StorePlanner
 from fedbandit.protocol.catalogue import Catalogue, Offer
-from fedbandit.protocol.view import ViewVersion
 
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
 LEARNER_SAVE_INTERVAL_REAL_S = 60.0
-
-
-class Decision(msgspec.Struct, frozen=True, gc=False):
-    """`decision_id` and `offer_id` are None if no offer is eligible, and the other two before the first view."""
-
-    decision_id: str | None
-    offer_id: str | None
-    view_version: ViewVersion | None
-    view_age_s: float | None
 
 
 class Decider:
@@ -113,15 +105,17 @@ class Decider:
                 self._decision_log.add_outcome(self._timeline.get_campaign_s(), decision_id, redeemed)
             return result
 
-    def import_decision(self, prefix: str, index: int, offer_id: str) -> None:
+    def import_decision(self, decision: OfflineDecision) -> str:
         with self._lock:
-            window_s = self._windows_s.get(offer_id, 0.0)
-            self._open.import_decision(prefix, index, offer_id, self._timeline.get_elapsed_s(), window_s)
+            window_s = self._windows_s.get(decision.offer_id, 0.0)
+            return self._open.import_decision(decision, self._timeline.get_elapsed_s(), window_s)
 
-    def get_ranking(self) -> list[Offer]:
+    def get_ranking(self) -> list[RankedOffer]:
         with self._lock:
-            self._update_active_offers(self._timeline.get_campaign_s())
-            return [self._offers[offer_id] for offer_id in self._learner.get_ranking()]
+            campaign_s = self._timeline.get_campaign_s()
+            self._advance_learner(campaign_s)
+            offers = [self._offers[offer_id] for offer_id in self._learner.get_ranking()]
+        return [RankedOffer(each.offer_id, None if each.end_s is None else each.end_s - campaign_s) for each in offers]
 
     def set_view(self, view: DecodedView) -> None:
         with self._lock:

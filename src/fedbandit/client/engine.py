@@ -18,14 +18,15 @@ from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.failover import Failover
 from fedbandit.client.records import Records, Section
+from fedbandit.client.results import StoreStatus
 from fedbandit.client.sealing import build_increment, compute_send_delay_real_s
 from fedbandit.client.shared_decisions import SharedDecision, tally_evidence
-from fedbandit.client.status import StoreStatus
 from fedbandit.client.synchronizer import Synchronizer
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.transport import Transport, TransportError
 from fedbandit.client.uploader import Uploader
 from fedbandit.client.views import load_view
+from fedbandit.learning.planner import MIN_COST_FRACTION
 from fedbandit.learning.store_planner import Seal, StorePlanner
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
@@ -78,6 +79,8 @@ class Engine:
         self._next_persist_s = self._next_idle_commit_s = self._timeline.get_elapsed_s()
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
         self._uploader = dependencies.uploader_class(config, self._accountant, saved, self._unsaved)
+        self._acknowledged_sequence = self._uploader.acknowledged_sequence
+        """As of the view that decisions use."""
         view = load_view(saved)
         self.decider = Decider(
             catalogue=config.catalogue,
@@ -149,11 +152,17 @@ class Engine:
         view = self.synchronizer.view
         if view is not None and view is not self.decider.view:
             self.decider.set_view(view)
+            self._acknowledged_sequence = self._uploader.acknowledged_sequence
             delay_s = max(self.decider.draw_download_delay_s(), self._config.min_download_interval_s)
             self.synchronizer.next_download_s = view.confirmed_s + delay_s
 
     def get_status(self) -> StoreStatus:
-        accountant, view, pending = self._accountant, self.decider.view, self._uploader.pending
+        # Read before the view, which `commit_state` publishes first.
+        acknowledged_sequence = self._acknowledged_sequence
+        pending = self._uploader.pending
+        latest_sequence = self._uploader.acknowledged_sequence if pending is None else pending.sequence
+        accountant, view = self._accountant, self.decider.view
+        demanded_cost = 0 if view is None or view.model is None else view.model.demand.increment_cost
         delta, decision_log = self._config.privacy.delta, self._dependencies.decision_log
         errors = (
             self._storage_error,
@@ -173,9 +182,9 @@ class Engine:
             period_cost=accountant.period_cost,
             period_limit=accountant.period_limit,
             remaining_cost=accountant.remaining_cost,
-            is_budget_exhausted=accountant.remaining_cost < MIN_INCREMENT_COST,
-            pending_sequence=None if pending is None else pending.sequence,
-            acknowledged_sequence=self._uploader.acknowledged_sequence,
+            is_budget_exhausted=accountant.remaining_cost < max(MIN_INCREMENT_COST, MIN_COST_FRACTION * demanded_cost),
+            pending_sequence=latest_sequence if latest_sequence > acknowledged_sequence else None,
+            acknowledged_sequence=acknowledged_sequence,
             decision_count=self.decider.traffic.checkout_count,
             shared_decision_count=self.decider.traffic.shared_decision_count,
             unreleased_decision_count=self.decider.unreleased_count,

@@ -6,14 +6,15 @@ Invariants:
 - Blocks are evicted by age and count, never by whether an outcome arrived.
 """
 
-import enum
 import math
 import secrets
 import struct
 
 import msgspec
 
+from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.records import Records, Table
+from fedbandit.client.results import OutcomeResult
 from fedbandit.learning.prior import DAY_S
 from fedbandit.learning.store_learner import StoreLearner
 
@@ -27,19 +28,12 @@ _DEADLINE = struct.Struct("<f")
 _ABSENT, _PENDING, _EXPIRED, _NOT_REDEEMED, _REDEEMED = range(5)
 
 
-class OutcomeResult(enum.StrEnum):
-    RECORDED = "recorded"
-    DUPLICATE = "duplicate"
-    """The decision already has an outcome, which stays."""
-    UNKNOWN = "unknown"
-    """The ID was never issued, was evicted, or was issued in the last second before a crash."""
-
-
 class _Block(msgspec.Struct, array_like=True, gc=False):
     """The decision with the ID "PREFIX-INDEX" is entry INDEX of the three byte arrays."""
 
     row_id: int
     prefix: str
+    """Random, so that IDs stay unique after a crash or a restore of the state directory."""
     start_s: float
     offer_ids: list[str] = []
     offer_indexes: bytearray = bytearray()
@@ -48,11 +42,6 @@ class _Block(msgspec.Struct, array_like=True, gc=False):
     states: bytearray = bytearray()
     learned_states: bytes | None = None
     """The states that the saved learner has seen, if they differ from `states`."""
-
-
-def create_prefix() -> str:
-    """Random, so that IDs stay unique after a restore of the state directory."""
-    return secrets.token_hex(8)
 
 
 class OpenDecisions:
@@ -92,11 +81,13 @@ class OpenDecisions:
         self._learner.add_decision(offer_id)
         return f"{block.prefix}-{index}"
 
-    def import_decision(self, prefix: str, index: int, offer_id: str, now_s: float, window_s: float) -> None:
-        """Register a decision that a terminal made by itself. `index` is below `BLOCK_DECISION_COUNT`. Idempotent."""
+    def import_decision(self, decision: OfflineDecision, now_s: float, window_s: float) -> str:
+        """Register `decision` unless it is known, and return its ID for `record_outcome`."""
+        prefix, index, offer_id = decision
+        decision_id = f"{prefix}-{index}"
         block = self._blocks.get(prefix) or self._create_block(prefix, now_s)
         if index < len(block.states) and block.states[index] != _ABSENT:
-            return
+            return decision_id
         self._mark_changed(block)
         added_count = max(0, index + 1 - len(block.states))
         block.offer_indexes += bytes(added_count)
@@ -109,6 +100,7 @@ class OpenDecisions:
         _DEADLINE.pack_into(block.deadlines, index * _DEADLINE.size, now_s - block.start_s + window_s)
         block.states[index] = _PENDING
         self._learner.add_decision(offer_id)
+        return decision_id
 
     def record_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
         prefix, _, index_text = decision_id.partition("-")
@@ -165,7 +157,7 @@ class OpenDecisions:
     def _list_offer(self, offer_id: str, now_s: float) -> tuple[_Block, int]:
         block = self._current
         if block is None or len(block.offer_ids) == _MAX_BLOCK_OFFER_COUNT:
-            block = self._current = self._create_block(create_prefix(), now_s)
+            block = self._current = self._create_block(secrets.token_hex(8), now_s)
             self._offer_indexes = {}
         offer_index = self._offer_indexes[offer_id] = len(block.offer_ids)
         block.offer_ids.append(offer_id)

@@ -11,32 +11,27 @@ from typing import Any, Self
 
 import numpy as np
 
+from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
 from fedbandit.client.blocklist import Blocklist
 from fedbandit.client.database import FILE_NAME, Database, StorageError
-from fedbandit.client.decider import Decider, Decision
+from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
-from fedbandit.client.open_decisions import OutcomeResult
+from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.records import Records
-from fedbandit.client.status import StoreStatus
+from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, StoreStatus
 from fedbandit.client.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
 from fedbandit.learning.store_planner import StorePlanner
 from fedbandit.privacy.noise import Sampler, add_noise
-from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.errors import FedbanditError, InputError, ProtocolError
+from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.store_config import StoreConfig
 
 logger = logging.getLogger(__name__)
 
 _REAL_TIME_CLOCK = Clock()
-
-
-class ClosedError(FedbanditError):
-    def __init__(self) -> None:
-        super().__init__("the StoreClient is closed")
 
 
 class StoreClient:
@@ -115,26 +110,28 @@ class StoreClient:
         """
         if self._is_closed:
             raise ClosedError
-        if eligible_offer_ids is not None and type(eligible_offer_ids) not in (set, frozenset):
-            eligible_offer_ids = _convert_offer_ids(eligible_offer_ids)
-        if customer_key is not None and not (isinstance(customer_key, str) and customer_key):
-            raise InputError("customer_key must be a non-empty string or None")
+        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key)
         return self._decider.select_offer(eligible_offer_ids, customer_key)
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
         """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second."""
         if self._is_closed:
             raise ClosedError
-        if redeemed not in (True, False):
-            raise InputError(f"redeemed must be True or False, not {redeemed!r}")
+        check_outcome(redeemed)
         if not isinstance(decision_id, str):
             return OutcomeResult.UNKNOWN
         return self._decider.record_outcome(decision_id, redeemed)
 
+    def import_decision(self, decision: OfflineDecision) -> str:
+        """Register a private decision that a terminal made by itself, once. Return its ID for `record_outcome`."""
+        if self._is_closed:
+            raise ClosedError
+        return self._decider.import_decision(decision)
+
     def get_status(self) -> StoreStatus:
         return self._engine.get_status()
 
-    def get_ranking(self) -> list[Offer]:
+    def get_ranking(self) -> list[RankedOffer]:
         """Return the active offers, best first. The order depends on raw outcomes, so it must stay in the store."""
         return self._decider.get_ranking()
 
@@ -212,13 +209,3 @@ def load_store_config(config_path: Path) -> tuple[StoreConfig, Path]:
     """Return the configuration and its state directory."""
     config = load_toml(config_path, StoreConfig)
     return config, config_path.absolute().parent / config.state_directory
-
-
-def _convert_offer_ids(offer_ids: Collection[str]) -> dict[str, None]:
-    """Return a collection with fast look-up that keeps the order, by which ties are broken."""
-    try:
-        if not isinstance(offer_ids, str | bytes):
-            return dict.fromkeys(offer_ids)
-    except TypeError:
-        pass
-    raise InputError(f"eligible_offer_ids must be a collection of strings or None, not {offer_ids!r:.100}")

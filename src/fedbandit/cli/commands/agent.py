@@ -1,0 +1,68 @@
+import signal
+import ssl
+from contextlib import suppress
+from pathlib import Path
+
+import click
+
+from fedbandit.client.agent import api
+from fedbandit.client.agent.server import AgentServer, is_loopback_host, load_token
+from fedbandit.client.store_client import StoreClient, load_store_config
+from fedbandit.protocol.errors import ConfigurationError
+
+TOKEN_FILE_NAME = "agent-token"
+
+_FILE = click.Path(dir_okay=False, path_type=Path)
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+@click.command("agent")
+@click.argument("config_path", metavar="[STORE_TOML]", type=_FILE, default="store.toml")
+@click.option("--host", default=api.DEFAULT_HOST, show_default=True, help="The address to listen on.")
+@click.option("--port", type=click.IntRange(0, 65535), default=api.DEFAULT_PORT, show_default=True)
+@click.option(
+    "--token-file",
+    "token_path",
+    type=_FILE,
+    help=f"Require the bearer token in this file, which is created if it is missing. Unless --host is a loopback "
+    f"address, the default is {TOKEN_FILE_NAME} in the state directory.",
+)
+@click.option("--tls-certificate", "certificate_path", type=_EXISTING_FILE, help="Serve HTTPS with this PEM file.")
+@click.option("--tls-key", "key_path", type=_EXISTING_FILE, help="The key, if the certificate's file lacks it.")
+@click.option("--decision-log", "decision_log_path", type=_FILE, help="Append decisions and outcomes as JSON lines.")
+def command(
+    config_path: Path,
+    host: str,
+    port: int,
+    token_path: Path | None,
+    certificate_path: Path | None,
+    key_path: Path | None,
+    decision_log_path: Path | None,
+) -> None:
+    """Serve decisions to all of a store's terminals, with one learner and one privacy budget."""
+    config, state_directory = load_store_config(config_path)
+    if key_path is not None and certificate_path is None:
+        raise click.UsageError("--tls-key needs --tls-certificate")
+    tls_context = None if certificate_path is None else _create_tls_context(certificate_path, key_path)
+    if token_path is None and not is_loopback_host(host):
+        token_path = state_directory / TOKEN_FILE_NAME
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with (
+        suppress(KeyboardInterrupt),
+        StoreClient(config, state_directory, decision_log_path=decision_log_path) as client,
+    ):
+        token = None if token_path is None else load_token(token_path)
+        with AgentServer(client, host, port, token, tls_context) as server:
+            click.echo(f"The agent of store {config.store_id} listens on {server.url}")
+            if token_path is not None:
+                click.echo(f"Terminals need the token in {token_path}")
+            server.serve_forever()
+
+
+def _create_tls_context(certificate_path: Path, key_path: Path | None) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    try:
+        context.load_cert_chain(certificate_path, key_path)
+    except ssl.SSLError as error:
+        raise ConfigurationError(f"cannot load the certificate {certificate_path} and its key: {error}") from error
+    return context

@@ -1,0 +1,1 @@
+"""One learner and one budget for all of a store's terminals, behind a JSON API."""

@@ -1,0 +1,63 @@
+"""The agent's JSON messages. The path prefix is the API's version."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from fedbandit.client.results import OutcomeResult, RankedOffer
+from fedbandit.protocol.limits import MAX_OFFER_COUNT
+from fedbandit.protocol.view import ViewVersion
+
+DECISIONS_PATH = "/v1/decisions"
+OUTCOMES_PATH = "/v1/outcomes"
+REPORTS_PATH = "/v1/reports"
+RANKING_PATH = "/v1/ranking"
+STATUS_PATH = "/v1/status"
+
+DEFAULT_HOST = "127.0.0.1"
+DEFAULT_PORT = 8750
+CONTENT_TYPE = "application/json"
+MAX_BODY_BYTES = 1024 * 1024
+MAX_REPORT_COUNT = 1_000
+MAX_DECISION_ID_LENGTH = 128
+IDLE_TIMEOUT_S = 120.0
+
+DecisionId = Annotated[str, Meta(max_length=MAX_DECISION_ID_LENGTH)]
+
+
+class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An unknown field is refused, because a misspelled `customer_key` would weaken the privacy guarantee."""
+
+    eligible_offer_ids: Annotated[list[str], Meta(max_length=MAX_OFFER_COUNT)] | None = None
+    customer_key: str | None = None
+
+
+class Outcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    decision_id: DecisionId
+    redeemed: bool
+
+
+class OutcomeReply(msgspec.Struct, frozen=True):
+    result: OutcomeResult
+
+
+class Report(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """An outcome, or with `redeemed` None, a decision that a terminal made by itself."""
+
+    decision_id: DecisionId
+    redeemed: bool | None = None
+
+
+class Reports(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    reports: Annotated[list[Report], Meta(max_length=MAX_REPORT_COUNT)]
+
+
+class Ranking(msgspec.Struct, frozen=True):
+    offers: list[RankedOffer]
+    view_version: ViewVersion | None
+    view_age_s: float | None
+
+
+class ErrorReply(msgspec.Struct, frozen=True):
+    error: str

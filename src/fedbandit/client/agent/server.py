@@ -1,0 +1,208 @@
+"""The agent's HTTP server: one thread for each terminal's connection, and one `StoreClient` for all of them."""
+
+import hmac
+import ipaddress
+import logging
+import re
+import secrets
+import socket
+import socketserver
+import ssl
+import sys
+import threading
+from collections.abc import Callable
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from fedbandit.client.agent import api
+from fedbandit.client.arguments import ClosedError
+from fedbandit.client.offline_decisions import OfflineDecision
+from fedbandit.client.results import Decision, OutcomeResult
+from fedbandit.client.store_client import StoreClient
+from fedbandit.protocol.codec import write_private_file
+from fedbandit.protocol.errors import ConfigurationError, InputError
+
+logger = logging.getLogger(__name__)
+
+MAX_CONNECTION_COUNT = 512
+FIRST_REQUEST_TIMEOUT_S = 5.0
+_TOKEN_PATTERN = re.compile(r"[A-Za-z0-9_-]{16,128}")
+_LOOPBACK_HOST_HEADER = re.compile(r"(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?", re.IGNORECASE)
+
+
+class _RequestError(Exception):
+    def __init__(self, status: HTTPStatus, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+def load_token(path: Path) -> str:
+    """Return the token in `path`. If the file does not exist, create it with a random one."""
+    if not path.exists():
+        write_private_file(path, f"{secrets.token_hex(24)}\n".encode())
+    token = path.read_text(encoding="utf-8-sig", errors="replace").strip()
+    if not _TOKEN_PATTERN.fullmatch(token):
+        raise ConfigurationError(f"{path} must hold one token of 16 to 128 letters, digits, '_' or '-'")
+    return token
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _select_offer(client: StoreClient, body: bytes) -> Decision:
+    checkout = msgspec.json.decode(body or b"{}", type=api.Checkout)
+    return client.select_offer(checkout.eligible_offer_ids, checkout.customer_key)
+
+
+def _record_outcome(client: StoreClient, body: bytes) -> api.OutcomeReply:
+    outcome = msgspec.json.decode(body, type=api.Outcome)
+    return api.OutcomeReply(client.record_outcome(_resolve_id(client, outcome.decision_id), outcome.redeemed))
+
+
+def _record_reports(client: StoreClient, body: bytes) -> dict[str, list[OutcomeResult | None]]:
+    results: list[OutcomeResult | None] = []
+    for report in msgspec.json.decode(body, type=api.Reports).reports:
+        decision_id = _resolve_id(client, report.decision_id)
+        results.append(None if report.redeemed is None else client.record_outcome(decision_id, report.redeemed))
+    return {"results": results}
+
+
+def _resolve_id(client: StoreClient, decision_id: str) -> str:
+    decision = OfflineDecision.parse_id(decision_id)
+    return decision_id if decision is None else client.import_decision(decision)
+
+
+def _get_ranking(client: StoreClient, body: bytes) -> api.Ranking:
+    status = client.get_status()
+    return api.Ranking(client.get_ranking(), status.view_version, status.view_age_s)
+
+
+_ROUTES: dict[str, tuple[str, Callable[[StoreClient, bytes], object]]] = {
+    api.DECISIONS_PATH: ("POST", _select_offer),
+    api.OUTCOMES_PATH: ("POST", _record_outcome),
+    api.REPORTS_PATH: ("POST", _record_reports),
+    api.RANKING_PATH: ("GET", _get_ranking),
+    api.STATUS_PATH: ("GET", lambda client, body: client.get_status()),
+}
+
+
+class AgentServer(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = 128
+
+    def __init__(
+        self, client: StoreClient, host: str, port: int, token: str | None, tls_context: ssl.SSLContext | None
+    ) -> None:
+        if token is None and not is_loopback_host(host):
+            raise ConfigurationError(f"host {host!r} is not a loopback address, so the agent needs a token")
+        self.client, self.token, self._tls_context = client, token, tls_context
+        self._connection_slots = threading.Semaphore(MAX_CONNECTION_COUNT)
+        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        try:
+            super().__init__((host, port), _Handler)
+        except OSError as error:
+            raise ConfigurationError(f"cannot listen on {host} port {port}: {error.strerror}") from error
+
+    @property
+    def url(self) -> str:
+        host, port = self.socket.getsockname()[:2]
+        scheme = "http" if self._tls_context is None else "https"
+        return f"{scheme}://{f'[{host}]' if ':' in host else host}:{port}"
+
+    def verify_request(self, request: Any, client_address: Any) -> bool:
+        return self._connection_slots.acquire(blocking=False)
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        try:
+            request.settimeout(FIRST_REQUEST_TIMEOUT_S)
+            if self._tls_context is not None:
+                request = self._tls_context.wrap_socket(request, server_side=True)
+            with request:
+                super().finish_request(request, client_address)
+        finally:
+            self._connection_slots.release()
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        if not isinstance(sys.exception(), OSError):
+            logger.exception("a request from %s failed", client_address[0])
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: AgentServer
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_GET(self) -> None:
+        try:
+            self._check_access()
+            route = self._find_route()
+            self._send_json(HTTPStatus.OK, route(self.server.client, self._read_body()))
+        except _RequestError as error:
+            self.send_error(error.status, str(error))
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
+            self.send_error(HTTPStatus.BAD_REQUEST, f"invalid request body: {error}")
+        except ClosedError:
+            self.send_error(HTTPStatus.SERVICE_UNAVAILABLE, "the agent is stopping")
+
+    do_POST = do_GET
+
+    def send_error(self, code: int, message: str | None = None, explain: str | None = None) -> None:
+        """Close the connection too, because the request's body may be unread."""
+        self.close_connection = True
+        self._send_json(HTTPStatus(code), api.ErrorReply(message or HTTPStatus(code).phrase))
+
+    def log_message(self, format: str, *args: Any) -> None:
+        """Log nothing: the timing of a store's requests is customer data."""
+
+    def _check_access(self) -> None:
+        if self.server.token is not None:
+            authorization = self.headers.get("Authorization", "").encode()
+            if not hmac.compare_digest(authorization, f"Bearer {self.server.token}".encode()):
+                raise _RequestError(HTTPStatus.UNAUTHORIZED, "the header Authorization lacks the agent's bearer token")
+        elif "Origin" in self.headers or not _LOOPBACK_HOST_HEADER.fullmatch(self.headers.get("Host", "localhost")):
+            # A web page in a browser on this machine can reach loopback, directly or by DNS rebinding.
+            raise _RequestError(HTTPStatus.FORBIDDEN, "without a token, Host must be loopback and Origin absent")
+        self.connection.settimeout(api.IDLE_TIMEOUT_S)
+
+    def _find_route(self) -> Callable[[StoreClient, bytes], object]:
+        if self.path not in _ROUTES:
+            raise _RequestError(HTTPStatus.NOT_FOUND, f"the path must be one of {', '.join(_ROUTES)}")
+        method, route = _ROUTES[self.path]
+        if self.command != method:
+            raise _RequestError(HTTPStatus.METHOD_NOT_ALLOWED, f"{self.path} takes {method}")
+        return route
+
+    def _read_body(self) -> bytes:
+        length_text = self.headers.get("Content-Length", "0")
+        if "Transfer-Encoding" in self.headers or not re.fullmatch("[0-9]{1,18}", length_text):
+            raise _RequestError(HTTPStatus.LENGTH_REQUIRED, "a body needs a valid Content-Length")
+        length = int(length_text)
+        if length > api.MAX_BODY_BYTES:
+            raise _RequestError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"the body exceeds {api.MAX_BODY_BYTES} bytes")
+        body = self.rfile.read(length)
+        if len(body) < length:
+            raise _RequestError(HTTPStatus.BAD_REQUEST, f"the body is shorter than Content-Length {length}")
+        return body
+
+    def _send_json(self, status: HTTPStatus, message: object) -> None:
+        """Send the head and the body in one write, and so in one packet."""
+        body = msgspec.json.encode(message) + b"\n"
+        lines = [
+            f"HTTP/1.1 {status.value} {status.phrase}",
+            f"Content-Type: {api.CONTENT_TYPE}",
+            f"Content-Length: {len(body)}",
+        ]
+        if status is HTTPStatus.UNAUTHORIZED:
+            lines.append("WWW-Authenticate: Bearer")
+        if self.close_connection:
+            lines.append("Connection: close")
+        self.wfile.write("\r\n".join([*lines, "", ""]).encode() + body)

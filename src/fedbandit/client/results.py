@@ -1,0 +1,54 @@
+"""What the methods of `StoreClient` and `TerminalClient` return."""
+
+import enum
+
+import msgspec
+
+from fedbandit.protocol.view import ViewVersion
+
+
+class Decision(msgspec.Struct, frozen=True, gc=False):
+    """`decision_id` and `offer_id` are None if no offer is eligible, and the other two before the first view."""
+
+    decision_id: str | None
+    offer_id: str | None
+    view_version: ViewVersion | None
+    view_age_s: float | None
+
+
+class OutcomeResult(enum.StrEnum):
+    RECORDED = "recorded"
+    DUPLICATE = "duplicate"
+    """The decision already has an outcome, which stays."""
+    UNKNOWN = "unknown"
+    """The ID was never issued, was evicted, or was issued in the last second before a crash."""
+
+
+class RankedOffer(msgspec.Struct, frozen=True):
+    offer_id: str
+    ends_in_s: float | None
+    """Relative, so that it holds on a terminal whose clock is wrong."""
+
+
+class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """Costs are in nanorho. No field depends on an outcome. docs/client.md describes each one."""
+
+    store_id: str
+    view_version: ViewVersion | None
+    view_age_s: float | None
+    epsilon_spent: float
+    epsilon_limit: float
+    lifetime_epsilon: float
+    delta: float
+    lifetime_cost: int
+    period_cost: int
+    period_limit: int
+    remaining_cost: int
+    is_budget_exhausted: bool
+    pending_sequence: int | None
+    acknowledged_sequence: int
+    decision_count: int
+    shared_decision_count: int
+    unreleased_decision_count: int
+    last_error: str | None
+    storage_error: str | None

@@ -1,0 +1,175 @@
+"""`fedbandit agent` as a real process, with a coordinator that never answers."""
+
+import http.client
+import json
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+import pytest
+
+from fedbandit import TerminalClient
+from fedbandit.client.agent.server import AgentServer
+from fedbandit.protocol.errors import ConfigurationError
+from tests.client.harness import OFFER_IDS, create_config, wait_until
+
+PROCESS_TIMEOUT_S = 60
+
+
+class Agent:
+    def __init__(self, directory, replica_url, ca_path):
+        self.directory, self.port, self.process = directory, 0, None
+        config = create_config(replica_urls=(replica_url,), ca_certificate=ca_path.read_text())
+        (directory / "store.toml").write_bytes(msgspec.toml.encode(config))
+
+    def start_process(self, *options):
+        command = [sys.executable, "-m", "fedbandit", "agent", f"--port={self.port}", "--decision-log=log", *options]
+        self.process = subprocess.Popen(command, cwd=self.directory, stdout=subprocess.PIPE, text=True)
+        self.url = self.process.stdout.readline().split()[-1]
+        self.port = urlsplit(self.url).port
+        return self
+
+    def stop_process(self, signal_number=signal.SIGKILL):
+        self.process.send_signal(signal_number)
+        self.process.stdout.close()
+        return self.process.wait()
+
+    def call_api(self, path, body=None, **headers):
+        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=PROCESS_TIMEOUT_S)
+        encoded_body = json.dumps(body).encode() if isinstance(body, dict) else body
+        connection.request("GET" if body is None else "POST", path, encoded_body, headers)
+        with connection.getresponse() as response:
+            reply = response.status, json.load(response)
+        connection.close()
+        return reply
+
+    def record_outcome(self, decision_id):
+        return self.call_api("/v1/outcomes", {"decision_id": decision_id, "redeemed": True})[1]["result"]
+
+
+@pytest.fixture(scope="module")
+def create_agent(tmp_path_factory, tls_files):
+    agents = []
+
+    def create():
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        agents.append(Agent(tmp_path_factory.mktemp("agent"), url, tls_files.ca_path))
+        return agents[-1]
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield create
+    for agent in agents:
+        agent.stop_process()
+
+
+@pytest.fixture(scope="module")
+def agent(create_agent):
+    return create_agent().start_process()
+
+
+def test_decision_and_idempotent_outcome(agent):
+    status, decision = agent.call_api("/v1/decisions", {"eligible_offer_ids": ["bread"], "customer_key": "card"})
+    assert (status, decision["offer_id"], decision["view_version"]) == (200, "bread", None)
+    assert [agent.record_outcome(decision["decision_id"]) for _ in range(2)] == ["recorded", "duplicate"]
+    assert agent.record_outcome("other") == "unknown"
+    assert agent.call_api("/v1/decisions", {"eligible_offer_ids": []})[1]["offer_id"] is None
+
+
+def test_outcome_of_an_offline_decision_may_precede_its_report(agent):
+    decision_id = "t0123456789abcdef-7:apple"
+    assert agent.record_outcome(decision_id) == "recorded"
+    reports = [{"decision_id": decision_id}, {"decision_id": decision_id, "redeemed": False}]
+    assert agent.call_api("/v1/reports", {"reports": reports}) == (200, {"results": [None, "duplicate"]})
+    assert agent.record_outcome("t0123456789abcdef-6") == "unknown"
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "headers", "expected_status", "expected_error"),
+    [
+        ("/v1/decisions", b"{", {}, 400, "truncated"),
+        ("/v1/decisions", b'{"customer_key": "\xff"}', {}, 400, "invalid request body"),
+        ("/v1/decisions", {"customerKey": "card"}, {}, 400, "customerKey"),
+        ("/v1/decisions", {"customer_key": ""}, {}, 400, "customer_key"),
+        ("/v1/outcomes", {"decision_id": "x", "redeemed": "no"}, {}, 400, "redeemed"),
+        ("/v1/decisions", b"", {"Content-Length": "2000000"}, 413, "exceeds"),
+        ("/v1/decisions", b"", {"Content-Length": "-1"}, 411, "Content-Length"),
+        ("/v1/decisions", None, {}, 405, "POST"),
+        ("/", None, {}, 404, "/v1/decisions"),
+        ("/v1/decisions", b"", {"Origin": "https://page.test"}, 403, "Origin"),
+        ("/v1/ranking", None, {"Host": "page.test"}, 403, "Host"),
+    ],
+)
+def test_bad_request_changes_nothing(agent, path, body, headers, expected_status, expected_error):
+    decision_count = agent.call_api("/v1/status")[1]["decision_count"]
+    status, reply = agent.call_api(path, body, **headers)
+    assert status == expected_status
+    assert expected_error in reply["error"]
+    assert agent.call_api("/v1/status")[1]["decision_count"] == decision_count
+
+
+def test_network_address_needs_a_token():
+    with pytest.raises(ConfigurationError, match="needs a token"):
+        AgentServer(None, "0.0.0.0", 0, None, None)
+
+
+def test_token_and_tls(create_agent, tls_files):
+    agent = create_agent().start_process(
+        "--token-file=token", f"--tls-certificate={tls_files.certificate_path}", f"--tls-key={tls_files.key_path}"
+    )
+    options = {"ca_path": tls_files.ca_path, "timeout_s": PROCESS_TIMEOUT_S}
+    with TerminalClient(agent.url, token="wrong", **options) as terminal:
+        wait_until(lambda: "401" in terminal.get_status().last_error)
+        assert terminal.select_offer().offer_id is None
+    with TerminalClient(agent.url, token=(agent.directory / "token").read_text(), **options) as terminal:
+        wait_until(lambda: terminal.get_status().is_connected)
+        assert terminal.select_offer().offer_id in OFFER_IDS
+
+
+def test_sigterm_saves_the_state(create_agent):
+    agent = create_agent().start_process()
+    decision_id = agent.call_api("/v1/decisions", b"")[1]["decision_id"]
+    assert agent.stop_process(signal.SIGTERM) == 0
+    assert agent.start_process().record_outcome(decision_id) == "recorded"
+
+
+def test_terminal_outlives_a_killed_agent_and_reports_later(create_agent):
+    agent = create_agent().start_process()
+    with TerminalClient(agent.url, timeout_s=PROCESS_TIMEOUT_S) as terminal:
+        wait_until(lambda: terminal.get_status().is_connected)
+        agent.stop_process()
+        decisions = [terminal.select_offer(["cheese"]) for _ in range(250)]
+        for decision in decisions:
+            terminal.record_outcome(decision.decision_id, True)
+        assert {decision.offer_id for decision in decisions} == {"cheese"}
+        assert terminal.get_status().queued_report_count == 500
+        agent.start_process()
+        wait_until(lambda: terminal.get_status().is_connected and not terminal.get_status().queued_report_count)
+    assert {agent.record_outcome(decision.decision_id) for decision in decisions} == {"duplicate"}
+
+
+def test_terminal_stops_using_a_frozen_agent_after_one_timeout(create_agent):
+    agent = create_agent().start_process()
+    with TerminalClient(agent.url) as terminal:
+        wait_until(lambda: terminal.get_status().is_connected)
+        agent.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: terminal.select_offer().decision_id.startswith("t"))
+        assert not terminal.get_status().is_connected
+        agent.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: terminal.get_status().is_connected)
+
+
+def test_terminal_imports_neither_numpy_nor_opendp():
+    script = "import sys; from fedbandit import TerminalClient; print(*sys.modules)"
+    assert not {"numpy", "opendp"} & set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+def test_javascript_example(agent):
+    script_path = Path(__file__).parents[2] / "examples" / "terminal.mjs"
+    decision = json.loads(subprocess.check_output(["node", script_path, agent.url]))
+    assert agent.record_outcome(decision["decision_id"]) == "duplicate"

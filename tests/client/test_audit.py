@@ -1,0 +1,29 @@
+import base64
+import json
+
+import msgspec
+from click.testing import CliRunner
+
+from fedbandit.cli.main import main
+from tests.client.harness import INCREMENT_COST, create_config
+
+
+def run_audit(directory):
+    (directory / "store.toml").write_bytes(msgspec.toml.encode(create_config()))
+    return CliRunner().invoke(main, ["audit", str(directory / "store.toml"), "--json", str(directory / "audit.json")])
+
+
+def test_export_of_a_running_store_has_the_bytes_that_it_sent(store, tmp_path):
+    store.release_increment()
+    store.release_increment()
+    assert "acknowledged" in run_audit(tmp_path).output
+    report = json.loads((tmp_path / "audit.json").read_text())
+    assert [base64.b64decode(each["sealed_bytes"]) for each in report["releases"]] == store.link.list_sent_bytes()
+    assert (report["lifetime_cost"], report["adopted_cost"]) == (2 * INCREMENT_COST, 0)
+    assert report["lifetime_epsilon"] == store.status.lifetime_epsilon
+
+
+def test_missing_state_is_an_error_and_is_not_created(tmp_path):
+    result = run_audit(tmp_path)
+    assert (result.exit_code, "cannot read" in result.output) == (1, True)
+    assert not (tmp_path / "state").exists()

@@ -1,0 +1,187 @@
+"""The HTTPS transport and the background thread, against local TLS servers."""
+
+import select
+import socket
+import socketserver
+import ssl
+import threading
+import time
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler
+
+import pytest
+
+from fedbandit import StoreClient
+from fedbandit.client.database import FILE_NAME, read_records
+from fedbandit.client.records import Table
+from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.limits import MAX_REPLY_BYTES
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
+from fedbandit.replication.certificates import create_authority
+from tests.client.harness import TOKEN, Coordinator, FixedPlanner, ManualClock, create_config, wait_until
+
+
+class QuietServer(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+
+    def handle_error(self, request, client_address):
+        """Most of these tests make the client drop its connection."""
+
+
+@pytest.fixture
+def start_server(tls_files):
+    """Start a server that calls `respond(handler)` for each request, and return its port."""
+    servers = []
+
+    def start(respond, *, has_tls=True):
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self):
+                self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                respond(self)
+
+            do_CONNECT = do_POST
+
+        server = QuietServer(("127.0.0.1", 0), Handler)
+        if has_tls:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(tls_files.certificate_path, tls_files.key_path)
+            server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+        servers.append(server)
+        return server.server_address[1]
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture
+def frozen_url():
+    """The kernel accepts connections, and nothing answers them."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"https://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.fixture
+def post(tls_files):
+    transport = HttpsTransport(create_config(ca_certificate=tls_files.ca_path.read_text()))
+    yield lambda url, timeout_s=30: transport.post(url, "/v1/view", b"request", timeout_s, lambda: None)
+    transport.close()
+
+
+def send_reply(handler, status, body):
+    handler.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
+
+
+def echo_request(handler):
+    send_reply(handler, 200, handler.headers["Authorization"].encode() + handler.body)
+
+
+def test_request_carries_the_token_and_the_body(start_server, post):
+    assert post(f"https://127.0.0.1:{start_server(echo_request)}") == (200, f"Bearer {TOKEN}request".encode())
+
+
+def test_untrusted_certificate_is_refused(start_server):
+    transport = HttpsTransport(create_config(ca_certificate=create_authority("other").certificate_pem.decode()))
+    with pytest.raises(TransportError, match="CERTIFICATE_VERIFY_FAILED"):
+        transport.post(f"https://127.0.0.1:{start_server(echo_request)}", "/", b"", 30, lambda: None)
+
+
+def test_invalid_ca_certificate_leaves_no_state(tmp_path):
+    with pytest.raises(ConfigurationError, match="ca_certificate"):
+        StoreClient(create_config(ca_certificate="text"), tmp_path / "state")
+    assert not (tmp_path / "state").exists()
+
+
+@pytest.mark.parametrize(
+    ("reply", "expected_error"),
+    [
+        (b"", "closed connection"),
+        (b"garbage\r\n\r\n", "garbage"),
+        (b"HTTP/1.1 200 OK\r\nContent-Length: 99999999999999\r\n\r\nabc", "before the end"),
+        (b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n", "IncompleteRead"),
+        (b"HTTP/1.1 200 OK\r\n\r\n" + bytes(MAX_REPLY_BYTES), "exceeds"),
+    ],
+    ids=["empty", "not HTTP", "truncated", "bad chunk", "too large"],
+)
+def test_broken_reply_raises_transport_error(start_server, post, reply, expected_error):
+    def respond(handler):
+        handler.wfile.write(reply)
+        handler.close_connection = True
+
+    with pytest.raises(TransportError, match=expected_error):
+        post(f"https://127.0.0.1:{start_server(respond)}")
+
+
+def test_frozen_replica_times_out(post, frozen_url):
+    with pytest.raises(TransportError, match="no response"):
+        post(frozen_url, timeout_s=0.2)
+
+
+def test_endless_slow_reply_times_out(start_server, post):
+    def send_slowly(handler):
+        handler.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        while True:
+            handler.wfile.write(b"x")
+            time.sleep(0.02)
+
+    with pytest.raises(TransportError, match=r"slower than|no response"):
+        post(f"https://127.0.0.1:{start_server(send_slowly)}", timeout_s=0.3)
+
+
+def test_proxy_settings(start_server, post, monkeypatch):
+    def relay_bytes(handler):
+        tunnels.append((handler.path, handler.headers["Proxy-Authorization"]))
+        handler.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        with socket.create_connection(("127.0.0.1", replica_port)) as upstream, suppress(OSError):
+            peers = {upstream: handler.connection, handler.connection: upstream}
+            while data := (source := select.select(peers, [], [])[0][0]).recv(65536):
+                peers[source].sendall(data)
+
+    tunnels, replica_port = [], start_server(echo_request)
+    monkeypatch.setenv("https_proxy", f"http://user:p%40ss@127.0.0.1:{start_server(relay_bytes, has_tls=False)}")
+    monkeypatch.setenv("no_proxy", "127.0.0.2")
+    assert post("https://replica.test")[0] == 200
+    with pytest.raises(TransportError, match="refused"):
+        post(f"https://127.0.0.2:{replica_port}")
+    assert tunnels == [("replica.test:443", "Basic dXNlcjpwQHNz")]
+
+
+def test_store_fails_over_and_uploads_on_one_connection(start_server, frozen_url, tls_files, tmp_path):
+    def respond(handler):
+        client_ports[handler.path] = handler.client_address[1]
+        send_reply(handler, *coordinator.answer_request(handler.path, handler.body))
+
+    catalogue, client_ports = Catalogue((Offer("apple", outcome_window_s=0),)), {}
+    coordinator = Coordinator(ManualClock(), catalogue=catalogue)
+    urls = (frozen_url, f"https://127.0.0.1:{start_server(respond)}")
+    config = create_config(replica_urls=urls, ca_certificate=tls_files.ca_path.read_text(), catalogue=catalogue)
+    with StoreClient(config, tmp_path, planner=FixedPlanner()) as client:
+        wait_until(lambda: client.select_offer() and client.get_status().acknowledged_sequence)
+    assert client_ports[RESERVE_PATH] == client_ports[UPLOAD_PATH]
+
+
+def test_state_is_saved_while_a_request_waits(tmp_path):
+    class StalledTransport:
+        def post(self, replica_url, path, body, timeout_s, on_wait):
+            is_waiting.set()
+            while True:
+                on_wait()
+                time.sleep(0.02)
+
+        def close(self):
+            pass
+
+    def read_blocks():
+        return read_records(tmp_path / FILE_NAME, [Table.DECISION_BLOCKS]).tables[Table.DECISION_BLOCKS]
+
+    is_waiting = threading.Event()
+    with StoreClient(create_config(), tmp_path, transport=StalledTransport()) as client:
+        wait_until(is_waiting.is_set)
+        client.select_offer()
+        wait_until(lambda: (tmp_path / FILE_NAME).exists() and read_blocks())
