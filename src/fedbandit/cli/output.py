@@ -13,6 +13,9 @@ json_option = click.option(
     type=click.Path(dir_okay=False, allow_dash=True, path_type=Path),
     help="Also write the result to this file as JSON.",
 )
+format_option = click.option(
+    "--format", "output_format", type=click.Choice(["table", "csv", "json"]), default="table", show_default=True
+)
 
 
 def write_json(path: Path | None, result: object) -> None:
@@ -22,7 +25,7 @@ def write_json(path: Path | None, result: object) -> None:
 
 
 def print_table(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    lines = [list(titles), *([_escape_controls(str(cell)) for cell in row] for row in rows)]
+    lines = [list(titles), *(["-" if cell is None else _escape_controls(str(cell)) for cell in row] for row in rows)]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
     click.echo("\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines))
 

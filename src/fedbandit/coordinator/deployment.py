@@ -8,8 +8,9 @@ import msgspec
 
 from fedbandit.coordinator import enrolment
 from fedbandit.coordinator.changes import UpsertStores
-from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME, AdminConfig
 from fedbandit.coordinator.genesis import create_state, encode_state
+from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import decode_message, encode_message, write_private_file
 from fedbandit.protocol.errors import ConfigurationError
@@ -20,7 +21,6 @@ from fedbandit.server.deployment import CA_CERTIFICATE_FILE_NAME, ClusterOptions
 from fedbandit.server.http import generate_token, hash_token
 
 ADMIN_FILE_NAME = "admin.toml"
-STORES_DIRECTORY_NAME = "stores"
 DEFAULT_PRIVACY = PrivacyConfig(epsilon=1.0, delta=1e-6)
 
 
@@ -81,6 +81,8 @@ def create_deployment(
             privacy=options.privacy,
         )
         write_private_file(directory / ADMIN_FILE_NAME, msgspec.toml.encode(admin))
+        TokenRecords(directory / TOKENS_FILE_NAME).add_tokens(tokens.items(), options.privacy)
+        ChangeRecords(directory / CHANGES_FILE_NAME).create_file()
         store_configs = {
             store_id: enrolment.build_store_config(admin, store_id, token, state.catalogue)
             for store_id, token in tokens.items()

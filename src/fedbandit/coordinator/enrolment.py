@@ -18,6 +18,7 @@ from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConf
 from fedbandit.server.http import hash_token
 
 SECONDS_PER_DAY = 86_400
+STORES_DIRECTORY_NAME = "stores"
 STORE_FILE_NAME = "store.toml"
 
 

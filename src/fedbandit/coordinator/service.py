@@ -7,6 +7,7 @@ request that is authenticated and would change the state is written to the log; 
 import asyncio
 import functools
 from collections import Counter
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -25,6 +26,7 @@ from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.replication.certificates import read_bundle
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import Log
 from fedbandit.server.config import ReplicaConfig
@@ -46,6 +48,7 @@ class Coordinator:
         self.clock = clock
         self.routes = routes
         self.response_counts: Counter[int] = Counter()
+        self.certificate_expiry_s = read_bundle(Path(config.certificate_path))[0].not_valid_after_utc.timestamp()
         self._machine = group_commit.replicated.machine
         self._timekeeper = Timekeeper(group_commit, clock, config.name, len(config.replication.members))
 

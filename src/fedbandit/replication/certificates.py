@@ -1,8 +1,7 @@
 """A private certificate authority with ECDSA P-256 keys.
 
 A server certificate authenticates a replica to stores. A peer certificate also authenticates it as a client, which
-admits it to the log. To rotate the authority, distribute a bundle of the old and new certificates, reissue, and then
-distribute the new certificate alone.
+admits it to the log. A rotated authority is also signed by its predecessor, so that stores need no new file at once.
 """
 
 import ipaddress
@@ -52,13 +51,24 @@ class Credential:
     def certificate_pem(self) -> bytes:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
-    def save(self, certificate_path: Path, key_path: Path) -> None:
-        """Write both as PEM. Only the owner can read the key."""
+    def save(self, certificate_path: Path, key_path: Path, chain: Iterable[x509.Certificate] = ()) -> None:
+        """Write both as PEM, with `chain` after the certificate."""
+        self.save_key(key_path)
+        write_bundle(certificate_path, [self.certificate, *chain])
+
+    def save_key(self, key_path: Path) -> None:
+        """Only the owner can read the file."""
         key_pem = self.private_key.private_bytes(
             serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
         )
         write_atomically(key_path, key_pem)
-        write_bundle(certificate_path, [self.certificate])
+
+
+def read_bundle(path: Path) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise ConfigurationError(f"cannot load {path}: {error}") from error
 
 
 def write_bundle(path: Path, certificates: Iterable[x509.Certificate]) -> None:
@@ -77,6 +87,14 @@ def create_authority(name: str) -> Credential:
     return Credential(builder.sign(private_key, hashes.SHA256()), private_key)
 
 
+def cross_sign_authority(predecessor: Credential, successor: Credential) -> x509.Certificate:
+    """Return a certificate by which a peer that trusts only `predecessor` accepts what `successor` signs."""
+    builder = _create_builder(
+        successor.certificate.subject, successor.private_key, AUTHORITY_VALIDITY, is_authority=True
+    )
+    return _sign_certificate(builder, predecessor)
+
+
 def issue_server_certificate(authority: Credential, name: str, hosts: Sequence[str]) -> Credential:
     """Issue a certificate for an HTTPS listener that is reached at any of `hosts` (names or IP addresses)."""
     return _issue_certificate(authority, name, hosts, [ExtendedKeyUsageOID.SERVER_AUTH])
@@ -93,15 +111,18 @@ def _issue_certificate(
 ) -> Credential:
     private_key = ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
-    authority_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.private_key.public_key())
     builder = (
         _create_builder(subject, private_key, CERTIFICATE_VALIDITY, is_authority=False)
-        .issuer_name(authority.certificate.subject)
-        .add_extension(authority_identifier, critical=False)
         .add_extension(x509.SubjectAlternativeName(map(_parse_host, dict.fromkeys(hosts))), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     )
-    return Credential(builder.sign(authority.private_key, hashes.SHA256()), private_key)
+    return Credential(_sign_certificate(builder, authority), private_key)
+
+
+def _sign_certificate(builder: x509.CertificateBuilder, authority: Credential) -> x509.Certificate:
+    identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.private_key.public_key())
+    builder = builder.issuer_name(authority.certificate.subject).add_extension(identifier, critical=False)
+    return builder.sign(authority.private_key, hashes.SHA256())
 
 
 def _create_builder(
@@ -126,7 +147,7 @@ def _create_builder(
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - BACKDATING)
         .not_valid_after(now + validity)
-        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None), critical=True)
+        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
         .add_extension(key_usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(private_key.public_key()), critical=False)
     )

@@ -15,6 +15,7 @@ import uvloop
 
 from fedbandit.replication.processes import start_process
 from fedbandit.server.channel import Channel
+from fedbandit.server.json_logs import configure_json_logs
 
 _SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "NUMBA_NUM_THREADS": "1"}
 
@@ -40,6 +41,7 @@ async def run_child(function_name: str, settings: object, channel: Channel) -> A
 
 
 def run_function(function_name: str, encoded_settings: str) -> None:
+    configure_json_logs()
     function = pkgutil.resolve_name(function_name)
     settings = msgspec.json.decode(encoded_settings, type=inspect.get_annotations(function)["settings"])
     uvloop.run(function(socket.socket(fileno=os.dup(sys.stdin.fileno())), settings))

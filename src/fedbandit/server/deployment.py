@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
+from cryptography import x509
 
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import write_private_file
@@ -79,12 +80,14 @@ def create_replicas(directory: Path, options: ClusterOptions, genesis_state: byt
     return paths
 
 
-def issue_certificates(authority: certificates.Credential, config: ReplicaConfig) -> None:
-    """Write the replica's HTTPS and peer certificates to the paths in `config`."""
+def issue_certificates(
+    authority: certificates.Credential, config: ReplicaConfig, chain: Sequence[x509.Certificate] = ()
+) -> None:
+    """Write the replica's HTTPS and peer certificates, each followed by `chain`, to the paths in `config`."""
     server = certificates.issue_server_certificate(authority, config.name, [config.host])
-    server.save(Path(config.certificate_path), Path(config.key_path))
+    server.save(Path(config.certificate_path), Path(config.key_path), chain)
     peer = certificates.issue_peer_certificate(authority, config.name, [config.host])
-    peer.save(Path(config.replication.certificate_path), Path(config.replication.key_path))
+    peer.save(Path(config.replication.certificate_path), Path(config.replication.key_path), chain)
 
 
 def find_replica_configs(directory: Path) -> list[Path]:
@@ -94,19 +97,23 @@ def find_replica_configs(directory: Path) -> list[Path]:
     return paths
 
 
+def create_member(name: str, host: str, https_port: int) -> Member:
+    return Member(name=name, host=host, peer_port=https_port + 1, control_port=https_port + 2)
+
+
 def _build_configs(options: ClusterOptions) -> list[ReplicaConfig]:
     hosts = list(options.hosts) * (options.replica_count // len(options.hosts))
-    base_port = options.base_port or _find_free_ports(PORTS_PER_REPLICA * len(hosts))
+    base_port = options.base_port or find_free_ports(PORTS_PER_REPLICA * len(hosts))
     ports = [base_port + PORTS_PER_REPLICA * hosts[:index].count(host) for index, host in enumerate(hosts)]
     members = tuple(
-        Member(name=f"replica-{index + 1}", host=host, peer_port=port + 1, control_port=port + 2)
+        create_member(f"replica-{index + 1}", host, port)
         for index, (host, port) in enumerate(zip(hosts, ports, strict=True))
     )
     cluster_id = secrets.token_hex(8)
     configs = [
         ReplicaConfig(
             format_version=1,
-            listen_address=_choose_listen_address(member.host),
+            listen_address=choose_listen_address(member.host),
             port=port,
             certificate_path="server.crt",
             key_path="server.key",
@@ -129,14 +136,14 @@ def _build_configs(options: ClusterOptions) -> list[ReplicaConfig]:
     return msgspec.convert(msgspec.to_builtins(configs), list[ReplicaConfig])
 
 
-def _choose_listen_address(host: str) -> str:
+def choose_listen_address(host: str) -> str:
     try:
         return str(ipaddress.ip_address(host))
     except ValueError:
         return "127.0.0.1" if host == "localhost" else "0.0.0.0"
 
 
-def _find_free_ports(count: int) -> int:
+def find_free_ports(count: int) -> int:
     """Return the first of `count` consecutive ports that are free on the loopback address."""
     while True:
         first_port = secrets.choice(FREE_PORT_RANGE[:-count:count])

@@ -34,6 +34,13 @@ class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """None stands for the content type of MessagePack."""
 
 
+class ErrorBody(msgspec.Struct, frozen=True):
+    """A refusal as JSON."""
+
+    code: RefusalCode
+    message: str
+
+
 RequestParser = Callable[[bytes, bytes], Any]
 """Runs in a worker. Turns (token hash, body) into a request for the core, or raises `ProtocolError`."""
 
@@ -59,7 +66,7 @@ def encode_json_refusal(refusal: Refusal) -> Response:
     headers = [("content-type", "application/json")]
     if refusal.code is RefusalCode.UNAUTHENTICATED:
         headers.append(("www-authenticate", 'Basic realm="fedbandit"'))
-    body = msgspec.json.encode({"code": refusal.code, "message": refusal.message})
+    body = msgspec.json.encode(ErrorBody(refusal.code, refusal.message))
     return _build_refusal_response(refusal, body, headers)
 
 

@@ -40,7 +40,7 @@ class AmountParser:
             raise ValueError("is not a number; write it like 1.80")
         if self._decimal_mark is not None:
             if self._decimal_mark not in readings:
-                raise ValueError(f"is not a number with --decimal-mark {self._decimal_mark!r}")
+                raise ValueError(f"is not a number with the decimal mark {self._decimal_mark!r}")
             return readings[self._decimal_mark]
         if len(set(readings.values())) == 1:
             return next(iter(readings.values()))

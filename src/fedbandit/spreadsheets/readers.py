@@ -1,7 +1,7 @@
 """Reads the stores and the offers of a chain."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, tzinfo
 from pathlib import Path
@@ -63,14 +63,23 @@ def read_stores(path: Path, options: CsvOptions) -> dict[str, str]:
 
 def read_offers(path: Path, options: CsvOptions) -> list[Offer]:
     table = _read_columns(path, _OFFER_COLUMNS, options, MAX_OFFER_COUNT)
-    return table.parse_rows(OfferParser(table, options).parse_offer)
+    return table.parse_rows(_OfferParser(table.rows, options).parse_offer)
 
 
-class OfferParser:
-    def __init__(self, table: Table, options: CsvOptions) -> None:
+def parse_offer_cells(cells: Mapping[str, str]) -> Offer:
+    """Parse one offer from the texts of command-line arguments, by column name."""
+    row = Row(1, cells)
+    try:
+        return _OfferParser([row], CsvOptions(decimal_mark=".")).parse_offer(row)
+    except ValueError as error:
+        raise InputError(str(error)) from error
+
+
+class _OfferParser:
+    def __init__(self, rows: Sequence[Row], options: CsvOptions) -> None:
         self._keys = KeyColumn("offer_id")
-        self._amounts = AmountParser(table.get_column("value"), options.decimal_mark)
-        time_texts = table.get_column("start") + table.get_column("end")
+        self._amounts = AmountParser((row.cells.get("value", "") for row in rows), options.decimal_mark)
+        time_texts = (row.cells.get(name, "") for row in rows for name in ("start", "end"))
         self._times = TimeParser(time_texts, options.date_order, options.time_zone)
 
     def parse_offer(self, row: Row) -> Offer:

@@ -49,9 +49,6 @@ class Table:
     rows: list[Row] = field(default_factory=list)
     ignored_columns: list[str] = field(default_factory=list)
 
-    def get_column(self, column_name: str) -> list[str]:
-        return [row.cells.get(column_name, "") for row in self.rows]
-
     def parse_rows(self, parse_row: Callable[[Row], T]) -> list[T]:
         """Return every parsed row, or raise one InputError that lists the first invalid rows."""
         results, errors = [], []

@@ -7,7 +7,7 @@ from fedbandit.spreadsheets.table import Row
 
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+E\+\d+")
 _TOTAL_LABEL = re.compile(r"((grand|sub) ?)?totals?:?|sum:?", re.IGNORECASE)
-_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
 def parse_text(text: str, max_length: int) -> str:

@@ -8,10 +8,10 @@ import click
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
 from fedbandit.coordinator.deployment import (
     DEFAULT_PRIVACY,
-    STORES_DIRECTORY_NAME,
     DeploymentOptions,
     create_deployment,
 )
+from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.protocol.store_config import PrivacyConfig

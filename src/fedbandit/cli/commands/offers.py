@@ -1,14 +1,25 @@
 """fedbandit offers"""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import click
 
+from fedbandit.admin.offers import describe_offer, plan_import
+from fedbandit.admin.session import AdminSession
+from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
-from fedbandit.cli.output import json_option, print_table, write_json
+from fedbandit.cli.output import format_option, json_option, print_table, write_json
+from fedbandit.coordinator.admin import schema
+from fedbandit.coordinator.admin.formatting import format_duration, get_offer_state
+from fedbandit.coordinator.changes import Change, RetireOffers, UpdateOffers
 from fedbandit.protocol.catalogue import Offer
-from fedbandit.spreadsheets.readers import CsvOptions, read_offers
-from fedbandit.spreadsheets.time_cells import format_time
+from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, read_offers
+
+_offer_ids_argument = click.argument(
+    "offer_ids", metavar="OFFER_ID...", nargs=-1, required=True, type=parse_argument_id
+)
 
 
 @click.group()
@@ -26,17 +37,124 @@ def check_offers(csv_path: Path, json_path: Path | None, csv_options: CsvOptions
     Columns: offer_id, name, value, and optionally start, end and outcome_window_s.
     An end date without a time includes that whole day.
     """
-    rows = [_describe_offer(offer) for offer in read_offers(csv_path, csv_options)]
-    print_table(list(rows[0]), (["-" if cell is None else cell for cell in row.values()] for row in rows))
+    _report_offers([describe_offer(offer) for offer in read_offers(csv_path, csv_options)], json_path)
+
+
+@command.command("list")
+@session_option
+@json_option
+def list_offers(session: AdminSession, json_path: Path | None) -> None:
+    """Show the catalogue."""
+    time_s, offers = session.client.get_status().time_s, session.client.get_catalogue().offers
+    _report_offers([describe_offer(offer) | {"state": get_offer_state(offer, time_s)} for offer in offers], json_path)
+
+
+@command.command("rank")
+@session_option
+@click.option("--segment", type=parse_argument_id, metavar="NAME", help="Show only this segment.")
+@format_option
+def rank_offers(session: AdminSession, segment: str | None, output_format: str) -> None:
+    """Rank the offers in each segment by redemption rate times value, with 95% intervals."""
+    if output_format != "table":
+        click.echo(
+            session.client.export_records(schema.ESTIMATES_PATH, format=output_format, segment=segment), nl=False
+        )
+        return
+    titles = ("segment", "rank", "offer_id", "value", "rate", "interval", "per checkout", "evidence age")
+    print_table(titles, map(_format_estimate, session.client.get_estimates(segment)))
+
+
+@command.command("import")
+@click.argument("csv_path", metavar="FILE.csv", type=INPUT_FILE)
+@session_option
+@dry_run_option
+@click.option("--retire-missing", is_flag=True, help="Also retire the offers that the file does not list.")
+@add_csv_options
+def import_offers(
+    csv_path: Path, session: AdminSession, is_dry_run: bool, retire_missing: bool, csv_options: CsvOptions
+) -> None:
+    """Add and update the offers of a CSV file, all or none."""
+    _upsert_offers(session, read_offers(csv_path, csv_options), is_dry_run, retire_missing)
+
+
+@command.command("add")
+@click.argument("offer_id", type=parse_argument_id)
+@click.option("--name", required=True)
+@click.option("--value", required=True, metavar="AMOUNT", help="What one redemption earns.")
+@click.option("--start", default="", metavar="DATE", help="Such as 2027-03-01 or 2027-03-01T08:00+01:00; default: now.")
+@click.option("--end", default="", metavar="DATE", help="A date without a time includes that whole day, in UTC.")
+@click.option("--outcome-window", "outcome_window_s", default="30", show_default=True, help="Such as 30, 2h or 7d.")
+@session_option
+def add_offer(session: AdminSession, **cells: str) -> None:
+    """Add one offer."""
+    offer = parse_offer_cells(cells)
+    if any(listed.offer_id == offer.offer_id for listed in session.client.get_catalogue().offers):
+        raise InputError(f"offer_id {offer.offer_id!r} exists; change it with `offers revalue` or `offers import`")
+    _upsert_offers(session, [offer], is_dry_run=False, retires_others=False)
+
+
+@command.command("pause")
+@_offer_ids_argument
+@session_option
+def pause_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
+    """Stop showing offers until they are resumed."""
+    _apply_change(session, UpdateOffers(offer_ids, is_paused=True))
+
+
+@command.command("resume")
+@_offer_ids_argument
+@session_option
+def resume_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
+    """Show paused offers again."""
+    _apply_change(session, UpdateOffers(offer_ids, is_paused=False))
+
+
+@command.command("retire")
+@_offer_ids_argument
+@session_option
+def retire_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
+    """Remove offers from the catalogue. Their evidence stays, and returns if they are added again."""
+    _apply_change(session, RetireOffers(offer_ids))
+
+
+@command.command("revalue")
+@click.argument("offer_id", type=parse_argument_id)
+@click.argument("value")
+@session_option
+def revalue_offer(offer_id: str, value: str, session: AdminSession) -> None:
+    """Set what one redemption earns. What is known about the redemption rate stays."""
+    offer = parse_offer_cells({"offer_id": offer_id, "name": offer_id, "value": value})
+    _apply_change(session, UpdateOffers((offer_id,), value=offer.value))
+
+
+def _report_offers(rows: list[dict[str, object]], json_path: Path | None) -> None:
+    print_table(list(rows[0]) if rows else ["no offers"], (list(row.values()) for row in rows))
     write_json(json_path, {"offers": rows})
 
 
-def _describe_offer(offer: Offer) -> dict[str, object]:
-    return {
-        "offer_id": offer.offer_id,
-        "name": offer.name,
-        "value": offer.value,
-        "start": format_time(offer.start_s) if offer.start_s else None,
-        "end": None if offer.end_s is None else format_time(offer.end_s),
-        "outcome_window_s": offer.outcome_window_s,
-    }
+def _format_estimate(item: schema.OfferEstimate) -> list[object]:
+    cells: list[object] = [item.segment, item.rank if item.state == "active" else item.state, item.offer_id, item.value]
+    if item.evidence_age_s is None:
+        return [*cells, None, None, None, "no evidence yet"]
+    interval = f"{item.rate_lower:.2%} to {item.rate_upper:.2%}"
+    return [*cells, f"{item.rate:.2%}", interval, f"{item.expected_value:.4f}", format_duration(item.evidence_age_s)]
+
+
+def _upsert_offers(session: AdminSession, offers: Sequence[Offer], is_dry_run: bool, retires_others: bool) -> None:
+    plan = plan_import(offers, session.client.get_catalogue(), retires_others=retires_others)
+    if plan.differences:
+        print_table(("action", "offer_id", "detail"), plan.differences)
+    _apply_change(session, plan.change, is_dry_run)
+
+
+def _apply_change(session: AdminSession, change: Change, is_dry_run: bool = False) -> None:
+    summary = session.client.submit_change(change, is_dry_run=True) if is_dry_run else session.apply_change(change)
+    counts = (
+        f"{summary.added_count} added, {summary.updated_count} updated, "
+        f"{summary.retired_count} retired, {summary.unchanged_count} unchanged"
+    )
+    if is_dry_run:
+        click.echo(f"Dry run, nothing was changed. Offers: {counts}.")
+    else:
+        outdated_count = session.client.get_status().stores.outdated_catalogue_count
+        click.echo(f"Offers: {counts}. Stores that have not received the current offers yet: {outdated_count:,}.")

@@ -1,1 +1,1 @@
-"""The routes for operators."""
+"""The admin API, the dashboard and the metrics of a replica."""

@@ -1,6 +1,83 @@
-"""The table of operator routes."""
+"""The admin routes. One table defines both their dispatch and their OpenAPI description."""
 
+from fedbandit.coordinator.admin import handlers, schema
+from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, HTML_TYPE, JSON_TYPE, METRICS_TYPE
+from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
+from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.service import Coordinator
-from fedbandit.server.routes import Routes
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.server.http import HttpRequest, Response
+from fedbandit.server.routes import Route, Routes
 
-ROUTES: Routes[Coordinator] = {}
+
+async def get_openapi(coordinator: Coordinator, request: HttpRequest) -> Response:
+    return handlers.build_json_response(_DOCUMENT)
+
+
+_TABLE: list[tuple[Route[Coordinator], Operation]] = [
+    (
+        Route(handlers.get_status),
+        Operation("GET", schema.STATUS_PATH, "Summarize the chain", {JSON_TYPE: schema.ChainStatus}),
+    ),
+    (
+        Route(handlers.get_replica, needs_quorum=False),
+        Operation("GET", schema.REPLICA_PATH, "Describe this replica", {JSON_TYPE: schema.ReplicaStatus}),
+    ),
+    (
+        Route(handlers.get_offers),
+        Operation("GET", schema.OFFERS_PATH, "Get the catalogue", {JSON_TYPE: Catalogue}),
+    ),
+    (
+        Route(handlers.get_totals),
+        Operation("GET", schema.TOTALS_PATH, "Get the sums of all increments", {JSON_TYPE: schema.ChainTotals}),
+    ),
+    (
+        Route(handlers.get_stores),
+        Operation(
+            "GET",
+            schema.STORES_PATH,
+            "List the stores with their ledgers",
+            {JSON_TYPE: list[schema.StoreRecord], CSV_TYPE: str},
+            query=schema.StoresQuery,
+        ),
+    ),
+    (
+        Route(handlers.get_estimates),
+        Operation(
+            "GET",
+            schema.ESTIMATES_PATH,
+            "Rank the offers in each segment",
+            {JSON_TYPE: list[schema.OfferEstimate], CSV_TYPE: str},
+            query=schema.EstimatesQuery,
+        ),
+    ),
+    (
+        Route(handlers.post_change),
+        Operation(
+            "POST",
+            schema.CHANGES_PATH,
+            "Apply one change atomically",
+            {JSON_TYPE: ChangeSummary},
+            request=(JSON_TYPE, schema.ChangeRequest),
+        ),
+    ),
+    (
+        Route(handlers.get_backup),
+        Operation("GET", schema.BACKUP_PATH, "Download the replicated state", {BINARY_TYPE: str}),
+    ),
+    (
+        Route(handlers.get_dashboard, needs_quorum=False),
+        Operation("GET", schema.DASHBOARD_PATH, "Show the dashboard", {HTML_TYPE: str}, query=schema.DashboardQuery),
+    ),
+    (
+        Route(handlers.get_metrics, is_public=True, needs_quorum=False),
+        Operation("GET", schema.METRICS_PATH, "Get Prometheus metrics", {METRICS_TYPE: str}, token="metricsToken"),
+    ),
+    (
+        Route(get_openapi, is_public=True, needs_quorum=False),
+        Operation("GET", schema.OPENAPI_PATH, "Get this description", {JSON_TYPE: dict}, token=None),
+    ),
+]
+
+ROUTES: Routes[Coordinator] = {(operation.method, operation.path): route for route, operation in _TABLE}
+_DOCUMENT = build_document([*STORE_OPERATIONS, *(operation for _, operation in _TABLE), *PROBE_OPERATIONS])

@@ -1,0 +1,56 @@
+# Every replica reports the same chain-wide values, so those rules aggregate over the replicas.
+groups:
+  - name: fedbandit-replicas
+    rules:
+      - alert: FedbanditNoQuorum
+        expr: absent(fedbandit_replica_available{job="fedbandit"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No replica serves stores. They keep deciding from their last view. Run `fedbandit status`.
+      - alert: FedbanditReplicaDown
+        expr: up{job="fedbandit"} unless on (instance) fedbandit_replica_available == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is unreachable or has no quorum. Run `fedbandit status`."
+      - alert: FedbanditClockOffset
+        expr: abs(fedbandit_clock_offset_seconds) > 30 and fedbandit_replica_available == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of {{ $labels.instance }} differs from logged time. Check its time synchronization.
+      - alert: FedbanditCertificateExpiring
+        expr: fedbandit_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within 30 days. Run `fedbandit certificates renew`.
+      - alert: FedbanditRefusingRequests
+        expr: sum(rate(fedbandit_responses_total{status="503"}[5m])) / sum(rate(fedbandit_responses_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5% of the requests are refused as overloaded or unavailable.
+  - name: fedbandit-chain
+    rules:
+      - alert: FedbanditEstimatesStale
+        expr: time() - max(fedbandit_estimates_timestamp_seconds) > 1800
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The estimator has published nothing for 30 minutes. Read the leader's log.
+      # Links drop for hours, and uploads are rare by design. Only a whole day without a download is a fault.
+      - alert: FedbanditStoresOffline
+        expr: >-
+          max(fedbandit_stores_by_last_contact{range="over_24h"})
+          / max(fedbandit_stores_enrolled - fedbandit_stores_revoked) > 0.05
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5% of the stores have had no contact for a day. Run `fedbandit stores list --outdated`.
+      - alert: FedbanditBudgetRunningOut
+        expr: min(fedbandit_budget_exhaustion_timestamp_seconds) - time() < 2 * 86400 and max(fedbandit_budget_left_ratio) < 0.25
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: The median store spends its privacy budget within two days, and then learns only locally.

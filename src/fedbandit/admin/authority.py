@@ -1,0 +1,70 @@
+"""Renews the replicas' certificates, and rotates the authority that signs them.
+
+Invariant: a replica's certificate verifies against every authority that a store.toml has ever named. Each authority
+signs its successor, and the replicas send those cross certificates after their own.
+"""
+
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+
+from fedbandit.admin.client import AdminClient
+from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.health import probe_replicas
+from fedbandit.protocol.errors import InputError
+from fedbandit.replication import certificates
+from fedbandit.server.config import load_replica_config
+from fedbandit.server.deployment import (
+    CA_CERTIFICATE_FILE_NAME,
+    CA_KEY_FILE_NAME,
+    find_replica_configs,
+    issue_certificates,
+)
+
+CROSS_CERTIFICATE_FILE_NAME = "ca-chain.crt"
+
+
+class Authority:
+    def __init__(self, directory: DeploymentDirectory) -> None:
+        self._directory = directory
+        self._bundle_path = directory.path / CA_CERTIFICATE_FILE_NAME
+        self._key_path = directory.path / CA_KEY_FILE_NAME
+        self._chain_path = directory.path / CROSS_CERTIFICATE_FILE_NAME
+        self._credential = certificates.Credential.load(self._bundle_path, self._key_path)
+
+    def issue_certificates(self, replica_config_path: Path) -> None:
+        config = load_replica_config(replica_config_path)
+        certificates.write_bundle(Path(config.replication.ca_path), certificates.read_bundle(self._bundle_path))
+        issue_certificates(self._credential, config, self._read_chain())
+
+    def renew_certificates(self) -> None:
+        for path in find_replica_configs(self._directory.path):
+            self.issue_certificates(path)
+        self._directory.update_admin_config(ca_certificate=self._bundle_path.read_text())
+
+    def rotate_authority(self) -> None:
+        """Sign with a new authority, and trust both. The key is replaced last, so an interruption loses nothing."""
+        successor = certificates.create_authority("fedbandit")
+        cross_certificate = certificates.cross_sign_authority(self._credential, successor)
+        trusted = [successor.certificate, *certificates.read_bundle(self._bundle_path)]
+        certificates.write_bundle(self._bundle_path, trusted)
+        certificates.write_bundle(self._chain_path, [cross_certificate, *self._read_chain()])
+        successor.save_key(self._key_path)
+        self._credential = successor
+        self.renew_certificates()
+
+    def distrust_predecessors(self, client: AdminClient) -> None:
+        """Trust only the current authority, once every replica presents a certificate from it."""
+        config = msgspec.structs.replace(client.config, ca_certificate=self._credential.certificate_pem.decode())
+        for report in probe_replicas(AdminClient(config)):
+            if report.status is None:
+                raise InputError(
+                    f"{report.url} does not answer with a certificate from the new authority ({report.error}); "
+                    "copy its directory to its host and restart it first"
+                )
+        certificates.write_bundle(self._bundle_path, [self._credential.certificate])
+        self.renew_certificates()
+
+    def _read_chain(self) -> list[x509.Certificate]:
+        return certificates.read_bundle(self._chain_path) if self._chain_path.exists() else []

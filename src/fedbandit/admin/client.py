@@ -1,0 +1,126 @@
+"""A client of the admin API, with failover between the replicas."""
+
+import contextlib
+import http.client
+import secrets
+import ssl
+import time
+from pathlib import Path
+from typing import Self, TypeVar
+from urllib.parse import urlencode, urlsplit
+
+import msgspec
+
+from fedbandit.client.transport import create_tls_context
+from fedbandit.coordinator.admin import schema
+from fedbandit.coordinator.changes import Change, ChangeSummary
+from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.errors import FedbanditError, ProtocolError
+from fedbandit.protocol.refusals import Refusal, RefusedError
+from fedbandit.server.http import ErrorBody
+
+T = TypeVar("T")
+
+CONNECT_TIMEOUT_S = 3.0
+RESPONSE_TIMEOUT_S = 60.0
+RETRY_DELAY_S = 0.2
+DEFAULT_RETRY_TIMEOUT_S = 15.0
+
+
+class UnavailableError(FedbanditError):
+    """No replica gave a final answer. A change may still have taken effect."""
+
+
+class AdminClient:
+    """Methods raise `RefusedError` for a final refusal, and `UnavailableError` after `retry_timeout_s` without one."""
+
+    def __init__(self, config: AdminConfig, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S) -> None:
+        self.config = config
+        self._retry_timeout_s = retry_timeout_s
+        self._replica_urls = list(config.replica_urls)
+
+    @classmethod
+    def open(cls, config_path: Path) -> Self:
+        return cls(load_toml(config_path, AdminConfig))
+
+    def get_status(self) -> schema.ChainStatus:
+        return decode_body(self.send_request(schema.STATUS_PATH), schema.ChainStatus)
+
+    def get_catalogue(self) -> Catalogue:
+        return decode_body(self.send_request(schema.OFFERS_PATH), Catalogue)
+
+    def get_totals(self) -> schema.ChainTotals:
+        return decode_body(self.send_request(schema.TOTALS_PATH), schema.ChainTotals)
+
+    def get_stores(self, **query: str | None) -> list[schema.StoreRecord]:
+        return decode_body(self.export_records(schema.STORES_PATH, **query), list[schema.StoreRecord])
+
+    def get_store(self, store_id: str) -> schema.StoreRecord:
+        return self.get_stores(store_id=store_id)[0]
+
+    def get_estimates(self, segment: str | None = None) -> list[schema.OfferEstimate]:
+        return decode_body(self.export_records(schema.ESTIMATES_PATH, segment=segment), list[schema.OfferEstimate])
+
+    def export_records(self, path: str, **query: str | None) -> bytes:
+        """Query parameters that are None are omitted."""
+        parameters = {name: value for name, value in query.items() if value is not None}
+        return self.send_request(f"{path}?{urlencode(parameters)}")
+
+    def submit_change(self, change: Change, *, is_dry_run: bool = False) -> ChangeSummary:
+        """Retries carry the same command ID, so the change is applied once."""
+        request = schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run)
+        return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeSummary)
+
+    def send_request(self, path: str, body: bytes | None = None) -> bytes:
+        """Return the body of the first successful response. The replica that gave it is tried first next time."""
+        deadline_s = time.monotonic() + self._retry_timeout_s
+        while True:
+            errors = []
+            for replica_url in list(self._replica_urls):
+                try:
+                    return self.send_to_replica(replica_url, path, body)
+                except UnavailableError as error:
+                    errors.append(f"  {replica_url}: {error}")
+                    self._replica_urls = [*(url for url in self._replica_urls if url != replica_url), replica_url]
+            if time.monotonic() >= deadline_s:
+                advice = "" if body is None else "; the change may have been applied, and is safe to repeat"
+                raise UnavailableError("\n".join([f"no replica answered {path}{advice}", *errors]))
+            time.sleep(RETRY_DELAY_S)
+
+    def send_to_replica(
+        self, replica_url: str, path: str, body: bytes | None = None, timeout_s: float = RESPONSE_TIMEOUT_S
+    ) -> bytes:
+        """Make one attempt: a POST with `body`, otherwise a GET."""
+        context = create_tls_context(self.config.ca_certificate)
+        connection = http.client.HTTPSConnection(
+            urlsplit(replica_url).netloc, timeout=CONNECT_TIMEOUT_S, context=context
+        )
+        headers = {"authorization": f"Bearer {self.config.token}", "content-type": "application/json"}
+        try:
+            with contextlib.closing(connection):
+                connection.connect()
+                connection.sock.settimeout(timeout_s)
+                # A replica that refuses a request closes the connection without reading its body.
+                with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                    connection.request("GET" if body is None else "POST", path, body, headers)
+                response = connection.getresponse()
+                content = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise UnavailableError(str(error) or type(error).__name__) from error
+        if response.status == http.HTTPStatus.OK:
+            return content
+        if response.getheader("content-type") != "application/json":
+            raise UnavailableError(content.decode(errors="replace").strip()[:1000] or f"status {response.status}")
+        refusal = decode_body(content, ErrorBody)
+        if refusal.code.is_retryable:
+            raise UnavailableError(refusal.message)
+        raise RefusedError(Refusal(refusal.code, refusal.message))
+
+
+def decode_body(content: bytes, body_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(content, type=body_type)
+    except msgspec.DecodeError as error:
+        raise ProtocolError(f"invalid response from the admin API: {error}") from error

@@ -1,0 +1,93 @@
+"""Changes the list of replicas in the deployment directory. The replicas apply it when they restart."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from fedbandit.admin.authority import Authority
+from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.protocol.errors import InputError
+from fedbandit.replication.configuration import Member
+from fedbandit.replication.data_directory import DataDirectory
+from fedbandit.replication.files import write_atomically
+from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.deployment import PORTS_PER_REPLICA, REPLICA_FILE_NAME, choose_listen_address, create_member
+
+Configs = Mapping[Path, ReplicaConfig]
+
+
+def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int | None) -> list[Path]:
+    """Grow from three replicas to five, and return the configuration paths of the new ones."""
+    configs = directory.read_replica_configs()
+    if len(configs) != 3 or len(hosts) != 2:
+        raise InputError(f"only 3 replicas can grow, by 2 hosts; got {len(configs)} replicas and {len(hosts)} hosts")
+    template, new_paths = next(iter(configs.values())), []
+    for host in hosts:
+        name = f"replica-{len(configs) + 1}"
+        new_paths.append(directory.path / name / REPLICA_FILE_NAME)
+        member_port = _choose_port(configs, host, port or template.port)
+        configs[new_paths[-1]] = _relocate_config(template, name, host, member_port)
+    _write_configs(directory, _join_members(configs), new_paths)
+    return new_paths
+
+
+def replace_replica(directory: DeploymentDirectory, name: str, host: str | None, port: int | None) -> Path:
+    """Prepare the replica's directory without data, so that it joins as a new member. Return its configuration path."""
+    configs = directory.read_replica_configs()
+    paths = {config.name: path for path, config in configs.items()}
+    if name not in paths:
+        raise InputError(f"replica {name!r} is unknown; the replicas are {', '.join(paths)}")
+    if len(configs) == 1:
+        raise InputError("a single replica has no other to copy from; use `fedbandit backup restore`")
+    path, old = paths[name], configs[paths[name]]
+    if host is not None or port is not None:
+        others = {other_path: config for other_path, config in configs.items() if other_path != path}
+        host = host or old.host
+        configs[path] = _relocate_config(old, name, host, _choose_port(others, host, port or old.port))
+    joined = _join_members(configs)
+    data_directory = DataDirectory(path.parent / old.replication.data_directory)
+    with data_directory.lock():
+        data_directory.archive_log()
+    _write_configs(directory, joined, [path])
+    return path
+
+
+def _choose_port(configs: Configs, host: str, port: int) -> int:
+    """Return `port`, or the next one whose range no replica on `host` uses."""
+    while any(config.host == host and abs(config.port - port) < PORTS_PER_REPLICA for config in configs.values()):
+        port += 1
+    return port
+
+
+def _relocate_config(config: ReplicaConfig, name: str, host: str, port: int) -> ReplicaConfig:
+    """Return a configuration whose only member is the replica itself."""
+    try:
+        members = (msgspec.convert(msgspec.to_builtins(create_member(name, host, port)), Member),)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InputError(f"invalid address of {name}: {error}") from error
+    listen_defaults = dict.fromkeys(("listen_host", "listen_peer_port", "listen_control_port"))
+    replication = replace(config.replication, name=name, members=members, **listen_defaults)
+    return replace(config, listen_address=choose_listen_address(host), port=port, replication=replication)
+
+
+def _join_members(configs: Configs) -> Configs:
+    members = tuple(config.replication.local_member for config in configs.values())
+    try:
+        return {
+            path: replace(config, replication=replace(config.replication, members=members))
+            for path, config in configs.items()
+        }
+    except ValueError as error:
+        raise InputError(f"invalid replica addresses: {error}") from error
+
+
+def _write_configs(directory: DeploymentDirectory, configs: Configs, new_paths: Sequence[Path]) -> None:
+    authority = Authority(directory)
+    for path, config in configs.items():
+        path.parent.mkdir(exist_ok=True)
+        write_atomically(path, msgspec.toml.encode(config))
+        if path in new_paths:
+            authority.issue_certificates(path)
+    directory.update_admin_config(replica_urls=tuple(config.url for config in configs.values()))

@@ -1,0 +1,54 @@
+"""The difference between a list of offers and the catalogue."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.spreadsheets.time_cells import format_time
+
+
+@dataclass(frozen=True)
+class OfferImport:
+    change: UpsertOffers
+    differences: list[tuple[str, str, str]]
+    """(Action, offer ID, detail) for each offer that is added, updated or retired."""
+
+
+def describe_offer(offer: Offer) -> dict[str, object]:
+    """Return the offer with the columns of a CSV file."""
+    return {
+        "offer_id": offer.offer_id,
+        "name": offer.name,
+        "value": offer.value,
+        "start": format_time(offer.start_s) if offer.start_s else None,
+        "end": None if offer.end_s is None else format_time(offer.end_s),
+        "outcome_window_s": offer.outcome_window_s,
+    }
+
+
+def plan_import(offers: Sequence[Offer], catalogue: Catalogue, *, retires_others: bool) -> OfferImport:
+    """A paused offer stays paused."""
+    listed = {offer.offer_id: offer for offer in catalogue.offers}
+    upserted, differences = [], []
+    for offer in offers:
+        old, fields = listed.pop(offer.offer_id, None), describe_offer(offer)
+        upserted.append(replace(offer, is_paused=old is not None and old.is_paused))
+        if old is None:
+            details = [f"{name} {value}" for name, value in fields.items() if name != "offer_id" and value is not None]
+        else:
+            changed = {name: value for name, value in describe_offer(old).items() if value != fields[name]}
+            details = [
+                f"{name} {_format_cell(value)} -> {_format_cell(fields[name])}" for name, value in changed.items()
+            ]
+        if details:
+            differences.append(("add" if old is None else "update", offer.offer_id, ", ".join(details)))
+    if retires_others:
+        differences += [("retire", offer.offer_id, offer.name) for offer in listed.values()]
+    return OfferImport(UpsertOffers(tuple(upserted), retires_others), differences)
+
+
+def _format_cell(value: object) -> str:
+    return "none" if value is None else str(value)

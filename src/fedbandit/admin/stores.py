@@ -1,0 +1,111 @@
+"""Enrols stores, replaces their tokens and writes their store.toml files.
+
+Invariant: a store.toml is written only for a token that the cluster holds, from the operator's records. Repeating an
+interrupted command therefore completes it.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedbandit.admin.session import AdminSession
+from fedbandit.coordinator.admin.schema import StoreRecord
+from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
+from fedbandit.coordinator.enrolment import (
+    build_store_config,
+    create_enrolment,
+    get_store_config_path,
+    write_store_files,
+)
+from fedbandit.protocol.errors import InputError
+from fedbandit.server.http import generate_token, hash_token
+
+
+@dataclass(frozen=True)
+class StoreImport:
+    """The difference between a CSV file and the enrolled stores."""
+
+    added: dict[str, str]
+    """Segment by store ID."""
+    moved: dict[str, tuple[str, str]]
+    """(Old segment, new segment) by store ID."""
+    unchanged_count: int
+    absent_ids: list[str]
+    """Enrolled, but not in the file. An import leaves them as they are."""
+
+
+def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) -> StoreImport:
+    old_segments = {record.store_id: record.segment for record in enrolled}
+    added = {store_id: segment for store_id, segment in segments.items() if store_id not in old_segments}
+    moved = {
+        store_id: (old_segments[store_id], segment)
+        for store_id, segment in segments.items()
+        if old_segments.get(store_id, segment) != segment
+    }
+    absent_ids = [store_id for store_id in old_segments if store_id not in segments]
+    _check_respelled_ids(added, absent_ids)
+    return StoreImport(added, moved, len(segments) - len(added) - len(moved), absent_ids)
+
+
+def _check_respelled_ids(added: Mapping[str, str], absent_ids: Sequence[str]) -> None:
+    """A spreadsheet program drops leading zeros. Enrolling 7 for 007 would give one store a second budget."""
+    absent_by_key = {store_id.lstrip("0").casefold(): store_id for store_id in absent_ids}
+    for store_id in added:
+        if enrolled_id := absent_by_key.get(store_id.lstrip("0").casefold()):
+            raise InputError(
+                f"store_id {store_id!r} differs from the enrolled {enrolled_id!r} only in leading zeros or case; "
+                "format the column as text and correct it, or list both if they are different stores"
+            )
+
+
+def run_import(session: AdminSession, plan: StoreImport, *, is_dry_run: bool) -> None:
+    privacy = session.client.config.privacy
+    tokens = {store_id: generate_token() for store_id in plan.added}
+    enrolments = [
+        create_enrolment(store_id, plan.added[store_id], token, privacy) for store_id, token in tokens.items()
+    ]
+    enrolments += [Enrolment(store_id, segment, None, None) for store_id, (_, segment) in plan.moved.items()]
+    change = UpsertStores(tuple(enrolments))
+    if is_dry_run:
+        session.client.submit_change(change, is_dry_run=True)
+    elif enrolments:
+        session.tokens.add_tokens(tokens.items(), privacy)
+        session.apply_change(change)
+
+
+def rotate_token(session: AdminSession, store_id: str) -> Path:
+    """Replace the store's token, revoked or not, and return the path of its new store.toml."""
+    session.client.get_store(store_id)
+    earlier_tokens = list(session.tokens.find_tokens([store_id]).values())
+    token = generate_token()
+    privacy = earlier_tokens[-1].privacy if earlier_tokens else session.client.config.privacy
+    session.tokens.add_tokens([(store_id, token)], privacy)
+    session.apply_change(SetStoreToken(store_id, hash_token(token)))
+    write_configs(session, [session.client.get_store(store_id)])
+    return get_store_config_path(session.stores_directory, store_id)
+
+
+def has_config_file(session: AdminSession, store_id: str) -> bool:
+    """An empty file is what an interrupted write leaves."""
+    path = get_store_config_path(session.stores_directory, store_id)
+    return path.exists() and path.stat().st_size > 0
+
+
+def write_configs(session: AdminSession, stores: Sequence[StoreRecord]) -> tuple[int, list[str]]:
+    """Write store.toml for each store that is not revoked.
+
+    Returns the number of files written, and the IDs of the stores whose token the operator's records lack.
+    """
+    hashes = {store.store_id: bytes.fromhex(store.token_hash) for store in stores if store.token_hash is not None}
+    issued_tokens, catalogue = session.tokens.find_tokens(hashes), session.client.get_catalogue()
+    configs, unknown_ids = [], []
+    for store_id, token_hash in hashes.items():
+        if issued := issued_tokens.get(token_hash):
+            config = build_store_config(session.client.config, store_id, issued.token, catalogue)
+            configs.append(replace(config, privacy=issued.privacy))
+        else:
+            unknown_ids.append(store_id)
+    write_store_files(session.stores_directory, configs)
+    return len(configs), unknown_ids

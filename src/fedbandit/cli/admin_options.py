@@ -1,0 +1,37 @@
+"""Options of the commands that call the admin API."""
+
+from pathlib import Path
+
+import click
+
+from fedbandit.admin.session import AdminSession
+from fedbandit.protocol.limits import MAX_ID_LENGTH
+
+CONFIG_VARIABLE = "FEDBANDIT_ADMIN_CONFIG"
+
+
+def _open_session(context: click.Context, _parameter: click.Parameter, path: Path) -> AdminSession:
+    if not path.is_file():
+        raise click.BadParameter(f"{path} is not a file; give the admin.toml that `fedbandit init` wrote")
+    return AdminSession(path)
+
+
+def parse_argument_id(text: str) -> str:
+    """Reject what no ID can be, such as bytes that are not UTF-8."""
+    if not (0 < len(text) <= MAX_ID_LENGTH and text.isprintable()):
+        raise ValueError(f"{text[:100]!r} is not an ID of 1 to {MAX_ID_LENGTH} printable characters")
+    return text
+
+
+session_option = click.option(
+    "--config",
+    "session",
+    type=click.Path(path_type=Path),
+    default="admin.toml",
+    show_default=True,
+    envvar=CONFIG_VARIABLE,
+    show_envvar=True,
+    callback=_open_session,
+    help="The operator's configuration file.",
+)
+dry_run_option = click.option("--dry-run", "is_dry_run", is_flag=True, help="Show the changes without applying them.")

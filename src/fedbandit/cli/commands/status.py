@@ -1,0 +1,76 @@
+"""fedbandit status"""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+import click
+
+from fedbandit.admin.health import ReplicaReport, wait_for_replicas
+from fedbandit.admin.session import AdminSession
+from fedbandit.cli.admin_options import session_option
+from fedbandit.cli.output import json_option, print_table, write_json
+from fedbandit.coordinator.admin import schema
+from fedbandit.coordinator.admin.formatting import format_duration, format_exhaustion, format_minute, format_range
+
+DEGRADED_EXIT_CODE = 3
+
+
+@click.command()
+@session_option
+@click.option(
+    "--wait",
+    "timeout_s",
+    type=click.FloatRange(0, 86_400),
+    default=0,
+    metavar="SECONDS",
+    help="First wait this long for exit code 0.",
+)
+@json_option
+def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> None:
+    """Show the health of each replica and a summary of the chain.
+
+    The exit code is 0 if every replica serves stores, 3 if only some do, and 1 if none does.
+    """
+    reports = wait_for_replicas(session.client, timeout_s)
+    print_table(
+        ("replica", "name", "state", "position", "certificate expires", "detail"), map(_format_replica, reports)
+    )
+    available_urls = [report.url for report in reports if report.is_available]
+    chain = session.client.get_status() if available_urls else None
+    write_json(json_path, {"replicas": reports, "chain": chain})
+    if chain is None:
+        raise click.ClickException("no replica serves stores; they keep deciding from their last view")
+    _print_chain(chain, available_urls[0])
+    if len(available_urls) < len(reports):
+        raise click.exceptions.Exit(DEGRADED_EXIT_CODE)
+
+
+def _format_replica(report: ReplicaReport) -> list[object]:
+    if (status := report.status) is None:
+        return [report.url, None, "down", None, None, report.error]
+    state = "unavailable" if not status.is_available else "leader" if status.is_leader else "follower"
+    detail = "" if status.is_available else status.detail
+    return [report.url, status.name, state, status.position, format_minute(status.certificate_expiry_s), detail]
+
+
+def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
+    stores, budget, estimates_time_s = chain.stores, chain.stores.budget, chain.estimates_time_s
+    lines = {
+        "Logged time": f"{format_minute(chain.time_s)}, epoch {chain.epoch}",
+        "Offers": f"{chain.active_offer_count:,} of {chain.offer_count:,} active",
+        "Increments": f"{chain.merged_count:,} merged",
+        "Estimates": f"{format_duration(chain.time_s - estimates_time_s)} old" if estimates_time_s else "none yet",
+        "Stores": f"{stores.enrolled_count:,} enrolled, {stores.revoked_count:,} revoked, "
+        f"{stores.excluded_count:,} excluded",
+        "Last contact": _format_counts(stores.counts_by_last_contact),
+        "Outdated": f"{stores.outdated_catalogue_count:,} stores have not received the current offers",
+        "Budget left": f"mean {budget.mean_left_fraction:.0%}; {_format_counts(budget.store_counts_by_left)}",
+        "Runs out": f"median store {format_exhaustion(budget.median_exhaustion_s, chain.time_s)}; "
+        f"first store {format_exhaustion(budget.first_exhaustion_s, chain.time_s)}",
+        "Dashboard": replica_url.rstrip("/") + schema.DASHBOARD_PATH,
+    }
+    click.echo("".join(f"\n{title:<14}{text}" for title, text in lines.items()))
+
+
+def _format_counts(counts: Mapping[str, int]) -> str:
+    return ", ".join(f"{format_range(label)}: {count:,}" for label, count in counts.items())

@@ -1,0 +1,148 @@
+"""fedbandit stores"""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import click
+
+from fedbandit.admin import stores
+from fedbandit.admin.session import AdminSession
+from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
+from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
+from fedbandit.cli.output import format_option, json_option, print_table, write_json
+from fedbandit.coordinator.admin import schema
+from fedbandit.coordinator.admin.formatting import format_duration
+from fedbandit.coordinator.changes import SetExcluded, SetStoreToken
+from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.readers import CsvOptions, read_stores
+
+MAX_PRINTED_CHANGE_COUNT = 20
+
+_store_id_argument = click.argument("store_id", type=parse_argument_id)
+
+
+@click.group()
+def command() -> None:
+    """Enrol stores, and manage their tokens."""
+
+
+@command.command("import")
+@click.argument("csv_path", metavar="FILE.csv", type=INPUT_FILE)
+@session_option
+@dry_run_option
+@json_option
+@encoding_option
+def import_stores(
+    csv_path: Path, session: AdminSession, is_dry_run: bool, json_path: Path | None, encoding: str
+) -> None:
+    """Enrol the new stores of a CSV file and update segments, all or none.
+
+    Columns: store_id, segment. Writes stores/STORE_ID/store.toml beside admin.toml for each listed store that has
+    none. Enrolled stores keep their token and their budget. Repeat the command if it was interrupted.
+    """
+    segments = read_stores(csv_path, CsvOptions(encoding))
+    plan = stores.plan_import(segments, session.client.get_stores())
+    _print_changes(plan)
+    write_json(json_path, plan)
+    stores.run_import(session, plan, is_dry_run=is_dry_run)
+    click.echo(
+        f"{'Dry run, nothing was changed. ' if is_dry_run else ''}Stores: {len(plan.added):,} added, "
+        f"{len(plan.moved):,} moved, {plan.unchanged_count:,} unchanged, {len(plan.absent_ids):,} not in the file."
+    )
+    if not is_dry_run:
+        store_ids = {each for each in segments if each in plan.added or not stores.has_config_file(session, each)}
+        if store_ids:
+            _write_configs(session, [record for record in session.client.get_stores() if record.store_id in store_ids])
+
+
+@command.command("list")
+@session_option
+@click.option("--outdated", is_flag=True, help="Show only the stores that have not received the current offers.")
+@format_option
+def list_stores(session: AdminSession, outdated: bool, output_format: str) -> None:
+    """Show each store's last contact, increments and budget."""
+    query = {"outdated": "true" if outdated else None}
+    if output_format != "table":
+        click.echo(session.client.export_records(schema.STORES_PATH, format=output_format, **query), nl=False)
+        return
+    records, time_s = session.client.get_stores(**query), session.client.get_status().time_s
+    titles = ("store_id", "segment", "last contact", "offers", "increments", "budget spent", "state")
+    print_table(titles, (_format_store(record, time_s) for record in records))
+
+
+@command.command("write-configs")
+@click.argument("store_ids", metavar="[STORE_ID]...", nargs=-1, type=parse_argument_id)
+@session_option
+def write_configs(store_ids: tuple[str, ...], session: AdminSession) -> None:
+    """Write store.toml again, by default for every store.
+
+    The files get the current replica addresses, certificate authorities and offers, and keep their tokens.
+    """
+    _write_configs(session, list(map(session.client.get_store, store_ids)) or session.client.get_stores())
+
+
+@command.command("rotate-token")
+@_store_id_argument
+@session_option
+def rotate_token(store_id: str, session: AdminSession) -> None:
+    """Replace a store's token, or issue one to a revoked store. The old token stops working at once."""
+    path = stores.rotate_token(session, store_id)
+    click.echo(f"Wrote {path}. Copy it to the store and restart its client; until then the store decides offline.")
+
+
+@command.command("revoke-token")
+@_store_id_argument
+@session_option
+def revoke_token(store_id: str, session: AdminSession) -> None:
+    """Refuse every request of a store. Its increments and its spent budget stay."""
+    session.apply_change(SetStoreToken(store_id, None))
+    click.echo(f"Revoked the token of store {store_id}.")
+
+
+@command.command("exclude")
+@_store_id_argument
+@session_option
+def exclude_store(store_id: str, session: AdminSession) -> None:
+    """Leave a faulty store's increments out of the estimates. They stay in the totals."""
+    session.apply_change(SetExcluded(store_id, is_excluded=True))
+    click.echo(f"Excluded store {store_id} from the estimates.")
+
+
+@command.command("include")
+@_store_id_argument
+@session_option
+def include_store(store_id: str, session: AdminSession) -> None:
+    """Undo `exclude`."""
+    session.apply_change(SetExcluded(store_id, is_excluded=False))
+    click.echo(f"Included store {store_id} in the estimates.")
+
+
+def _print_changes(plan: stores.StoreImport) -> None:
+    rows = [("move", store_id, f"{old} -> {new}") for store_id, (old, new) in plan.moved.items()]
+    rows += [("add", store_id, segment) for store_id, segment in plan.added.items()]
+    if rows:
+        print_table(("action", "store_id", "segment"), rows[:MAX_PRINTED_CHANGE_COUNT])
+    if len(rows) > MAX_PRINTED_CHANGE_COUNT:
+        click.echo(f"... and {len(rows) - MAX_PRINTED_CHANGE_COUNT:,} more; --json FILE lists all.")
+
+
+def _format_store(record: schema.StoreRecord, time_s: float) -> list[object]:
+    return [
+        record.store_id,
+        record.segment,
+        "never" if record.last_contact_s is None else f"{format_duration(time_s - record.last_contact_s)} ago",
+        "current" if record.has_current_catalogue else "outdated",
+        record.merged_count,
+        f"{record.period_cost / max(1, record.period_limit):.0%}",
+        "revoked" if record.token_hash is None else "excluded" if record.is_excluded else "active",
+    ]
+
+
+def _write_configs(session: AdminSession, records: Sequence[schema.StoreRecord]) -> None:
+    file_count, unknown_ids = stores.write_configs(session, records)
+    click.echo(f"Wrote {file_count:,} store.toml files under {session.stores_directory}.")
+    if unknown_ids:
+        raise InputError(
+            f"{session.tokens.path} lacks the tokens of {len(unknown_ids):,} stores, such as {unknown_ids[0]!r}; run "
+            "the command where they were enrolled, or issue new ones with `fedbandit stores rotate-token`"
+        )

@@ -1,0 +1,55 @@
+"""fedbandit token"""
+
+import click
+import msgspec
+
+from fedbandit.admin.session import AdminSession
+from fedbandit.cli.admin_options import session_option
+from fedbandit.coordinator.admin.metrics import derive_metrics_token
+from fedbandit.coordinator.changes import SetAdminToken
+from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.refusals import RefusedError
+from fedbandit.replication.files import sync_directory, write_atomically
+from fedbandit.server.http import generate_token, hash_token
+
+
+@click.group()
+def command() -> None:
+    """Print or rotate the operator's tokens."""
+
+
+@command.command("admin")
+@session_option
+def print_admin_token(session: AdminSession) -> None:
+    """Print the admin token, which is also the dashboard's password."""
+    click.echo(session.client.config.token)
+
+
+@command.command("metrics")
+@session_option
+def print_metrics_token(session: AdminSession) -> None:
+    """Print the token for Prometheus. It opens only /metrics."""
+    click.echo(derive_metrics_token(hash_token(session.client.config.token)))
+
+
+@command.command("rotate")
+@session_option
+def rotate_admin_token(session: AdminSession) -> None:
+    """Replace the admin token in the cluster and in admin.toml. The metrics token changes with it.
+
+    Repeat the command if it was interrupted.
+    """
+    pending_path = session.config_path.with_name(f"{session.config_path.name}.pending")
+    if not pending_path.exists():
+        config = msgspec.structs.replace(session.client.config, token=generate_token())
+        write_atomically(pending_path, msgspec.toml.encode(config))
+    try:
+        session.apply_change(SetAdminToken(hash_token(load_toml(pending_path, AdminConfig).token)))
+    except RefusedError:
+        AdminSession(pending_path).client.get_status()  # Succeeds if an earlier attempt had replaced the token.
+    pending_path.replace(session.config_path)
+    sync_directory(session.config_path.parent)
+    click.echo(
+        f"Wrote the new admin token to {session.config_path}. Give Prometheus the new `fedbandit token metrics`."
+    )

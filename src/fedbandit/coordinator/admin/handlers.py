@@ -1,0 +1,150 @@
+"""Handlers of the admin routes. They run in the core, between the stores' requests."""
+
+import asyncio
+import hmac
+import logging
+from collections.abc import AsyncIterator, Container, Sequence
+from typing import TypeVar
+from urllib.parse import parse_qsl
+
+import msgspec
+
+from fedbandit.coordinator.admin import dashboard, schema
+from fedbandit.coordinator.admin.backup_file import encode_backup
+from fedbandit.coordinator.admin.exports import encode_csv, encode_json_array
+from fedbandit.coordinator.admin.metrics import Scrape, derive_metrics_token
+from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterate_rankings
+from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
+from fedbandit.coordinator.operator_commands import plan_change
+from fedbandit.coordinator.service import Coordinator
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.server.http import HttpRequest, Response, hash_token
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+JSON_TYPE = "application/json"
+CSV_TYPE = "text/csv; charset=utf-8"
+HTML_TYPE = "text/html; charset=utf-8"
+BINARY_TYPE = "application/octet-stream"
+METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+async def get_status(coordinator: Coordinator, request: HttpRequest) -> Response:
+    return build_json_response(await build_chain_status(coordinator.state))
+
+
+async def get_replica(coordinator: Coordinator, request: HttpRequest) -> Response:
+    return build_json_response(_build_replica_status(coordinator))
+
+
+async def get_offers(coordinator: Coordinator, request: HttpRequest) -> Response:
+    return build_json_response(coordinator.state.catalogue)
+
+
+async def get_totals(coordinator: Coordinator, request: HttpRequest) -> Response:
+    return build_json_response(await build_chain_totals(coordinator.state))
+
+
+async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response:
+    query, state = _parse_query(request, schema.StoresQuery), coordinator.state
+    _check_key(state.accounts, "store_id", query.store_id)
+    return await _export_records("stores", query.format, schema.StoreRecord, iterate_store_records(state, query))
+
+
+async def get_estimates(coordinator: Coordinator, request: HttpRequest) -> Response:
+    query, state = _parse_query(request, schema.EstimatesQuery), coordinator.state
+    _check_key(state.segments, "segment", query.segment)
+    rankings = iterate_rankings(state, state.segments if query.segment is None else [query.segment])
+    return await _export_records("estimates", query.format, schema.OfferEstimate, rankings)
+
+
+async def get_backup(coordinator: Coordinator, request: HttpRequest) -> Response:
+    snapshot = await coordinator.group_commit.encode_snapshot()
+    content = await asyncio.to_thread(encode_backup, coordinator.config.replication.cluster_id, snapshot.state)
+    return _build_response(content, BINARY_TYPE)
+
+
+async def post_change(coordinator: Coordinator, request: HttpRequest) -> Response:
+    try:
+        body = msgspec.json.decode(request.body or b"", type=schema.ChangeRequest)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ProtocolError(f"invalid change request: {error}") from error
+    if body.is_dry_run:
+        summary = plan_change(coordinator.state, body.change).summary
+    else:
+        summary = await coordinator.submit_change(body.command_id, request.token_hash, body.change)
+        fields = {"change": body.change.__struct_config__.tag, "command_id": body.command_id}
+        logger.info("applied an operator's change", extra={"fields": fields | msgspec.structs.asdict(summary)})
+    return build_json_response(summary)
+
+
+async def get_dashboard(coordinator: Coordinator, request: HttpRequest) -> Response:
+    query, state = _parse_query(request, schema.DashboardQuery), coordinator.state
+    _check_key(state.segments, "segment", query.segment)
+    replica_names = [member.name for member in coordinator.config.replication.members]
+    page = await dashboard.render_dashboard(state, query.segment, _build_replica_status(coordinator), replica_names)
+    return _build_response(page, HTML_TYPE, ("content-security-policy", dashboard.CONTENT_SECURITY_POLICY))
+
+
+async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Response:
+    if not coordinator.group_commit.has_state:
+        raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, "the replica has not loaded its state"))
+    state = coordinator.state
+    if not hmac.compare_digest(request.token_hash, hash_token(derive_metrics_token(state.admin_token_hash))):
+        message = "the metrics token is missing or wrong; `fedbandit token metrics` prints it"
+        raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, message))
+    scrape = Scrape(
+        clock_offset_s=coordinator.clock.get_time_s() - state.time_ms / 1000,
+        chain=await build_chain_status(state),
+        replica=_build_replica_status(coordinator),
+        replica_count=len(coordinator.config.replication.members),
+        round_count=coordinator.group_commit.round_count,
+        response_counts=coordinator.response_counts,
+    )
+    return _build_response(scrape.encode_metrics(), METRICS_TYPE)
+
+
+def build_json_response(body: object) -> Response:
+    return _build_response(msgspec.json.encode(body), JSON_TYPE)
+
+
+def _build_response(body: bytes, content_type: str, *headers: tuple[str, str]) -> Response:
+    common = [("content-type", content_type), ("x-content-type-options", "nosniff"), ("cache-control", "no-store")]
+    return Response(200, body, [*common, *headers])
+
+
+def _build_replica_status(coordinator: Coordinator) -> schema.ReplicaStatus:
+    log_status, version = coordinator.log.get_status(), coordinator.state.version
+    return schema.ReplicaStatus(
+        name=coordinator.config.name,
+        is_available=log_status.is_available and coordinator.is_ready,
+        is_leader=log_status.is_leader,
+        detail=log_status.detail,
+        epoch=version.epoch,
+        position=version.position,
+        certificate_expiry_s=coordinator.certificate_expiry_s,
+    )
+
+
+def _parse_query(request: HttpRequest, query_type: type[T]) -> T:
+    try:
+        return msgspec.convert(dict(parse_qsl(request.query, keep_blank_values=True)), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise ProtocolError(f"invalid query: {error}") from error
+
+
+def _check_key(keys: Container[str], parameter_name: str, key: str | None) -> None:
+    if key is not None and key not in keys:
+        raise RefusedError(Refusal(RefusalCode.NOT_FOUND, f"{parameter_name} {key[:100]!r} is unknown"))
+
+
+async def _export_records(
+    name: str, file_format: str, record_type: type[msgspec.Struct], batches: AsyncIterator[Sequence[msgspec.Struct]]
+) -> Response:
+    if file_format == "json":
+        return _build_response(await encode_json_array(batches), JSON_TYPE)
+    disposition = ("content-disposition", f'attachment; filename="{name}.csv"')
+    return _build_response(await encode_csv(record_type, batches), CSV_TYPE, disposition)

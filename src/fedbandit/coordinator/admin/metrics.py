@@ -1,0 +1,74 @@
+"""Prometheus metrics. Their labels are bounded: none names a store or an offer."""
+
+import hmac
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from fedbandit.coordinator.admin.schema import ChainStatus, ReplicaStatus
+
+
+def derive_metrics_token(admin_token_hash: bytes) -> str:
+    """Return a token that opens only /metrics. It changes with the admin token, and does not reveal it."""
+    return hmac.new(admin_token_hash, b"fedbandit metrics token", "sha256").hexdigest()
+
+
+@dataclass(eq=False)
+class Scrape(Collector):
+    chain: ChainStatus
+    replica: ReplicaStatus
+    replica_count: int
+    clock_offset_s: float
+    round_count: int
+    response_counts: Mapping[int, int]
+
+    def encode_metrics(self) -> bytes:
+        registry = CollectorRegistry()
+        registry.register(self)
+        ProcessCollector(registry=registry)
+        return generate_latest(registry)
+
+    def collect(self) -> Iterator[Metric]:
+        for name, description, value in self._list_gauges():
+            if value is not None:
+                yield GaugeMetricFamily(f"fedbandit_{name}", description, value)
+        yield CounterMetricFamily("fedbandit_merged_increments", "Increments merged.", self.chain.merged_count)
+        yield CounterMetricFamily("fedbandit_commit_rounds", "Batches and quorum reads.", self.round_count)
+        responses = CounterMetricFamily("fedbandit_responses", "Responses of this replica's core.", labels=["status"])
+        for status, count in sorted({200: 0, 401: 0, 409: 0, 503: 0, **self.response_counts}.items()):
+            responses.add_metric([str(status)], count)
+        yield responses
+        stores = self.chain.stores
+        yield _count_stores("last_contact", "the age of their last view", stores.counts_by_last_contact)
+        yield _count_stores("budget_left", "the budget that they have left", stores.budget.store_counts_by_left)
+
+    def _list_gauges(self) -> list[tuple[str, str, float | None]]:
+        chain, replica, stores = self.chain, self.replica, self.chain.stores
+        budget = stores.budget
+        return [
+            ("replica_available", "1 if this replica has a quorum and serves stores.", replica.is_available),
+            ("replica_leader", "1 if this replica leads the log.", replica.is_leader),
+            ("replicas_configured", "Replicas in this replica's configuration.", self.replica_count),
+            ("certificate_expiry_timestamp_seconds", "Expiry of the certificate.", replica.certificate_expiry_s),
+            ("clock_offset_seconds", "This replica's clock minus logged time.", self.clock_offset_s),
+            ("epoch", "Rises with a restore or a forced start.", chain.epoch),
+            ("log_position", "The last log position that this replica applied.", chain.position),
+            ("estimates_timestamp_seconds", "When the current estimates were computed.", chain.estimates_time_s),
+            ("offers_active", "Offers that can be shown now.", chain.active_offer_count),
+            ("stores_enrolled", "Enrolled stores, revoked ones included.", stores.enrolled_count),
+            ("stores_revoked", "Stores without a valid token.", stores.revoked_count),
+            ("stores_excluded", "Stores that the estimator ignores.", stores.excluded_count),
+            ("stores_outdated_catalogue", "Stores that lack the last offer change.", stores.outdated_catalogue_count),
+            ("budget_left_ratio", "Mean fraction of the privacy budget left.", budget.mean_left_fraction),
+            ("budget_exhaustion_timestamp_seconds", "When the median store runs out.", budget.median_exhaustion_s),
+        ]
+
+
+def _count_stores(name: str, description: str, counts: Mapping[str, int]) -> Metric:
+    family = GaugeMetricFamily(f"fedbandit_stores_by_{name}", f"Stores by {description}.", labels=["range"])
+    for label, count in counts.items():
+        family.add_metric([label], count)
+    return family

@@ -1,0 +1,101 @@
+"""Generates the OpenAPI description from the types that the replica encodes and decodes."""
+
+import importlib.metadata
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from fedbandit.protocol import messages
+from fedbandit.protocol.codec import CONTENT_TYPE
+from fedbandit.protocol.refusals import Refusal
+from fedbandit.server.http import ErrorBody
+from fedbandit.server.routes import HEALTH_PATH, READY_PATH
+
+_TOKEN_DESCRIPTIONS = {
+    "storeToken": "The `token` in the store's store.toml.",
+    "adminToken": "The `token` in admin.toml. A GET also accepts it as the password of HTTP Basic authentication.",
+    "metricsToken": "The output of `fedbandit token metrics`.",
+}
+_DESCRIPTION = (
+    "Any replica takes any request. Bodies under /v1 are MessagePack arrays with fields by position; "
+    "a field described as base64 is raw binary there."
+)
+
+
+@dataclass(frozen=True)
+class Operation:
+    method: str
+    path: str
+    summary: str
+    replies: Mapping[str, Any]
+    """The body's type for each content type."""
+    request: tuple[str, Any] | None = None
+    query: type[msgspec.Struct] | None = None
+    token: str | None = "adminToken"
+
+
+STORE_OPERATIONS = [
+    Operation("POST", path, summary, {CONTENT_TYPE: reply}, (CONTENT_TYPE, request), token="storeToken")
+    for path, summary, request, reply in [
+        (messages.VIEW_PATH, "Download a view", messages.ViewRequest, messages.ViewReply),
+        (messages.RESERVE_PATH, "Reserve a sequence number and its cost", messages.ReserveRequest, messages.Grant),
+        (messages.UPLOAD_PATH, "Upload a reserved increment", messages.UploadRequest, messages.UploadReply),
+    ]
+]
+PROBE_OPERATIONS = [
+    Operation("GET", HEALTH_PATH, "Check that the process runs", {"text/plain": str}, token=None),
+    Operation("GET", READY_PATH, "Check that the replica has a quorum; 503 if not", {"text/plain": str}, token=None),
+]
+
+
+def build_document(operations: Sequence[Operation]) -> dict[str, Any]:
+    schemas: dict[str, Any] = {}
+    paths: dict[str, dict[str, Any]] = {}
+    for operation in operations:
+        paths.setdefault(operation.path, {})[operation.method.lower()] = _describe_operation(operation, schemas)
+    security_schemes = {
+        name: {"type": "http", "scheme": "bearer", "description": description}
+        for name, description in _TOKEN_DESCRIPTIONS.items()
+    }
+    version = importlib.metadata.version("fedbandit")
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "fedbandit coordinator", "version": version, "description": _DESCRIPTION},
+        "paths": paths,
+        "components": {"schemas": schemas, "securitySchemes": security_schemes},
+    }
+
+
+def _describe_operation(operation: Operation, schemas: dict[str, Any]) -> dict[str, Any]:
+    refusals: dict[str, Any] = {"application/json": ErrorBody}
+    if CONTENT_TYPE in operation.replies:
+        refusals = {CONTENT_TYPE: Refusal}
+    description: dict[str, Any] = {
+        "summary": operation.summary,
+        "security": [{operation.token: []}] if operation.token else [],
+        "responses": {
+            "200": {"description": "Success", "content": _describe_content(operation.replies, schemas)},
+            "default": {
+                "description": "A refusal. After 429 or 503, the same request can succeed later.",
+                "content": _describe_content(refusals, schemas),
+            },
+        },
+    }
+    if operation.request:
+        content = _describe_content(dict([operation.request]), schemas)
+        description["requestBody"] = {"required": True, "content": content}
+    if operation.query:
+        properties = msgspec.json.schema(operation.query)["$defs"][operation.query.__name__]["properties"]
+        description["parameters"] = [{"name": name, "in": "query", "schema": item} for name, item in properties.items()]
+    return description
+
+
+def _describe_content(body_types: Mapping[str, Any], schemas: dict[str, Any]) -> dict[str, Any]:
+    """Return a content object, and add the types that it refers to to `schemas`."""
+    references, components = msgspec.json.schema_components(
+        body_types.values(), ref_template="#/components/schemas/{name}"
+    )
+    schemas.update(components)
+    return {content_type: {"schema": item} for content_type, item in zip(body_types, references, strict=True)}

@@ -1,0 +1,144 @@
+"""The admin API's paths and JSON bodies. Times are Unix seconds of logged time, and costs are in nanorho."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from fedbandit.coordinator.changes import Change
+
+STATUS_PATH = "/admin/v1/status"
+REPLICA_PATH = "/admin/v1/replica"
+OFFERS_PATH = "/admin/v1/offers"
+STORES_PATH = "/admin/v1/stores"
+TOTALS_PATH = "/admin/v1/totals"
+ESTIMATES_PATH = "/admin/v1/estimates"
+CHANGES_PATH = "/admin/v1/changes"
+BACKUP_PATH = "/admin/v1/backup"
+DASHBOARD_PATH = "/dashboard"
+METRICS_PATH = "/metrics"
+OPENAPI_PATH = "/openapi.json"
+
+
+class Body(msgspec.Struct, frozen=True, gc=False):
+    pass
+
+
+class ReplicaStatus(Body, frozen=True):
+    """One replica's own state, without a quorum read."""
+
+    name: str
+    is_available: bool
+    is_leader: bool
+    detail: str
+    epoch: int
+    position: int
+    certificate_expiry_s: float
+
+
+class BudgetSummary(Body, frozen=True):
+    """Exhaustion times extrapolate each store's mean spending in its current budget period."""
+
+    mean_left_fraction: float
+    store_counts_by_left: dict[str, int]
+    first_exhaustion_s: float | None
+    median_exhaustion_s: float | None
+
+
+class StoreSummary(Body, frozen=True):
+    enrolled_count: int
+    revoked_count: int
+    excluded_count: int
+    outdated_catalogue_count: int
+    counts_by_last_contact: dict[str, int]
+    budget: BudgetSummary
+
+
+class ChainStatus(Body, frozen=True):
+    epoch: int
+    position: int
+    time_s: float
+    merged_count: int
+    offer_count: int
+    active_offer_count: int
+    segment_count: int
+    catalogue_revision: int
+    change_count: int
+    estimates_time_s: float | None
+    stores: StoreSummary
+
+
+class StoreRecord(Body, frozen=True):
+    store_id: str
+    segment: str
+    token_hash: str | None
+    is_excluded: bool
+    last_contact_s: float | None
+    has_current_catalogue: bool
+    granted_sequence: int
+    merged_sequence: int
+    merged_count: int
+    lifetime_cost: int
+    period_index: int
+    period_cost: int
+    period_limit: int
+
+
+class OfferTotals(Body, frozen=True):
+    segment: str
+    offer_id: str
+    increment_count: int
+    decision_count: int
+    noised_count: int
+    noised_sum: int
+
+
+class ChainTotals(Body, frozen=True):
+    """The exact sums of all merged increments at one version, those of excluded stores included."""
+
+    epoch: int
+    position: int
+    merged_count: int
+    totals: list[OfferTotals]
+
+
+class OfferEstimate(Body, frozen=True):
+    """A segment's mean redemption rate for an offer, with its 95% interval. Null while there is no evidence."""
+
+    segment: str
+    rank: int | None
+    offer_id: str
+    name: str
+    state: str
+    value: float
+    rate: float | None
+    rate_lower: float | None
+    rate_upper: float | None
+    expected_value: float | None
+    evidence_age_s: float | None
+    increment_count: int
+    decision_count: int
+
+
+class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Requests with the same `command_id` are applied once."""
+
+    command_id: Annotated[str, Meta(min_length=1, max_length=64)]
+    change: Change
+    is_dry_run: bool = False
+
+
+class StoresQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    format: Literal["json", "csv"] = "json"
+    store_id: str | None = None
+    outdated: bool = False
+    """Keeps only the stores that are not revoked and have not received the current catalogue."""
+
+
+class EstimatesQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    format: Literal["json", "csv"] = "json"
+    segment: str | None = None
+
+
+class DashboardQuery(msgspec.Struct, frozen=True):
+    segment: str | None = None

@@ -1,0 +1,156 @@
+"""The offer, store and token commands against one running replica."""
+
+import csv
+import io
+import json
+import shutil
+import stat
+
+import pytest
+
+from fedbandit.admin.client import AdminClient
+from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.refusals import RefusedError
+from fedbandit.protocol.store_config import StoreConfig
+from tests.admin.harness import run_chain, upload_increments, wait_for_sync
+from tests.coordinator.live import wait_until
+
+
+@pytest.fixture
+def chain(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        yield chain
+
+
+def get_offers(chain):
+    return {offer.offer_id: offer for offer in chain.admin.get_catalogue().offers}
+
+
+def wait_for_refusal(store):
+    wait_for_sync(store, lambda status: "unauthenticated" in (status.last_error or ""))
+
+
+def test_offer_import_shows_its_changes_and_is_atomic_and_repeatable(chain):
+    path = chain.write_file("offers.csv", "Offer ID;Name;Value\napple;Apple;2,50\ntea;Thé;1\n")
+    chain.run_command("offers", "pause", "apple")
+    before = get_offers(chain)
+    output = chain.run_command("offers", "import", path, "--dry-run", "--retire-missing")
+    assert [line.split()[:2] for line in output.splitlines()[1:4]] == [
+        ["update", "apple"],
+        ["add", "tea"],
+        ["retire", "bread"],
+    ]
+    assert "value 1.0 -> 2.5" in output
+    bad_path = chain.write_file("bad.csv", "id,name,value\ntea,Tea,1\ncake,Cake,free\n")
+    assert "line 3: value 'free'" in chain.run_command("offers", "import", bad_path, exit_code=1)
+    assert "'pear' is unknown" in chain.run_command("offers", "retire", "apple", "pear", exit_code=1)
+    assert get_offers(chain) == before
+
+    assert "1 added, 1 updated, 1 retired" in chain.run_command("offers", "import", path, "--retire-missing")
+    assert "0 added, 0 updated, 0 retired, 2 unchanged" in chain.run_command("offers", "import", path)
+    assert [(offer.name, offer.value, offer.is_paused) for offer in get_offers(chain).values()] == [
+        ("Apple", 2.5, True),
+        ("Thé", 1, False),
+    ]
+
+
+def test_offer_changes_reach_a_running_store(chain):
+    def wait_for_selection(offer_id, expected):
+        wait_for_sync(store, lambda _: store.select_offer([offer_id]).offer_id == expected)
+
+    with chain.open_store("001") as store:
+        output = chain.run_command("offers", "add", "tea", "--name", "Tea", "--value", "1.250", "--end", "2999-12-31")
+        assert "1 added" in output
+        wait_for_selection("tea", "tea")
+        wait_for_sync(store, lambda _: "2 stores have not received" in chain.run_command("status"))
+        outdated_lines = chain.run_command("stores", "list", "--outdated").splitlines()[1:]
+        assert [line.split()[0] for line in outdated_lines] == ["002", "003"]
+        for action, expected in [("pause", None), ("resume", "tea"), ("retire", None)]:
+            chain.run_command("offers", action, "tea")
+            wait_for_selection("tea", expected)
+    chain.run_command("offers", "revalue", "bread", "3.10")
+    assert get_offers(chain)["bread"].value == 3.1
+    assert "must be above 0" in chain.run_command("offers", "revalue", "bread", "0", exit_code=1)
+    assert "exists" in chain.run_command("offers", "add", "bread", "--name", "B", "--value", "1", exit_code=1)
+    assert "3.1" in chain.run_command("offers", "list")
+
+
+def test_store_import_writes_ready_files_and_completes_after_an_interruption(chain):
+    path = chain.write_file("stores.csv", "store_id,segment\n001,rural\n002,city\n../x,airport\n")
+    output = chain.run_command("stores", "import", path, "--dry-run")
+    assert "city -> rural" in output
+    assert "1 added, 1 moved, 1 unchanged, 1 not in the file" in output
+    assert len(chain.admin.get_stores()) == 3
+    assert not chain.get_store_path("../x").exists()
+
+    # A file at the path of the store's directory interrupts the command after the cluster has enrolled the store.
+    chain.get_store_path("../x").parent.touch()
+    chain.run_command("stores", "import", path, exit_code=1)
+    enrolled = chain.admin.get_store("../x")
+    chain.get_store_path("../x").parent.unlink()
+    assert "0 added, 0 moved, 3 unchanged" in chain.run_command("stores", "import", path)
+    assert chain.admin.get_store("../x") == enrolled
+    assert stat.S_IMODE(chain.get_store_path("../x").stat().st_mode) == 0o600
+    with chain.open_store("../x") as store:
+        assert store.select_offer().offer_id is not None
+        upload_increments(store)
+
+    respelled_path = chain.write_file("respelled.csv", "store_id,segment\n1,city\n")
+    assert "leading zeros" in chain.run_command("stores", "import", respelled_path, exit_code=1)
+
+
+def test_store_files_can_be_written_again_only_from_recorded_tokens(chain):
+    shutil.rmtree(chain.directory / "stores")
+    assert "Wrote 3" in chain.run_command("stores", "write-configs")
+    assert load_toml(chain.get_store_path("002"), StoreConfig) == chain.deployment.store_configs["002"]
+    (chain.directory / "tokens.sqlite").unlink()
+    assert "lacks the tokens of 1 stores" in chain.run_command("stores", "write-configs", "002", exit_code=1)
+
+
+def test_rotation_and_revocation_keep_the_ledger(chain):
+    with chain.open_store("001") as store:
+        upload_increments(store)
+        chain.run_command("stores", "rotate-token", "001")
+        wait_for_refusal(store)
+    with chain.open_store("001") as store:
+        upload_increments(store)
+        chain.run_command("stores", "revoke-token", "001")
+        wait_for_refusal(store)
+    chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n001,rural\n"))
+    record = chain.admin.get_store("001")
+    assert record.token_hash is None
+    assert record.merged_count >= 2
+    assert "'404' is unknown" in chain.run_command("stores", "rotate-token", "404", exit_code=1)
+
+
+def test_excluded_store_leaves_the_estimates_and_stays_in_the_totals(chain):
+    def get_apple():
+        rows = json.loads(chain.run_command("offers", "rank", "--segment", "city", "--format", "json"))
+        return next(row for row in rows if row["offer_id"] == "apple")
+
+    with chain.open_store("001") as store:
+        upload_increments(store)
+    wait_until(lambda: get_apple()["rank"] == 1)
+    assert "% to " in chain.run_command("offers", "rank")
+    chain.run_command("stores", "exclude", "001")
+    wait_until(lambda: get_apple()["rate"] is None)
+    assert get_apple()["increment_count"] == chain.admin.get_totals().merged_count > 0
+    rows = csv.DictReader(io.StringIO(chain.run_command("stores", "list", "--format", "csv")))
+    assert [row["is_excluded"] for row in rows] == ["True", "False", "False"]
+    chain.run_command("stores", "include", "001")
+    wait_until(lambda: get_apple()["rank"] == 1)
+
+
+def test_admin_token_rotation_completes_after_an_interruption(chain):
+    old_client, config_path = chain.admin, chain.deployment.admin_config_path
+    old_content = config_path.read_bytes()
+    chain.run_command("token", "rotate")
+    with pytest.raises(RefusedError, match="unauthenticated"):
+        old_client.get_status()
+    # The files as a crash leaves them between the cluster's answer and the rename.
+    config_path.rename(config_path.with_name("admin.toml.pending"))
+    config_path.write_bytes(old_content)
+    assert "unauthenticated" in chain.run_command("status", exit_code=1)
+    chain.run_command("token", "rotate")
+    assert AdminClient.open(config_path).get_status().stores.enrolled_count == 3
+    assert chain.run_command("token", "admin").strip() == chain.admin.config.token != old_client.config.token
