@@ -28,6 +28,7 @@ class BudgetSummary(msgspec.Struct, frozen=True):
     median_limit: int
     mean_left_fraction: float
     period_end_s: float | None
+    period_start_s: float = 0.0
 
 
 class EstimationJob(msgspec.Struct, frozen=True):
@@ -88,4 +89,5 @@ def _summarize_budget(state: CoordinatorState) -> BudgetSummary:
         for ledger in map(state.build_ledger, accounts)
     ]
     period_end_s = state.get_period_end_ms(median.renewal_ms) / 1000 if median.renewal_ms else None
-    return BudgetSummary(median.period_limit, statistics.fmean(left_fractions), period_end_s)
+    period_start_s = period_end_s - median.renewal_ms / 1000 if period_end_s else 0.0
+    return BudgetSummary(median.period_limit, statistics.fmean(left_fractions), period_end_s, period_start_s)

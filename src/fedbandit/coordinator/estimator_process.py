@@ -40,6 +40,7 @@ class JobRunner:
             budget_limit=job.budget.median_limit,
             budget_left_fraction=job.budget.mean_left_fraction,
             budget_end_s=job.budget.period_end_s,
+            budget_start_s=job.budget.period_start_s,
         )
         estimate = estimate_models(create_evidence_table(time_s=rows["time_ms"] / 1000, **columns), chain, self._fit)
         self._fit = estimate.fit

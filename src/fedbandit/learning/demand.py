@@ -20,7 +20,8 @@ from fedbandit.privacy.budget import compute_noise_variance
 DEFAULT_HORIZON_S = 28 * DAY_S
 INCREMENT_BUDGET_SHARE = 1.0
 MAX_INCREMENT_COST = 10**8
-BUDGET_RESERVE = 0.5
+PACE_EXPONENT = 3.0
+PACE_PRICE_EXPONENT = 1.0
 ROUND_BUDGET_SHARE = 0.4
 
 VALUE_SCALE = 1.0
@@ -28,20 +29,30 @@ DRIFT_VALUE_SCALE = 1.0
 LOCAL_HORIZON = 15.0
 TAIL_WIDTH = 1.2
 TAIL_SHRINKAGE = 0.7
-OPTIMISM_SD = 1.0
+OPTIMISM_SD = 0.6
 MIN_GAP = 0.1
 MAX_PRECISION_GROWTH = 6.0
-KEEP_FACTOR = 2.0
+KEEP_FACTOR = 1.4
+MIN_RELEVANT_VARIANCE = 0.01
+SPREAD_ERROR_SCALE = 0.8
+SPREAD_ROW_SHARE = 0.3
+SPREAD_LOSS = 0.002
+CONTENDER_DENSITY = 0.1
+SETTLED_VARIANCE = 0.01
+JUMP_LOSS = 0.2
+CHECK_SCALE = 3.0
+CHECK_ROWS = 1.0
 
-RUN_SCALE = 1.0
-TRIGGER_STORE_COUNT = 1200.0
-SPEED = 1.0
+RUN_SCALE = 1.3
+TRIGGER_STORE_COUNT = 800.0
+SPEED = 1.5
 MAX_OVERSHOOT = 8.0
 MIN_WASTE_GAP = 0.02
 DEADLINE_PER_AGE = 0.2
-CALM_SHARE = 0.1
+CALM_SHARE = 0.2
 SETTLED_OFFER_COUNT = 3.0
 PENDING_SCALE = 1.0
+PENDING_STORE_COUNT = 30.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,6 +81,7 @@ class _Standing:
         gap: The regret of serving the offer, as a fraction of `best_revenue`.
         density: The density, in log revenue, of the stores at which the offer ties with its best alternative.
         design_rate: The optimistic rate at which runs are sized: evidence matters only if the offer is that good.
+        contender_rate: The rate at which the offer would equal the best.
         chain_variance: As in `Fit`, for the upper tail. It has shape (offer, 1).
     """
 
@@ -77,6 +89,8 @@ class _Standing:
     gap: FloatArray
     density: FloatArray
     design_rate: FloatArray
+    contender_rate: FloatArray
+    store_variance: FloatArray
     chain_variance: FloatArray
     own_variance: FloatArray
 
@@ -88,7 +102,6 @@ class _Need:
     precision: FloatArray
     is_useful: NDArray[np.bool_]
     relative_loss: FloatArray
-    target_ratio: FloatArray
 
 
 def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], FloatArray]:
@@ -98,24 +111,27 @@ def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], Float
     start_s = np.maximum(offers.start_s, chain.now_s)
     remaining_s = np.minimum(offers.end_s, _get_horizon_s(chain)) - start_s - offers.outcome_window_s
     is_open = ~offers.is_paused & (start_s <= chain.now_s + situation.download_interval_s) & (remaining_s > 0)
-    columns, pending_variance = np.zeros((4, len(is_open), len(store_count))), np.zeros(len(is_open))
+    columns, pending_variance = np.zeros((4, *fit.cell_variance.shape)), np.zeros_like(fit.cell_variance)
     start_probability = np.zeros(len(store_count))
     if is_open.any() and len(store_count):
         standing = _rank_offers(fit, offers.value, is_open)
         row_spread = fit.spread.store_variance + fit.spread.level_variance / SETTLED_OFFER_COUNT
         noise_variance = compute_noise_variance(cost)
-        yield_rate = standing.design_rate * situation.eligibility[is_open, None]
+        eligibility = situation.eligibility[is_open, None]
 
         def get_row_precision(redemptions: FloatArray | float) -> FloatArray:
             return np.asarray(1 / ((noise_variance / redemptions + 1) / redemptions + row_spread))
 
         # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
         full_redemptions = RUN_SCALE * float(np.sqrt(noise_variance / row_spread))
-        run_length = full_redemptions / yield_rate
-        price = (standing.gap + MIN_GAP) * standing.best_revenue * run_length / get_row_precision(full_redemptions)
+        run_length = full_redemptions / standing.design_rate / eligibility
+        pace = _get_budget_pace(chain)
+        decision_cost = (standing.gap + MIN_GAP) * standing.best_revenue / pace**PACE_PRICE_EXPONENT
+        price = decision_cost * run_length / get_row_precision(full_redemptions)
         need = _compute_need(fit, situation, standing, price, remaining_s[is_open, None])
 
-        affordable = store_count * _get_spendable_fraction(chain) * chain.budget_limit / cost + 1e-12
+        spendable = ROUND_BUDGET_SHARE * chain.budget_left_fraction * pace**PACE_EXPONENT * chain.budget_limit
+        affordable = store_count * spendable / cost + 1e-12
         trigger_precision = np.maximum(
             TRIGGER_STORE_COUNT / store_count.sum() / standing.chain_variance, need.precision.sum(axis=0) / affordable
         )
@@ -123,21 +139,69 @@ def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], Float
         trigger_redemptions = np.minimum(
             np.sqrt(noise_variance * trigger_precision / (1 - spread_share)), full_redemptions
         )
-        trigger_count = trigger_redemptions / yield_rate
+        trigger_count = trigger_redemptions / standing.design_rate / eligibility
         row_count = need.precision / get_row_precision(trigger_redemptions)
+
+        spread_error = fit.spread.store_variance_error / (fit.spread.store_variance + MIN_RELEVANT_VARIANCE)
+        spread_ratio = (spread_error / SPREAD_ERROR_SCALE) ** 2 * np.sqrt(store_count.sum())
+        contender_share = standing.density * store_count / (standing.density * store_count).sum()
+        is_contender = standing.density > CONTENDER_DENSITY * standing.density.max(axis=0)
+        spread_growth = np.clip(spread_ratio - 1, 0, 1) * np.exp(
+            -(contender_share * standing.chain_variance).sum() / SETTLED_VARIANCE
+        )
+        row_count = row_count + SPREAD_ROW_SHARE * spread_growth * affordable.sum() * contender_share * is_contender
+        is_useful = need.is_useful | is_contender & (KEEP_FACTOR * spread_ratio > 1)
+
+        check_length = CHECK_SCALE * np.sqrt(noise_variance) / standing.contender_rate / eligibility
+        alarm = _compute_alarm(fit, situation, standing, is_open, decision_cost * check_length, remaining_s[is_open])
+        is_check = (alarm > -1) & ~is_useful
+        row_count = np.maximum(row_count, CHECK_ROWS * np.clip(alarm, 0, 6) * store_count / store_count.sum())
+        run_length, trigger_count = np.where(is_check, check_length, [run_length, trigger_count])
+        relative_loss = (
+            need.relative_loss
+            + SPREAD_LOSS * spread_growth
+            + JUMP_LOSS * np.minimum(fit.jump_odds[is_open], 1) @ (alarm > 0)
+        )
+
         delay_s = situation.download_interval_s + offers.outcome_window_s[is_open].mean()
         inclusion, start_probability, supply = _size_plans(
-            situation, need, standing.gap, row_count, trigger_count, affordable, delay_s
+            situation, relative_loss, standing.gap, row_count, trigger_count, affordable, delay_s
         )
         age_s = chain.now_s - np.minimum(offers.start_s[is_open, None], chain.now_s) + situation.download_interval_s
         deadline_s = DEADLINE_PER_AGE * age_s / (standing.gap**2 + 1e-6)
-        columns[:, is_open] = np.array([inclusion, run_length, trigger_count, deadline_s]) * need.is_useful
-        growth = supply * np.maximum(need.target_ratio - 1, 0)
-        pending_variance[is_open] = PENDING_SCALE * fit.chain_variance[is_open] * growth / (1 + growth)
+        columns[:, is_open] = np.array([inclusion, run_length, trigger_count, deadline_s]) * (is_useful | is_check)
+        # What is not worth measuring for the whole chain is not worth exploring for one store either.
+        pending_share = PENDING_SCALE * supply * store_count / (store_count + PENDING_STORE_COUNT)
+        own_variance = fit.cell_variance[is_open] - np.minimum(
+            fit.chain_variance[is_open, None], fit.cell_variance[is_open]
+        )
+        chain_share = PENDING_SCALE * supply * store_count.sum() / (store_count.sum() + PENDING_STORE_COUNT)
+        pending_variance[is_open] = pending_share * own_variance + chain_share * (
+            fit.cell_variance[is_open] - own_variance
+        )
     demands = [
         Demand(float(start_probability[index]), cost, *columns[:, :, index]) for index in range(len(store_count))
     ]
     return demands, pending_variance
+
+
+def _compute_alarm(
+    fit: Fit,
+    situation: Situation,
+    standing: _Standing,
+    is_open: NDArray[np.bool_],
+    check_cost: FloatArray,
+    remaining_s: FloatArray,
+) -> FloatArray:
+    """Return the log of each offer's jump odds over the odds at which a check pays, with shape (offer, 1).
+
+    Checks every T seconds cost check_cost / T, and leave jumps unnoticed for T / 2 on average.
+    """
+    loss_per_s = JUMP_LOSS * situation.checkouts_per_s * situation.store_count @ standing.best_revenue
+    cost = check_cost.mean(axis=1)
+    threshold = np.sqrt(2 * cost * fit.jumps_per_day / DAY_S / loss_per_s) + cost / (loss_per_s * remaining_s)
+    alarm: FloatArray = np.log(fit.jump_odds[is_open] / threshold + 1e-12)[:, None]
+    return alarm
 
 
 def _rank_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> _Standing:
@@ -148,7 +212,8 @@ def _rank_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> _St
     # Noise is additive, so the data rule out a high rate more firmly than the log-scale variance at a low rate says.
     measured_share = np.maximum(1 - cell_variance / fit.components.offer_variance, 0)
     shrinkage = np.exp(-TAIL_SHRINKAGE * measured_share * np.minimum(log_gap, 2))
-    sd = np.sqrt(fit.spread.store_variance + cell_variance * shrinkage)
+    store_variance = fit.factors.total_variance[is_open, None]
+    sd = np.sqrt(store_variance + cell_variance * shrinkage)
     # The threshold is the log revenue that one offer exceeds on average in a store.
     low, high = (log_revenue - 4 * sd).max(axis=0), (log_revenue + 4 * sd).max(axis=0)
     for _ in range(10):
@@ -163,6 +228,8 @@ def _rank_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> _St
         design_rate=np.minimum(
             np.exp(log_rate + np.clip(low - log_revenue, 0, OPTIMISM_SD * np.sqrt(cell_variance))), 1
         ),
+        contender_rate=np.minimum(np.exp(log_rate + log_gap), 1),
+        store_variance=store_variance,
         chain_variance=fit.chain_variance[is_open, None] * shrinkage.mean(axis=1, keepdims=True),
         own_variance=fit.own_variance[is_open],
     )
@@ -174,8 +241,7 @@ def _compute_need(
     """Set one target for an offer's chain-wide error, which any segment's rows reduce, and one for each segment."""
     chain_variance, own_variance = standing.chain_variance, standing.own_variance
     # An error matters until the store's own data overrule it, the offer ends, or drift supersedes it.
-    contender_rate = np.minimum(standing.design_rate / np.maximum(1 - standing.gap, 0.2), 1)
-    local_horizon = LOCAL_HORIZON / contender_rate / (fit.spread.store_variance + chain_variance + own_variance)
+    local_horizon = LOCAL_HORIZON / standing.contender_rate / (standing.store_variance + chain_variance + own_variance)
     horizon = 1 / (1 / local_horizon + 1 / (situation.checkouts_per_s * remaining_s))
     stake_per_checkout = VALUE_SCALE * situation.store_count * standing.best_revenue * standing.density / 2
     share = situation.store_count / price**2
@@ -196,13 +262,12 @@ def _compute_need(
         precision=np.maximum(share * chain_growth / chain_variance, own_growth / own_variance),
         is_useful=KEEP_FACTOR * np.maximum(chain_ratio, own_ratio) > 1,
         relative_loss=(standing.density * removed).sum(axis=0) / 2,
-        target_ratio=chain_ratio[:, 0],
     )
 
 
 def _size_plans(
     situation: Situation,
-    need: _Need,
+    relative_loss: FloatArray,
     gap: FloatArray,
     row_count: FloatArray,
     trigger_count: FloatArray,
@@ -217,11 +282,11 @@ def _size_plans(
     total_row_count = row_count.sum(axis=0) + 1e-12
     mix = row_count / total_row_count
     delay = situation.checkouts_per_s * delay_s + 1
-    loss_ratio = need.relative_loss / ((mix * gap).sum(axis=0) + MIN_WASTE_GAP)
+    loss_ratio = relative_loss / ((mix * gap).sum(axis=0) + MIN_WASTE_GAP)
 
     def get_shared_fraction(increment_count: FloatArray, plan_length: FloatArray) -> FloatArray:
         load = increment_count * plan_length / situation.store_count / (plan_length + delay)
-        return np.minimum(SPEED * np.sqrt(loss_ratio * load), MAX_OVERSHOOT * load)
+        return np.asarray(np.minimum(SPEED * np.sqrt(loss_ratio * load), MAX_OVERSHOOT * load))
 
     # One offer per plan answers soonest. Several cancel the store level and share one budget charge.
     urgency = get_shared_fraction(total_row_count, (mix * trigger_count).sum(axis=0))
@@ -232,7 +297,11 @@ def _size_plans(
     # Busy stores spend their budget first, so the traffic that can take part falls faster than the budget.
     fraction = get_shared_fraction(increment_count, plan_length) / max(situation.chain.budget_left_fraction, 0.1) ** 1.5
     start_probability = np.minimum(fraction / (plan_length + 1) / np.maximum(1 - fraction, 0.02), 1)
-    return inclusion, start_probability, min(1.0, float((increment_count * inclusion).sum() / total_row_count.sum()))
+    return (
+        inclusion,
+        start_probability,
+        min(1.0, float(MAX_PLAN_OFFER_COUNT * affordable.sum() / total_row_count.sum())),
+    )
 
 
 def _get_horizon_s(chain: ChainDescription) -> float:
@@ -243,9 +312,9 @@ def _get_horizon_s(chain: ChainDescription) -> float:
     return chain.now_s + max(DEFAULT_HORIZON_S, chain.now_s - start_s if start_s else 0)
 
 
-def _get_spendable_fraction(chain: ChainDescription) -> float:
-    """Return the part of the budget that one round may use. A reserve falls linearly until the period ends."""
+def _get_budget_pace(chain: ChainDescription) -> float:
+    """Return the budget left over the time left in its period, at most 1. Below 1, evidence gets dearer."""
     end_s = min(_get_horizon_s(chain), chain.budget_end_s or np.inf)
-    start_s = chain.catalogue.campaign_start_s
-    reserve = BUDGET_RESERVE * min((end_s - chain.now_s) / max(end_s - start_s, 1), 1)
-    return ROUND_BUDGET_SHARE * max(chain.budget_left_fraction - reserve, 0.002 * chain.budget_left_fraction)
+    start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s)
+    time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
+    return float(np.clip(chain.budget_left_fraction / time_left_fraction, 0.01, 1))

@@ -60,7 +60,7 @@ def _list_offers(chain: ChainDescription) -> OfferColumns:
 
 
 def _build_priors(fit: Fit, pending_variance: FloatArray) -> list[Prior]:
-    components, spread = fit.components, fit.spread
+    components, spread, factors = fit.components, fit.spread, fit.factors
     log_rate = np.vstack([fit.compute_log_rates()[:, :, -1], components.intercept + fit.segment_level])
     new_offer_variance = np.full_like(fit.segment_level, components.offer_variance + components.segment_variance)
     variance = np.vstack([fit.cell_variance, new_offer_variance])
@@ -69,14 +69,16 @@ def _build_priors(fit: Fit, pending_variance: FloatArray) -> list[Prior]:
             time_s=fit.knot_s[-1],
             mean_rate=np.exp(segment_log_rate),
             mean_variance=segment_variance,
-            store_variance=np.full(len(log_rate), np.log1p(spread.store_variance)),
+            store_variance=np.append(factors.own_variance, np.log1p(spread.store_variance)),
             drift_variance_per_day=np.full(len(log_rate), components.drift_variance_per_day),
-            loadings=np.zeros((0, len(log_rate))),
+            loadings=np.pad(factors.loadings, ((0, 0), (0, 1))),
             level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
             store_drift_variance_per_day=STORE_DRIFT_SHARE * components.drift_variance_per_day,
-            pending_variance=np.append(pending_variance, 0),
+            pending_variance=np.append(segment_pending, 0),
         )
-        for segment_log_rate, segment_variance in zip(log_rate.T, variance.T, strict=True)
+        for segment_log_rate, segment_variance, segment_pending in zip(
+            log_rate.T, variance.T, pending_variance.T, strict=True
+        )
     ]
 
 

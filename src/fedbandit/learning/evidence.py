@@ -56,6 +56,7 @@ class ChainDescription:
         budget_limit: A typical store's budget for one period, in nanorho.
         budget_left_fraction: The unspent part of the current period's budget, averaged over the stores.
         budget_end_s: The end of the current budget period, or None if the budget does not renew.
+        budget_start_s: The start of that period.
     """
 
     now_s: float
@@ -64,3 +65,4 @@ class ChainDescription:
     budget_limit: int
     budget_left_fraction: float = 1.0
     budget_end_s: float | None = None
+    budget_start_s: float = 0.0

@@ -9,9 +9,10 @@ from fedbandit.learning.prior import DEFAULT_STORE_VARIANCE, FloatArray
 
 PRIOR_LEVEL_VARIANCE = 0.05
 PRIOR_STANDARD_ERROR = 0.025
+PRIOR_STORE_SHARE = 0.45
 MIN_VARIANCE = 5e-4
 MAX_VARIANCE = 3.0
-STORE_VARIANCE_MARGIN = 0.5
+STORE_VARIANCE_MARGIN = 0.2
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,6 +21,7 @@ class Spread:
 
     store_variance: float = DEFAULT_STORE_VARIANCE
     level_variance: float = PRIOR_LEVEL_VARIANCE
+    store_variance_error: float = PRIOR_STANDARD_ERROR
 
     @property
     def total_variance(self) -> float:
@@ -64,10 +66,16 @@ def estimate_spread(
     # The n contrasts of a store have n - 1 degrees of freedom.
     contrast_weight = trust[paired] / multiple / (contrast_noise + multiple * previous.store_variance) ** 2
     store_variance, standard_error = _pool_moments(
-        float(contrast_weight @ (contrast**2 - contrast_noise)), float(contrast_weight @ multiple), total / 2
+        float(contrast_weight @ (contrast**2 - contrast_noise)),
+        float(contrast_weight @ multiple),
+        PRIOR_STORE_SHARE * total,
     )
     store_variance = min(store_variance, total)
-    return Spread(store_variance + STORE_VARIANCE_MARGIN * standard_error, max(total - store_variance, 0.1 * total))
+    return Spread(
+        store_variance + STORE_VARIANCE_MARGIN * standard_error,
+        max(total - store_variance, 0.1 * total),
+        standard_error,
+    )
 
 
 def _pool_moments(weighted_excess: float, weight: float, prior_variance: float) -> tuple[float, float]:

@@ -6,6 +6,7 @@ from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable, create_evidence_table
 from fedbandit.learning.fit import Fit
 from fedbandit.learning.model import SegmentModel, decode_model
+from fedbandit.learning.prior import DAY_S
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.simulation.engine import Campaign, Settings
 
@@ -30,6 +31,7 @@ class CoordinatorModel:
         self._catalogue = Catalogue(tuple(offers), 0.0, campaign.duration_s)
         self._segment_store_counts = np.bincount(campaign.segment).tolist()
         self._budget_limit = budget_limit
+        self._period_s = (settings.renew_every_days or np.inf) * DAY_S
         self._table = create_evidence_table()
         self.fit: Fit | None = None
         self.models: list[SegmentModel] = []
@@ -44,14 +46,16 @@ class CoordinatorModel:
         if len(rows):
             self._table = np.concatenate([self._table, rows])[-MAX_ROW_COUNT:]
 
-    def update_models(self, now_s: float, budget_left_fraction: float, budget_end_s: float) -> None:
+    def update_models(self, now_s: float, budget_left_fraction: float) -> None:
+        period_start_s = now_s - now_s % self._period_s
         chain = ChainDescription(
             now_s,
             self._catalogue,
             self._segment_store_counts,
             self._budget_limit,
             budget_left_fraction,
-            budget_end_s if np.isfinite(budget_end_s) else None,
+            period_start_s + self._period_s,
+            period_start_s,
         )
         estimate = estimate_models(self._table, chain, self.fit)
         self.fit, self.models = estimate.fit, [decode_model(model) for model in estimate.models]
