@@ -22,9 +22,6 @@ logger = logging.getLogger(__name__)
 ROUND_INTERVAL_S = 0.01
 """The least time between two rounds. A round costs about the same CPU time whatever its size."""
 QUORUM_TIMEOUT_S = 5.0
-FIRST_ATTEMPT_TIMEOUT_S = 0.2
-"""A proposal that was forwarded to a dead leader hangs, so it is proposed again after this long."""
-ATTEMPT_TIMEOUT_GROWTH = 1.3
 RETRY_DELAY_S = 0.02
 FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
 ENTRY_OVERHEAD_BYTES = 500
@@ -164,18 +161,12 @@ class GroupCommit(Generic[MachineT]):
 
     async def _reach_position(self, get_position: Callable[[], Awaitable[int]]) -> None:
         """Call `get_position` until it succeeds, and apply the log up to its result, or raise `TimeoutError`."""
-        attempt_timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         async with asyncio.timeout(QUORUM_TIMEOUT_S):
             while True:
                 try:
-                    async with asyncio.timeout(attempt_timeout_s):
-                        position = await get_position()
-                    break
-                except TimeoutError:
-                    attempt_timeout_s *= ATTEMPT_TIMEOUT_GROWTH
+                    return await self._wait_for_position(await get_position())
                 except LogUnavailableError:
                     await asyncio.sleep(RETRY_DELAY_S)
-            await self._wait_for_position(position)
 
     async def _wait_for_position(self, position: int) -> None:
         while self.replicated.position < position:

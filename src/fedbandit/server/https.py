@@ -1,8 +1,10 @@
 """The HTTPS listener of one worker process. Workers share a port through SO_REUSEPORT."""
 
+import os
 import resource
 import socket
 import ssl
+import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
@@ -18,6 +20,7 @@ from fedbandit.protocol.errors import ConfigurationError
 BACKLOG = 4_096
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
+MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
 
 
 class Listener(msgspec.Struct, frozen=True):
@@ -44,6 +47,8 @@ async def serve_https(application: Callable[[Any, Any], Awaitable[None]], listen
     """Serve an RSGI application on the running event loop, until cancelled."""
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    # With threads running, each growth of the descriptor table stalls the process for an RCU grace period.
+    os.close(os.dup2(sys.stderr.fileno(), min(file_limit, MAX_PREALLOCATED_DESCRIPTOR_COUNT) - 1))
     await Server(
         application,
         address=listener.address,
