@@ -5,6 +5,7 @@ Invariant: only `initialize_data_directory` creates a genesis, so no loss of dat
 
 import fcntl
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,7 +13,8 @@ from pathlib import Path
 
 import msgspec
 
-from fedbandit.replication.files import sync_directory, write_atomically
+from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
+from fedbandit.replication.files import remove_durably, sync_directory, write_atomically
 from fedbandit.replication.log import StorageError
 
 FORMAT_VERSION = 1
@@ -33,11 +35,12 @@ class BootstrapMarker(msgspec.Struct, frozen=True, kw_only=True):
 class DataDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
-        self.identity_path = self.path / "identity.json"
-        self.marker_path = self.path / "bootstrap.json"
-        self.genesis_path = self.path / "genesis.snapshot"
+        self._identity_path = self.path / "identity"
+        self._marker_path = self.path / "bootstrap"
+        self._genesis_path = self.path / "genesis"
         self.sqlite_directory = self.path / "sqlite"
         self.etcd_directory = self.path / "etcd"
+        self.socket_directory = self.path / "etcd-socket"
 
     @contextmanager
     def lock(self) -> Iterator[None]:
@@ -55,13 +58,13 @@ class DataDirectory:
 
     def read_identity(self, cluster_id: str) -> Identity | None:
         """Return None if the file is missing or damaged. Raise if it is of another cluster or format version."""
-        try:
-            identity = msgspec.json.decode(self.identity_path.read_bytes(), type=Identity)
-        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        content = _read_verified(self._identity_path)
+        if content is None:
             return None
+        identity = msgspec.json.decode(content, type=Identity)
         if identity.format_version != FORMAT_VERSION:
             raise StorageError(
-                f"{self.identity_path} has format_version {identity.format_version}; expected {FORMAT_VERSION}"
+                f"{self._identity_path} has format_version {identity.format_version}; expected {FORMAT_VERSION}"
             )
         if identity.cluster_id != cluster_id:
             raise StorageError(
@@ -70,20 +73,37 @@ class DataDirectory:
         return identity
 
     def write_identity(self, identity: Identity) -> None:
-        write_atomically(self.identity_path, msgspec.json.encode(identity))
+        write_atomically(self._identity_path, add_checksum(msgspec.json.encode(identity)))
 
     def read_marker(self) -> BootstrapMarker | None:
-        try:
-            return msgspec.json.decode(self.marker_path.read_bytes(), type=BootstrapMarker)
-        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-            return None
+        content = _read_verified(self._marker_path)
+        return None if content is None else msgspec.json.decode(content, type=BootstrapMarker)
 
-    def write_marker(self, marker: BootstrapMarker) -> None:
-        write_atomically(self.marker_path, msgspec.json.encode(marker))
+    def remove_marker(self) -> None:
+        remove_durably(self._marker_path)
+
+    def read_genesis(self) -> bytes | None:
+        return _read_verified(self._genesis_path)
+
+    def write_genesis(self, state: bytes, marker: BootstrapMarker) -> None:
+        write_atomically(self._genesis_path, add_checksum(state))
+        write_atomically(self._marker_path, add_checksum(msgspec.json.encode(marker)))
+
+    def remove_genesis(self) -> None:
+        remove_durably(self._genesis_path)
+
+    def remove_etcd_data(self) -> None:
+        """Rename first, so that a crash cannot leave a partial log that looks usable."""
+        discarded_directory = self.path / "etcd.discarded"
+        shutil.rmtree(discarded_directory, ignore_errors=True)
+        if self.etcd_directory.exists():
+            self.etcd_directory.rename(discarded_directory)
+            sync_directory(self.path)
+            shutil.rmtree(discarded_directory)
 
     def list_log_paths(self) -> list[Path]:
-        paths = (self.marker_path, self.genesis_path, self.etcd_directory, self.sqlite_directory, self.identity_path)
-        return [path for path in paths if path.exists()]
+        log_paths = (self._marker_path, self._genesis_path, self.etcd_directory, self.sqlite_directory)
+        return [path for path in (*log_paths, self._identity_path) if path.exists()]
 
     def archive_log(self) -> None:
         """Move the log into a new `superseded-*` directory, which only an operator deletes."""
@@ -93,3 +113,10 @@ class DataDirectory:
                 path.rename(archive_directory / path.name)
             sync_directory(archive_directory)
             sync_directory(self.path)
+
+
+def _read_verified(path: Path) -> bytes | None:
+    try:
+        return verify_checksum(path.read_bytes(), str(path))
+    except (FileNotFoundError, DamagedDataError):
+        return None

@@ -1,14 +1,15 @@
 """Create, open and recover a replica's log."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-from fedbandit.replication.configuration import ReplicationConfiguration
+from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
-from fedbandit.replication.files import write_atomically
-from fedbandit.replication.log import Log, StorageError
+from fedbandit.replication.etcd.offline import read_stopped_member
+from fedbandit.replication.log import Entry, Log, Snapshot, StorageError, read_until
 from fedbandit.replication.sqlite_log import create_database, open_sqlite_log
+from fedbandit.replication.supervisor.runner import open_supervised_log
 
 
 def initialize_data_directory(
@@ -31,19 +32,46 @@ def initialize_data_directory(
         if configuration.is_embedded:
             create_database(directory.sqlite_directory, genesis_state)
         else:
-            write_atomically(directory.genesis_path, genesis_state)
-            directory.write_marker(BootstrapMarker(is_forced=force))
+            directory.write_genesis(genesis_state, BootstrapMarker(is_forced=force))
         directory.write_identity(Identity(cluster_id=configuration.cluster_id, epoch=epoch))
 
 
 @asynccontextmanager
-async def open_log(configuration: ReplicationConfiguration) -> AsyncIterator[Log]:
-    """Lock the data directory and yield its log. A replicated log is unavailable until its member has joined."""
+async def open_log(
+    configuration: ReplicationConfiguration, load_members: Callable[[], tuple[Member, ...]] | None = None
+) -> AsyncIterator[Log]:
+    """Lock the data directory and yield its log. A replicated log is unavailable until its member has joined.
+
+    `load_members` is polled for changes to `configuration.members`, so that a replica can move to a new host, or the
+    cluster can grow, without a restart of the others. It may raise FedbanditError or OSError.
+    """
     directory = DataDirectory(Path(configuration.data_directory))
     with directory.lock():
-        if directory.read_identity(configuration.cluster_id) is None:
-            raise StorageError(
-                f"data_directory {directory.path} is empty or damaged; initialize a new cluster or restore a backup"
-            )
+        if configuration.is_embedded:
+            _require_identity(directory, configuration)
+            async with open_sqlite_log(directory.sqlite_directory) as embedded_log:
+                yield embedded_log
+        else:
+            async with open_supervised_log(configuration, directory, load_members) as replicated_log:
+                yield replicated_log
+
+
+async def read_log_offline(configuration: ReplicationConfiguration) -> list[Snapshot | Entry]:
+    """Return a stopped replica's newest snapshot and every later entry on its disk, without changing that disk.
+
+    Entries whose commit this replica has not seen are included, since another may have acknowledged them.
+    """
+    directory = DataDirectory(Path(configuration.data_directory))
+    with directory.lock():
+        _require_identity(directory, configuration)
+        if not directory.sqlite_directory.exists():
+            return await read_stopped_member(configuration, directory)
         async with open_sqlite_log(directory.sqlite_directory) as log:
-            yield log
+            return await read_until(log.follow(), await log.read_commit_position())
+
+
+def _require_identity(directory: DataDirectory, configuration: ReplicationConfiguration) -> None:
+    if directory.read_identity(configuration.cluster_id) is None:
+        raise StorageError(
+            f"data_directory {directory.path} is empty or damaged; initialize a new cluster or restore a backup"
+        )

@@ -69,3 +69,15 @@ class Log(Protocol):
 def validate_record(record: bytes) -> None:
     if len(record) > MAX_RECORD_BYTES:
         raise ValueError(f"record has {len(record)} bytes; MAX_RECORD_BYTES is {MAX_RECORD_BYTES}")
+
+
+async def read_until(items: AsyncIterator[Snapshot | Entry], position: int) -> list[Snapshot | Entry]:
+    """Consume `items` up to `position`, and return the last snapshot and the entries after it."""
+    result: list[Snapshot | Entry] = []
+    async for item in items:
+        if isinstance(item, Snapshot):
+            result.clear()
+        result.append(item)
+        if item.position >= position:
+            return result
+    raise LogUnavailableError(f"the log was closed before position {position} was read")

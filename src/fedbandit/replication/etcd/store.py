@@ -1,0 +1,149 @@
+"""How a log is stored in etcd's keys.
+
+Every entry is a new revision of one key, and its position is that revision. The key's version counts the entries, so a
+missing one is detected. A snapshot is a set of chunks that becomes visible when the manifest names it.
+
+Invariant: the history is compacted only up to the position of a committed manifest.
+"""
+
+import asyncio
+import hashlib
+from collections.abc import AsyncGenerator
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
+from fedbandit.replication.etcd.client import EtcdClient
+from fedbandit.replication.log import Entry, LogUnavailableError, Snapshot
+
+# The prefix is the format version.
+ENTRY_KEY = b"1/entry"
+MANIFEST_KEY = b"1/manifest"
+CHUNK_PREFIX = b"1/chunk/"
+BARRIER_PREFIX = b"1/barrier/"
+REMOVAL_KEY = b"1/removal"
+
+# Small enough not to delay the heartbeats and entries behind it.
+CHUNK_BYTES = 256 * 1024
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    position: int
+    entry_count: int
+    chunk_count: int
+    digest: bytes
+
+    def get_chunk_key(self, index: int) -> bytes:
+        return b"%s/%s/%d" % (_get_chunk_prefix(self.position), self.digest[:8].hex().encode(), index)
+
+
+@dataclass(slots=True)
+class Cursor:
+    """The last item that a follower has received."""
+
+    position: int = -1
+    entry_count: int = 0
+
+
+async def append_record(client: EtcdClient, record: bytes) -> int:
+    return int((await client.put(ENTRY_KEY, add_checksum(record))).revision)
+
+
+async def read_commit_position(client: EtcdClient) -> int:
+    last_entry = await client.read(ENTRY_KEY, keys_only=True)
+    return last_entry.mod_revision if last_entry else 0
+
+
+async def has_snapshot(client: EtcdClient) -> bool:
+    return await client.read(MANIFEST_KEY, keys_only=True) is not None
+
+
+async def save_snapshot(client: EtcdClient, snapshot: Snapshot) -> None:
+    previous = await client.read(MANIFEST_KEY)
+    if previous and _decode_manifest(previous).position >= snapshot.position:
+        return
+    offsets = range(0, len(snapshot.state), CHUNK_BYTES)
+    entry_count = await _read_entry_count(client, snapshot.position)
+    manifest = Manifest(snapshot.position, entry_count, len(offsets), await _compute_digest(snapshot.state))
+    for index, offset in enumerate(offsets):
+        await client.put(manifest.get_chunk_key(index), snapshot.state[offset : offset + CHUNK_BYTES])
+    value = add_checksum(msgspec.msgpack.encode(manifest))
+    older_chunks = (CHUNK_PREFIX, _get_chunk_prefix(snapshot.position))
+    if not await client.compare_and_put(MANIFEST_KEY, previous, value, [older_chunks]):
+        await save_snapshot(client, snapshot)  # The other writer may have deleted these chunks.
+    elif snapshot.position > 0:
+        await client.compact(snapshot.position)
+
+
+async def follow(client: EtcdClient, cursor: Cursor) -> AsyncGenerator[Snapshot | Entry]:
+    """Yield the items after `cursor` and advance it, until the member stops or its data proves damaged."""
+    if cursor.position < 0:
+        yield await _load_snapshot(client, cursor)
+    while True:
+        with closing(client.watch(ENTRY_KEY, cursor.position + 1)) as watch:
+            while not (response := await watch.read()).canceled:
+                for event in response.events:
+                    yield _decode_entry(event.kv, response.header.revision, cursor)
+        if not response.compact_revision:
+            raise LogUnavailableError(f"etcd cancelled the watch: {response.cancel_reason}")
+        yield await _load_snapshot(client, cursor)
+
+
+async def write_barrier(client: EtcdClient, name: str) -> int:
+    """Commit a write on behalf of the replica `name`, and return the term in which it was applied."""
+    return int((await client.put(BARRIER_PREFIX + name.encode(), b"")).raft_term)
+
+
+async def read_fingerprint(client: EtcdClient, name: str) -> tuple[int, ...]:
+    """Summarize the database as of the last barrier of `name`. Members that applied the same writes agree on it."""
+    barrier = await client.read(BARRIER_PREFIX + name.encode())
+    if barrier is None:
+        return ()
+    pairs = [await client.read_local(key, barrier.mod_revision) for key in (ENTRY_KEY, MANIFEST_KEY)]
+    return tuple(number for pair in (barrier, *pairs) if pair for number in (pair.mod_revision, pair.version))
+
+
+def _decode_entry(pair: Any, current_revision: int, cursor: Cursor) -> Entry:
+    if pair.version != cursor.entry_count + 1 or not cursor.position < pair.mod_revision <= current_revision:
+        raise DamagedDataError(f"the entry after position {cursor.position} is missing")
+    entry = Entry(pair.mod_revision, verify_checksum(pair.value, "an entry"))
+    cursor.position, cursor.entry_count = entry.position, pair.version
+    return entry
+
+
+async def _load_snapshot(client: EtcdClient, cursor: Cursor) -> Snapshot:
+    pair = await client.read(MANIFEST_KEY)
+    if pair is None:
+        raise DamagedDataError("the snapshot manifest is missing")
+    manifest = _decode_manifest(pair)
+    if manifest.position <= cursor.position:
+        raise DamagedDataError(f"the entries after the snapshot at position {manifest.position} were compacted")
+    chunks = [
+        await client.read_local(manifest.get_chunk_key(index), pair.mod_revision)
+        for index in range(manifest.chunk_count)
+    ]
+    state = b"".join(chunk.value for chunk in chunks if chunk)
+    if await _compute_digest(state) != manifest.digest:
+        raise DamagedDataError(f"the snapshot at position {manifest.position} fails its checksum")
+    cursor.position, cursor.entry_count = manifest.position, manifest.entry_count
+    return Snapshot(manifest.position, state)
+
+
+async def _read_entry_count(client: EtcdClient, position: int) -> int:
+    last_entry = await client.read_local(ENTRY_KEY, position) if position > 0 else None
+    return last_entry.version if last_entry else 0
+
+
+async def _compute_digest(state: bytes) -> bytes:
+    return (await asyncio.to_thread(hashlib.sha256, state)).digest()
+
+
+def _decode_manifest(pair: Any) -> Manifest:
+    return msgspec.msgpack.decode(verify_checksum(pair.value, "the snapshot manifest"), type=Manifest)
+
+
+def _get_chunk_prefix(position: int) -> bytes:
+    return b"%s%020d" % (CHUNK_PREFIX, position)

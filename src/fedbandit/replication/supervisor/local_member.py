@@ -1,0 +1,244 @@
+"""This replica's etcd member: its disk, its process and whether it may serve. It executes, and never plans.
+
+Invariant: the member starts only with the `start_token` under which the permission to start was obtained.
+"""
+
+import asyncio
+import logging
+import secrets
+import shutil
+import socket
+import time
+from collections.abc import Mapping
+
+from fedbandit.replication.checksums import DamagedDataError
+from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
+from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
+from fedbandit.replication.etcd.client import EtcdClient
+from fedbandit.replication.etcd.process import (
+    EtcdProcess,
+    build_member_settings,
+    compute_founder_id,
+    get_cluster_token,
+    get_peer_listen_address,
+)
+from fedbandit.replication.etcd.wal import RaftState, advance_hard_state, list_wal_files, read_raft_state
+from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor.messages import Report
+
+logger = logging.getLogger(__name__)
+
+# etcd preallocates the current and the next WAL file, at 64 MB each.
+MIN_FREE_BYTES = 140_000_000
+MAX_FAILURE_COUNT = 2
+# A failure may have another cause than the disk, so a disk that could not be replaced is tried again.
+FAILURE_MEMORY_S = 60.0
+
+
+class LocalMember:
+    def __init__(self, configuration: ReplicationConfiguration, directory: DataDirectory) -> None:
+        self.configuration = configuration
+        self.directory = directory
+        self._executable = find_etcd(configuration.etcd_path)
+        identity = directory.read_identity(configuration.cluster_id)
+        self.epoch = identity.epoch if identity else 0
+        self.client: EtcdClient | None = None
+        self.start_token = secrets.token_hex(8)
+        self.has_served = False
+        self.failure_count = 0
+        self.last_failure = ""
+        self._failure_time = 0.0
+        self._process: EtcdProcess | None = None
+        self._is_verified = False
+        self._must_stop = False
+        self._is_closed = False
+        self._raft_state: RaftState | None = None
+        self._marker: BootstrapMarker | None = None
+        self._wal_signature: object = None
+        self._host_problem = "the data directory has not been read yet"
+        self._listen_ip = ""
+        self._lock = asyncio.Lock()
+        self._changed = asyncio.Event()
+
+    @property
+    def is_verified(self) -> bool:
+        return self._is_verified
+
+    @property
+    def is_available(self) -> bool:
+        return self._is_verified and self.client is not None and self.client.leader_id != 0
+
+    def get_report(self, reachable_names: frozenset[str]) -> Report:
+        client = self.client
+        is_usable = client is None and self.failure_count < MAX_FAILURE_COUNT
+        return Report(
+            name=self.configuration.name,
+            epoch=self.epoch,
+            member_names=frozenset(member.name for member in self.configuration.members),
+            reachable_names=reachable_names,
+            start_token=self.start_token,
+            is_running=client is not None,
+            voter_id=client.member_id if client and client.leader_id and not client.is_learner else 0,
+            is_leader=client is not None and client.is_leader,
+            raft_state=self._raft_state if is_usable else None,
+            marker=self._marker if is_usable else None,
+            host_problem=self._host_problem,
+        )
+
+    async def wait_for_change(self) -> None:
+        self._changed.clear()
+        await self._changed.wait()
+
+    def notify_change(self) -> None:
+        self._changed.set()
+
+    def mark_verified(self, client: EtcdClient) -> None:
+        if client is self.client and not self._must_stop:
+            self._is_verified = self.has_served = True
+            self.notify_change()
+
+    def record_failure(self, client: EtcdClient, cause: str, *, is_damage: bool) -> None:
+        """Stop serving from the process behind `client`. Damage, or repeated failure, leads to a replacement."""
+        if client is self.client and not self._must_stop:
+            logger.warning("%s: %s", self.configuration.name, cause)
+            self.failure_count += MAX_FAILURE_COUNT if is_damage else 1
+            self.last_failure, self._failure_time = cause, time.monotonic()
+            self._is_verified, self._must_stop = False, True
+
+    async def refresh(self) -> None:
+        """Notice an exited or failed process, and read the disk of a stopped member."""
+        async with self._lock:
+            if self._process and self.client and (exit_code := self._process.get_exit_code()) is not None:
+                cause = f"etcd exited with code {exit_code}: {self._process.last_error}"
+                if exit_code > 0 and not self._check_free_space():
+                    self.record_failure(self.client, cause, is_damage=False)
+                else:
+                    logger.warning("%s: %s", self.configuration.name, cause)
+                self._must_stop = True
+            if self._must_stop:
+                await self._stop_process()
+            if self._process is None:
+                await asyncio.to_thread(self._inspect)
+            if (
+                self._process is None or self.is_available
+            ) and time.monotonic() > self._failure_time + FAILURE_MEMORY_S:
+                self.failure_count = 0
+
+    async def stop(self) -> None:
+        async with self._lock:
+            await self._stop_process()
+
+    async def close(self) -> None:
+        """Stop for good, even if a request to start is still being handled."""
+        self._is_closed = True
+        await self.stop()
+
+    async def start(
+        self, start_token: str, *, minimum_term: int = 0, joined_peer_urls: Mapping[str, str] | None = None
+    ) -> None:
+        async with self._lock:
+            if self._process is None:
+                await asyncio.to_thread(self._inspect)
+            if start_token != self.start_token or self._process or self._host_problem or self._is_closed:
+                raise LogUnavailableError("the member's state changed after it was reported")
+            self.start_token = secrets.token_hex(8)
+            await asyncio.to_thread(self._prepare_disk, minimum_term, joined_peer_urls is not None)
+            settings = build_member_settings(self.configuration, self.epoch, self._listen_ip, joined_peer_urls)
+            self._process = EtcdProcess(
+                self._executable, self.directory.etcd_directory, self.directory.socket_directory, settings
+            )
+            timeout_s = self.configuration.request_timeout_s
+            self.client = EtcdClient(self._process.client_target, timeout_s, self.notify_change)
+
+    async def adopt_epoch(self, epoch: int) -> None:
+        """Archive the log of an earlier epoch, and continue with an empty disk."""
+        async with self._lock:
+            await self._stop_process()
+            await asyncio.to_thread(self._reset_directory, epoch)
+            self.epoch = epoch
+
+    async def _stop_process(self) -> None:
+        self.start_token = secrets.token_hex(8)
+        process, client = self._process, self.client
+        if process and client:
+            self._host_problem = "etcd is stopping"
+            self._process = self.client = self._wal_signature = None
+            self._is_verified = self._must_stop = False
+            await asyncio.gather(process.kill(), client.close())
+
+    def _reset_directory(self, epoch: int) -> None:
+        self._raft_state = self._marker = self._wal_signature = None
+        self.directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.directory.archive_log()
+        self.directory.write_identity(Identity(cluster_id=self.configuration.cluster_id, epoch=epoch))
+
+    def _prepare_disk(self, minimum_term: int, is_joining: bool) -> None:
+        if is_joining:
+            self.directory.remove_marker()
+            self.failure_count = 0
+        if is_joining or self._marker or self._raft_state is None:
+            self.directory.remove_etcd_data()
+        elif minimum_term:
+            advance_hard_state(self.directory.etcd_directory, term=minimum_term)
+
+    def _inspect(self) -> None:
+        try:
+            # The port is checked first: while it is in use, a previous etcd process may still write to the disk.
+            problem = self._check_peer_port()
+            if not problem:
+                self._read_disk()
+            self._host_problem = problem or self._check_free_space()
+        except OSError as error:
+            self._host_problem = f"cannot use data_directory {self.directory.path}: {error}"
+
+    def _read_disk(self) -> None:
+        if self.epoch == 0:
+            return
+        identity = self.directory.read_identity(self.configuration.cluster_id)
+        if identity is None or identity.epoch != self.epoch:
+            self._reset_directory(self.epoch)
+        statuses = [path.stat() for path in list_wal_files(self.directory.etcd_directory)]
+        signature = [(status.st_ino, status.st_size, status.st_ctime_ns) for status in statuses]
+        if signature == self._wal_signature:
+            return
+        self.start_token = secrets.token_hex(8)
+        try:
+            state = read_raft_state(self.directory.etcd_directory)
+            marker = None if state else self.directory.read_marker()
+        except DamagedDataError as error:
+            logger.warning("%s: the disk is damaged: %s", self.configuration.name, error)
+            state = marker = None
+        if marker is None:
+            self.directory.remove_marker()
+        self._raft_state = self._get_founder_state() if marker else state
+        self._marker, self._wal_signature = marker, signature
+
+    def _get_founder_state(self) -> RaftState:
+        """A member that has never started is equivalent to one whose disk was rolled back to the beginning."""
+        token = get_cluster_token(self.configuration.cluster_id, self.epoch)
+        voter_ids = frozenset(compute_founder_id(member, token) for member in self.configuration.members)
+        return RaftState(
+            member_id=compute_founder_id(self.configuration.local_member, token),
+            term=0,
+            last_entry=(0, 0),
+            commit_index=0,
+            committed_voter_ids=voter_ids,
+            latest_voter_ids=voter_ids,
+        )
+
+    def _check_peer_port(self) -> str:
+        host, port = get_peer_listen_address(self.configuration)
+        try:
+            # etcd listens only on an IP address. For a host name, Go dials IPv4 addresses too.
+            family, _, _, _, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+            socket.create_server(address, family=family).close()
+        except OSError as error:
+            return f"cannot listen on host {host}, peer_port {port}: {error}"
+        self._listen_ip = str(address[0])
+        return ""
+
+    def _check_free_space(self) -> str:
+        self.directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if shutil.disk_usage(self.directory.path).free >= MIN_FREE_BYTES:
+            return ""
+        return f"data_directory {self.directory.path} has less than {MIN_FREE_BYTES // 10**6} MB free; free some space"

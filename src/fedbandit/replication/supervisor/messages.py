@@ -1,0 +1,98 @@
+"""Requests and replies between supervisors."""
+
+import msgspec
+
+from fedbandit.replication.configuration import Member
+from fedbandit.replication.data_directory import BootstrapMarker
+from fedbandit.replication.etcd.wal import RaftState
+
+PROTOCOL_VERSION = 1
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Report(Message, frozen=True, kw_only=True):
+    """What a supervisor knows about its own replica."""
+
+    name: str
+    epoch: int
+    """0 until an empty replica has learned the epoch from another."""
+    member_names: frozenset[str]
+    reachable_names: frozenset[str] = frozenset()
+    start_token: str = ""
+    """Changes with every `Stop` and every start, which invalidates earlier permissions to start."""
+    is_running: bool = False
+    voter_id: int = 0
+    """The member's ID while it is a running voter that knows a leader; otherwise 0."""
+    is_leader: bool = False
+    raft_state: RaftState | None = None
+    """Of a stopped member. None if its disk is empty or damaged."""
+    marker: BootstrapMarker | None = None
+    """Present if the member has a genesis and has never started."""
+    host_problem: str = ""
+    """Why etcd cannot start on this host, whatever its data."""
+
+
+class GetReport(Message, frozen=True):
+    pass
+
+
+class Stop(Message, frozen=True):
+    """Stop the member unless it knows a leader. The reply is a `Report`."""
+
+
+class Start(Message, frozen=True):
+    start_token: str
+    minimum_term: int
+
+
+class Admit(Message, frozen=True):
+    """Asks the leader to let a stopped member start. The reply is `Resume` or `Join`."""
+
+    member: Member
+    member_id: int | None
+    """None if the disk is empty or damaged."""
+
+
+class Resume(Message, frozen=True):
+    """The other members have committed a barrier in a new term."""
+
+
+class Join(Message, frozen=True):
+    """The member has a new ID, as a learner, and starts without data."""
+
+    peer_urls: dict[str, str]
+
+
+class Promote(Message, frozen=True):
+    member_id: int
+
+
+class GetFingerprint(Message, frozen=True):
+    name: str
+
+
+class Fingerprint(Message, frozen=True):
+    value: tuple[int, ...]
+
+
+class Done(Message, frozen=True):
+    pass
+
+
+class Refusal(Message, frozen=True):
+    reason: str
+
+
+Request = GetReport | Stop | Start | Admit | Promote | GetFingerprint
+Reply = Report | Resume | Join | Fingerprint | Done | Refusal
+
+
+class Envelope(msgspec.Struct, frozen=True, kw_only=True):
+    version: int = PROTOCOL_VERSION
+    cluster_id: str
+    epoch: int
+    recipient: str
+    request: Request

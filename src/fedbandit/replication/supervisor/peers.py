@@ -1,0 +1,90 @@
+"""The other replicas' supervisors, and their latest reports."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor.control import ControlTransport
+from fedbandit.replication.supervisor.local_member import LocalMember
+from fedbandit.replication.supervisor.messages import GetReport, Message, Report, Request
+
+BUSY_POLL_INTERVAL_S = 0.15
+# An available replica polls only to notice a higher epoch.
+IDLE_POLL_INTERVAL_S = 5.0
+# Stopping a member and admitting one each take several steps.
+OPERATION_TIMEOUT_FACTOR = 5
+
+ReplyType = TypeVar("ReplyType", bound=Message)
+
+
+class Peers:
+    def __init__(self, local: LocalMember, transport: ControlTransport) -> None:
+        self._local = local
+        self._transport = transport
+        self._polls: dict[str, asyncio.Task[None]] = {}
+        self._poll_times: dict[str, float] = {}
+        self.reports: dict[str, Report] = {}
+        self.errors: dict[str, str] = {}
+
+    @property
+    def names(self) -> list[str]:
+        configuration = self._local.configuration
+        return [member.name for member in configuration.members if member.name != configuration.name]
+
+    async def send(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
+        configuration = self._local.configuration
+        member = next((member for member in configuration.members if member.name == name), None)
+        if member is None:
+            raise LogUnavailableError(f"{name} is no longer a member")
+        timeout_s = configuration.request_timeout_s * (
+            1 if isinstance(request, GetReport) else OPERATION_TIMEOUT_FACTOR
+        )
+        reply = await self._transport.send(member, self._local.epoch, request, timeout_s)
+        if not isinstance(reply, reply_type):
+            raise LogUnavailableError(f"{name} replied with {type(reply).__name__}; expected {reply_type.__name__}")
+        return reply
+
+    async def collect_replies(
+        self, request: Request, reply_type: type[ReplyType], is_complete: Callable[[list[ReplyType]], bool]
+    ) -> list[ReplyType]:
+        """Send `request` to all peers. Return their replies once `is_complete` accepts them or all have finished."""
+        replies: list[ReplyType] = []
+        tasks = [asyncio.create_task(self.send(name, request, reply_type)) for name in self.names]
+        try:
+            for reply in asyncio.as_completed(tasks):
+                try:
+                    replies.append(await reply)
+                except LogUnavailableError:
+                    continue
+                if is_complete(replies):
+                    break
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        return replies
+
+    def poll(self) -> None:
+        """Request the reports that are due, in the background, so that an unreachable peer delays nothing."""
+        now = time.monotonic()
+        interval_s = IDLE_POLL_INTERVAL_S if self._local.is_available else BUSY_POLL_INTERVAL_S
+        for name in self.names:
+            if name not in self._polls and now >= self._poll_times.get(name, -interval_s) + interval_s:
+                self._poll_times[name] = now
+                self._polls[name] = asyncio.create_task(self._refresh_report(name))
+
+    def close(self) -> None:
+        for task in self._polls.values():
+            task.cancel()
+
+    async def _refresh_report(self, name: str) -> None:
+        try:
+            self.reports[name] = await self.send(name, GetReport(), Report)
+            self.errors.pop(name, None)
+        except LogUnavailableError as error:
+            self.reports.pop(name, None)
+            self.errors[name] = str(error)
+        finally:
+            del self._polls[name]

@@ -1,0 +1,86 @@
+"""Assembles a supervised log, and shuts it down."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing, suppress
+
+import msgspec
+
+from fedbandit.protocol.errors import ConfigurationError, FedbanditError
+from fedbandit.replication.configuration import Member, ReplicationConfiguration
+from fedbandit.replication.data_directory import DataDirectory
+from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor.control import ControlTransport
+from fedbandit.replication.supervisor.local_member import LocalMember
+from fedbandit.replication.supervisor.peers import Peers
+from fedbandit.replication.supervisor.replicated_log import ReplicatedLog
+from fedbandit.replication.supervisor.supervisor import Supervisor
+
+logger = logging.getLogger(__name__)
+
+RELOAD_INTERVAL_S = 1.0
+
+
+@asynccontextmanager
+async def open_supervised_log(
+    configuration: ReplicationConfiguration,
+    directory: DataDirectory,
+    load_members: Callable[[], tuple[Member, ...]] | None,
+) -> AsyncIterator[ReplicatedLog]:
+    if directory.sqlite_directory.exists():
+        raise ConfigurationError(
+            f"data_directory {directory.path} holds a single replica's log, but members lists several; "
+            "force a start in a new epoch to convert it"
+        )
+    transport = ControlTransport(configuration)
+    local = LocalMember(configuration, directory)
+    peers = Peers(local, transport)
+    supervisor = Supervisor(local, peers)
+    server = await transport.listen(supervisor.handle_request)
+    try:
+        # If the supervisor fails, the task group cancels the caller: an unsupervised replica must not keep running.
+        async with asyncio.TaskGroup() as task_group:
+            tasks = [task_group.create_task(supervisor.run())]
+            if load_members:
+                tasks.append(task_group.create_task(_reload_members(local, load_members)))
+            with closing(ReplicatedLog(local, supervisor.get_wait_reason)) as log:
+                yield log
+            for task in tasks:
+                task.cancel()
+    except BaseExceptionGroup as group:
+        if len(group.exceptions) == 1:
+            raise group.exceptions[0] from group.exceptions[0].__cause__
+        raise
+    finally:
+        server.close()
+        peers.close()
+        try:
+            with suppress(LogUnavailableError, TimeoutError):
+                async with asyncio.timeout(configuration.request_timeout_s):
+                    await supervisor.transfer_leadership()
+        finally:
+            await local.close()
+
+
+async def _reload_members(local: LocalMember, load_members: Callable[[], tuple[Member, ...]]) -> None:
+    last_error = ""
+    while True:
+        await asyncio.sleep(RELOAD_INTERVAL_S)
+        try:
+            members = load_members()
+            if members != local.configuration.members:
+                local.configuration = _replace_members(local.configuration, members)
+                logger.info("%s: members are now %s", local.configuration.name, members)
+        except (FedbanditError, OSError) as error:
+            if str(error) != last_error:
+                logger.warning("%s: keeping the previous members: %s", local.configuration.name, error)
+            last_error = str(error)
+
+
+def _replace_members(configuration: ReplicationConfiguration, members: tuple[Member, ...]) -> ReplicationConfiguration:
+    if configuration.local_member not in members:
+        raise ConfigurationError("a change to this replica's own address needs a restart")
+    if len(members) < len(configuration.members):
+        raise ConfigurationError("only a forced start can reduce the number of members")
+    return msgspec.structs.replace(configuration, members=members)

@@ -1,0 +1,175 @@
+"""When a stopped member may start. Pure functions; models/start_rules.pml checks the same rules.
+
+Invariant: even if one disk was rolled back, every quorum of running members includes one that holds every committed
+entry. A rolled-back disk looks like a lagging one, so no member starts on the evidence of its own disk.
+
+- A quorum is running: start after the others have committed a barrier in a new term (see `membership`).
+- No quorum: stop the members and compare their logs. Start only a bare majority that includes the best logs, and
+  admit the others by the first rule.
+"""
+
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
+from itertools import combinations
+
+from fedbandit.replication.etcd.wal import RaftState
+from fedbandit.replication.supervisor.messages import Report
+
+FORCE_ADVICE = "If they are lost for good, force a start in a new epoch from a remaining replica, or restore a backup"
+
+
+@dataclass(frozen=True, slots=True)
+class Wait:
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class RequestAdmission:
+    leader_name: str
+
+
+@dataclass(frozen=True, slots=True)
+class CoordinateColdStart:
+    names: tuple[str, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class StartMembers:
+    names: tuple[str, ...]
+    minimum_term: int = 0
+
+
+def get_majority(count: int) -> int:
+    return count // 2 + 1
+
+
+def plan_start(
+    local: Report, peers: Sequence[Report], *, has_grace_period_elapsed: bool, has_election_timed_out: bool
+) -> Wait | RequestAdmission | CoordinateColdStart:
+    """Return the next step of the stopped member `local`, given the reports of the reachable `peers`."""
+    if local.host_problem:
+        return Wait(local.host_problem)
+    peers = [peer for peer in peers if peer.epoch == local.epoch]
+    if leaders := [peer.name for peer in peers if peer.is_leader]:
+        return RequestAdmission(leaders[0])
+    if any(peer.voter_id for peer in peers):
+        return Wait("a quorum is running; waiting for its leader to become reachable")
+    reports = [local, *peers]
+    running_names = [report.name for report in reports if report.is_running]
+    if len(running_names) >= get_majority(len(local.member_names)) and not has_election_timed_out:
+        return Wait(f"waiting for {_join(running_names)} to elect a leader")
+    # Running members are stopped only for a start that can succeed: they may yet regain a quorum by themselves.
+    if running_names:
+        wait = _check_report_count(local, reports, has_grace_period_elapsed)
+    else:
+        plan = plan_cold_start(local, reports, has_grace_period_elapsed=has_grace_period_elapsed)
+        wait = plan if isinstance(plan, Wait) else None
+    if wait:
+        return wait
+    participants = _select_participants(local, reports)
+    # Concurrent coordinators are safe, but they abort each other.
+    coordinator = min(participants, key=lambda report: (report.is_running, -len(report.reachable_names), report.name))
+    if coordinator.name != local.name:
+        return Wait(f"waiting for {coordinator.name} to compare the logs and start a majority")
+    return CoordinateColdStart(tuple(report.name for report in participants))
+
+
+def plan_cold_start(local: Report, reports: Sequence[Report], *, has_grace_period_elapsed: bool) -> Wait | StartMembers:
+    """Choose the members to start, given the `reports` of replicas that were all stopped at the same time."""
+    if wait := _check_report_count(local, reports, has_grace_period_elapsed):
+        return wait
+    reports = _select_participants(local, reports)
+    if _is_bootstrap(reports):
+        return StartMembers(tuple(report.name for report in reports))
+    states = {report.name: report.raft_state for report in reports if report.raft_state}
+    voter_names, quorum_size = _find_voters(states)
+    if quorum_size > get_majority(len(local.member_names)):
+        return Wait("the log has more voters than the configuration has members; list all replicas in members")
+    if len(voter_names) < quorum_size:
+        return Wait(
+            f"no quorum: {quorum_size} voters with a log are required, but only {_join(voter_names)} qualify. "
+            f"Reconnect or repair {_join(local.member_names - set(voter_names))}. {FORCE_ADVICE}"
+        )
+    # An unreachable member may be running, which makes one of the started members dispensable for a quorum.
+    # Therefore all but one of them must have the best logs.
+    best_entries = [states[name].last_entry for name in voter_names[: quorum_size - 1]]
+    safe_choices = [
+        names
+        for names in combinations(voter_names, quorum_size)
+        if [states[name].last_entry for name in names[:-1]] == best_entries
+    ]
+    names = max(safe_choices, key=lambda choice: _count_links(reports, choice))
+    if len(reports) == len(local.member_names):
+        return StartMembers(names)
+    # The unreachable member may hold a vote or entries of a term that a rolled-back member has forgotten.
+    return StartMembers(names, minimum_term=max(state.term for state in states.values()) + 1)
+
+
+def _select_participants(local: Report, reports: Iterable[Report]) -> list[Report]:
+    return [
+        report
+        for report in reports
+        if (report.epoch, report.member_names) == (local.epoch, local.member_names) and not report.host_problem
+    ]
+
+
+def _is_bootstrap(reports: Sequence[Report]) -> bool:
+    """True if a genesis exists and no member has ever started."""
+    return any(report.marker for report in reports) and not any(
+        report.is_running or (report.raft_state and not report.marker) for report in reports
+    )
+
+
+def _check_report_count(local: Report, reports: Sequence[Report], has_grace_period_elapsed: bool) -> Wait | None:
+    participants = _select_participants(local, reports)
+    majority = get_majority(len(local.member_names))
+    missing_names = local.member_names - {report.name for report in participants}
+    log_names = [report.name for report in participants if report.is_running or report.raft_state]
+    if _is_bootstrap(participants) and any(report.marker and report.marker.is_forced for report in participants):
+        has_enough_reports = len(participants) >= majority
+    elif not missing_names and (not log_names or (_is_bootstrap(participants) and len(log_names) < majority)):
+        return Wait(
+            f"the disks of {_join(local.member_names - set(log_names))} are empty or damaged, and a cluster never "
+            f"restarts from its genesis by itself. {FORCE_ADVICE}"
+        )
+    else:
+        has_enough_reports = len(log_names) > majority
+    if not missing_names or (has_enough_reports and has_grace_period_elapsed):
+        return None
+    if has_enough_reports:
+        return Wait(f"no quorum: waiting for {_join(missing_names)} until grace_period_s has elapsed")
+    problems = "".join(_describe_exclusion(local, report) for report in reports if report.name in missing_names)
+    return Wait(
+        f"no quorum: a safe start needs all {len(local.member_names)} replicas, or {majority + 1} with a log, because "
+        f"one disk may be an old copy. {problems}Start or reconnect {_join(missing_names)}. {FORCE_ADVICE}"
+    )
+
+
+def _describe_exclusion(local: Report, report: Report) -> str:
+    if report.host_problem:
+        return f"{report.name}: {report.host_problem}. "
+    return f"{report.name} has the members {_join(report.member_names)}, not {_join(local.member_names)}. "
+
+
+def _find_voters(states: dict[str, RaftState]) -> tuple[list[str], int]:
+    """Return the replicas that vote whether or not a pending membership change commits, best log first, and the
+    size of a quorum. This excludes a learner, and an old disk with the ID of a removed member."""
+    names = sorted(states, key=lambda name: (states[name].last_entry, states[name].commit_index), reverse=True)
+    quorum_size = 0
+    # The best log may be a learner's. The best voter, which must win the election, counts by its own membership.
+    for _ in range(2):
+        if names:
+            best = states[names[0]]
+            voter_ids = best.committed_voter_ids & best.latest_voter_ids
+            voter_count = max(len(best.committed_voter_ids), len(best.latest_voter_ids))
+            quorum_size = max(quorum_size, get_majority(voter_count), 2)
+            names = [name for name in names if states[name].member_id in voter_ids]
+    return names, quorum_size
+
+
+def _count_links(reports: Iterable[Report], names: Collection[str]) -> int:
+    return sum(len(report.reachable_names.intersection(names)) for report in reports if report.name in names)
+
+
+def _join(names: Iterable[str]) -> str:
+    return ", ".join(sorted(names)) or "none"

@@ -1,0 +1,241 @@
+"""The control loop of one replica: it observes, asks `start_rules` for the next step, and executes that step."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Iterable
+from typing import cast
+
+from fedbandit.replication.checksums import DamagedDataError
+from fedbandit.replication.etcd import store
+from fedbandit.replication.etcd.client import EtcdClient
+from fedbandit.replication.log import LogUnavailableError, Snapshot, StorageError
+from fedbandit.replication.supervisor import messages, start_rules
+from fedbandit.replication.supervisor.local_member import LocalMember
+from fedbandit.replication.supervisor.membership import admit_member
+from fedbandit.replication.supervisor.messages import Reply, Report, Request
+from fedbandit.replication.supervisor.peers import Peers, ReplyType
+
+logger = logging.getLogger(__name__)
+
+STEP_INTERVAL_S = 0.05
+RETRY_INTERVAL_S = 0.3
+# Long enough for the reports that follow a cold start to arrive.
+COLD_START_INTERVAL_S = 1.0
+# These two double with each consecutive expiry, so that a slow disk or a large transfer eventually has enough time.
+INITIAL_ELECTION_WAIT_S = 5.0
+INITIAL_STALL_TIMEOUT_S = 20.0
+MAX_DOUBLING_COUNT = 5
+NO_LEADER_REASON = "the local etcd member is starting, or is cut off from a majority of the replicas"
+
+
+class Supervisor:
+    def __init__(self, local: LocalMember, peers: Peers) -> None:
+        self._local = local
+        self._peers = peers
+        self._wait_reason = "starting"
+        self._admission_lock = asyncio.Lock()
+        self._quorum_time = time.monotonic()
+        """When this replica or a peer last knew a leader."""
+        self._progress_time = time.monotonic()
+        """When this member last could not be blamed for having no leader."""
+        self._cold_start_time = float("-inf")
+        self._cold_start_count = 0
+        self._stall_count = 0
+
+    def get_wait_reason(self) -> str:
+        details = [self._wait_reason or NO_LEADER_REASON, *self._peers.errors.values()]
+        if self._local.failure_count:
+            details.append(f"Last failure: {self._local.last_failure}")
+        return ". ".join(details)
+
+    async def run(self) -> None:
+        while True:
+            self._peers.poll()
+            try:
+                await self._local.refresh()
+                self._set_wait_reason(await self._execute_step())
+            except (LogUnavailableError, StorageError, DamagedDataError, OSError) as error:
+                self._set_wait_reason(str(error))
+                await asyncio.sleep(RETRY_INTERVAL_S * random.uniform(0.5, 1.5))
+            await asyncio.sleep(STEP_INTERVAL_S)
+
+    async def handle_request(self, sender_epoch: int, request: Request) -> Reply:
+        local = self._local
+        if isinstance(request, messages.GetReport):
+            return self._get_report()
+        if sender_epoch != local.epoch:
+            raise LogUnavailableError(f"it is in epoch {local.epoch}, not {sender_epoch}")
+        match request:
+            case messages.Stop():
+                return await self._stop_for_cold_start()
+            case messages.Start():
+                await local.start(request.start_token, minimum_term=request.minimum_term)
+                self._cold_start_time = time.monotonic()
+            case messages.Admit():
+                async with self._admission_lock:
+                    members = local.configuration.members
+                    return await admit_member(self._get_leader_client(), members, request, self.transfer_leadership)
+            case messages.Promote():
+                await self._get_leader_client().promote_learner(request.member_id)
+            case messages.GetFingerprint():
+                if local.client is None or not local.client.leader_id:
+                    raise LogUnavailableError("it knows no leader")
+                return messages.Fingerprint(await store.read_fingerprint(local.client, request.name))
+        return messages.Done()
+
+    async def transfer_leadership(self) -> None:
+        client = self._get_leader_client()
+
+        def find_voter_ids(reports: Iterable[Report]) -> list[int]:
+            return [report.voter_id for report in reports if report.voter_id and report.epoch == self._local.epoch]
+
+        reports = await self._peers.collect_replies(
+            messages.GetReport(), Report, lambda replies: bool(find_voter_ids(replies))
+        )
+        if not (voter_ids := find_voter_ids(reports)):
+            raise LogUnavailableError("no other voter is ready to become the leader")
+        await client.move_leader(voter_ids[0])
+
+    def _get_report(self) -> Report:
+        return self._local.get_report(frozenset(self._peers.reports))
+
+    def _get_leader_client(self) -> EtcdClient:
+        client = self._local.client
+        if client is None or not client.is_leader:
+            raise LogUnavailableError("it is not the leader")
+        return client
+
+    def _set_wait_reason(self, reason: str) -> None:
+        if reason != self._wait_reason:
+            logger.info("%s: %s", self._local.configuration.name, reason or "the log is available")
+            self._wait_reason = reason
+
+    async def _execute_step(self) -> str:
+        """Return what the replica waits for, or an empty string if it is available."""
+        local, now = self._local, time.monotonic()
+        newest = max(self._peers.reports.values(), key=lambda report: report.epoch, default=None)
+        if newest and newest.epoch > local.epoch:
+            if local.has_served:
+                # Positions restart in a new epoch, which a follower of the old log must not see.
+                await local.stop()
+                return f"{newest.name} is in the newer epoch {newest.epoch}. Restart this replica to join it"
+            await local.adopt_epoch(newest.epoch)
+            return f"joining epoch {newest.epoch}"
+        peers = [report for report in self._peers.reports.values() if report.epoch == local.epoch]
+        client = local.client
+        if (client and client.leader_id) or any(peer.voter_id for peer in peers):
+            self._quorum_time, self._cold_start_count = now, 0
+        leader_name = next((peer.name for peer in peers if peer.is_leader), None)
+        if client is None or client.leader_id or leader_name is None:
+            self._progress_time = now
+        if client is None:
+            return await self._advance_stopped_member(peers)
+        return await self._advance_running_member(client, leader_name)
+
+    async def _advance_stopped_member(self, peers: list[Report]) -> str:
+        now, report = time.monotonic(), self._get_report()
+        election_wait_s = INITIAL_ELECTION_WAIT_S * 2 ** min(max(self._cold_start_count - 1, 0), MAX_DOUBLING_COUNT)
+        step = start_rules.plan_start(
+            report,
+            peers,
+            has_grace_period_elapsed=self._has_grace_period_elapsed(),
+            has_election_timed_out=now > max(self._quorum_time, self._cold_start_time) + election_wait_s,
+        )
+        match step:
+            case start_rules.Wait():
+                return step.reason
+            case start_rules.RequestAdmission():
+                await self._request_admission(report, step.leader_name)
+            case start_rules.CoordinateColdStart() if now > self._cold_start_time + COLD_START_INTERVAL_S:
+                await self._coordinate_cold_start(step.names)
+        return "starting"
+
+    async def _advance_running_member(self, client: EtcdClient, leader_name: str | None) -> str:
+        if not client.leader_id:
+            stall_timeout_s = INITIAL_STALL_TIMEOUT_S * 2 ** min(self._stall_count, MAX_DOUBLING_COUNT)
+            if time.monotonic() > self._progress_time + stall_timeout_s:
+                self._stall_count += 1
+                cause = f"etcd did not follow the leader {leader_name} for {stall_timeout_s:.0f} s"
+                self._local.record_failure(client, cause, is_damage=False)
+            return NO_LEADER_REASON
+        if client.is_learner:
+            if leader_name:
+                await self._peers.send(leader_name, messages.Promote(client.member_id), messages.Done)
+                await client.refresh_status()
+            return "catching up as a learner"
+        if not self._local.is_verified:
+            await self._verify_member(client)
+            self._stall_count = 0
+        return ""
+
+    def _has_grace_period_elapsed(self) -> bool:
+        return time.monotonic() > self._quorum_time + self._local.configuration.grace_period_s
+
+    async def _request_admission(self, report: Report, leader_name: str) -> None:
+        member_id = report.raft_state.member_id if report.raft_state and not report.marker else None
+        request = messages.Admit(self._local.configuration.local_member, member_id)
+        reply = await self._peers.send(leader_name, request, messages.Message)
+        if isinstance(reply, messages.Join):
+            logger.warning("%s: joining as a new member, with an empty log", report.name)
+            await self._local.start(report.start_token, joined_peer_urls=reply.peer_urls)
+        elif isinstance(reply, messages.Resume):
+            await self._local.start(report.start_token)
+
+    async def _coordinate_cold_start(self, names: tuple[str, ...]) -> None:
+        reports = await asyncio.gather(*(self._send(name, messages.Stop(), Report) for name in names))
+        # Unchanged tokens prove that all were stopped at the same time, and that no other coordinator's `Start` can
+        # still succeed on any of them.
+        tokens = {report.name: report.start_token for report in reports}
+        confirmations = await asyncio.gather(*(self._send(name, messages.GetReport(), Report) for name in names))
+        if any(report.start_token != tokens[report.name] or report.is_running for report in confirmations):
+            raise LogUnavailableError("another replica began a start at the same time")
+        plan = start_rules.plan_cold_start(
+            self._get_report(), reports, has_grace_period_elapsed=self._has_grace_period_elapsed()
+        )
+        if isinstance(plan, start_rules.Wait):
+            raise LogUnavailableError(plan.reason)
+        logger.info("%s: no quorum is running; starting %s", self._local.configuration.name, ", ".join(plan.names))
+        await asyncio.gather(
+            *(self._send(name, messages.Start(tokens[name], plan.minimum_term), messages.Done) for name in plan.names)
+        )
+        self._cold_start_time = time.monotonic()
+
+    async def _send(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
+        if name != self._local.configuration.name:
+            return await self._peers.send(name, request, reply_type)
+        return cast(ReplyType, await self.handle_request(self._local.epoch, request))
+
+    async def _stop_for_cold_start(self) -> Report:
+        if self._get_report().voter_id:
+            raise LogUnavailableError("a quorum is running")
+        self._cold_start_time = time.monotonic()
+        self._cold_start_count += 1
+        await self._local.stop()
+        await self._local.refresh()
+        return self._get_report()
+
+    async def _verify_member(self, client: EtcdClient) -> None:
+        """Before it serves, a member must have a snapshot and a database that agrees with a majority's."""
+        directory, name = self._local.directory, self._local.configuration.name
+        await asyncio.to_thread(directory.remove_marker)
+        genesis_state = await asyncio.to_thread(directory.read_genesis)
+        if genesis_state is not None and await store.read_commit_position(client) == 0:
+            await store.save_snapshot(client, Snapshot(0, genesis_state))
+        await store.write_barrier(client, name)
+        expected = messages.Fingerprint(await store.read_fingerprint(client, name))
+        majority = start_rules.get_majority(sum(not member.isLearner for member in await client.list_members()))
+        replies = await self._peers.collect_replies(
+            messages.GetFingerprint(name), messages.Fingerprint, lambda items: items.count(expected) + 1 >= majority
+        )
+        if replies.count(expected) + 1 < majority:
+            # A barrier that timed out earlier may have committed since, so the local value is read again.
+            is_stable = expected.value == await store.read_fingerprint(client, name)
+            if is_stable and any(replies.count(reply) >= majority for reply in replies):
+                self._local.record_failure(client, "the database differs from a majority's", is_damage=True)
+            raise LogUnavailableError("waiting for a majority to confirm the local database")
+        if not await store.has_snapshot(client):
+            raise LogUnavailableError("waiting for the replica that has the genesis to store it")
+        await asyncio.to_thread(directory.remove_genesis)
+        self._local.mark_verified(client)
