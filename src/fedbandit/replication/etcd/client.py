@@ -181,13 +181,15 @@ class Watch:
 
 
 async def _await_reply(call: Any) -> Any:
+    task = asyncio.current_task()
+    assert task is not None
+    cancellation_count = task.cancelling()
     try:
         return await call
     except grpc.aio.AioRpcError as error:
         raise LogUnavailableError(f"etcd request failed: {error.details()}") from None
     except asyncio.CancelledError:
         # grpc raises this for a cancelled call as well as for a cancelled task.
-        task = asyncio.current_task()
-        if task is None or task.cancelling():
+        if task.cancelling() > cancellation_count:
             raise
         raise LogUnavailableError("the leader changed, or the local etcd member stopped") from None

@@ -2,15 +2,16 @@
 
 import asyncio
 import hashlib
+import io
 import logging
 import os
 import subprocess
-import sys
 import threading
 from collections.abc import Mapping
 from pathlib import Path
 
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, format_address
+from fedbandit.replication.processes import start_process
 
 logger = logging.getLogger(__name__)
 
@@ -84,15 +85,13 @@ class EtcdProcess:
         socket_directory.mkdir(mode=0o700, exist_ok=True)
         (socket_directory / SOCKET_NAME).unlink(missing_ok=True)
         self.last_error = ""
-        self._process = subprocess.Popen(
-            [sys.executable, "-I", "-S", Path(__file__).with_name("launcher.py"), str(os.getpid()), executable],
+        self._process = start_process(
+            [str(executable)],
             cwd=socket_directory,
             env={**_COMMON_SETTINGS, **settings, "ETCD_DATA_DIR": str(etcd_directory)},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
-            text=True,
-            errors="replace",
         )
         # The path of a Unix socket is limited to 107 bytes, which `socket_directory` alone may exceed.
         self._directory_descriptor = os.open(socket_directory, os.O_RDONLY | os.O_DIRECTORY)
@@ -115,7 +114,7 @@ class EtcdProcess:
 
     def _forward_output(self) -> None:
         assert self._process.stderr is not None
-        with self._process.stderr as lines:
+        with io.TextIOWrapper(self._process.stderr, errors="replace") as lines:
             for line in lines:
                 if "pkg/flags" in line:
                     continue  # etcd 3.4 echoes its environment at any log level.

@@ -139,9 +139,10 @@ def _check_report_count(local: Report, reports: Sequence[Report], has_grace_peri
     if has_enough_reports:
         return Wait(f"no quorum: waiting for {_join(missing_names)} until grace_period_s has elapsed")
     problems = "".join(_describe_exclusion(local, report) for report in reports if report.name in missing_names)
+    alternative = f", or {majority + 1} with a log" if majority + 1 < len(local.member_names) else ""
     return Wait(
-        f"no quorum: a safe start needs all {len(local.member_names)} replicas, or {majority + 1} with a log, because "
-        f"one disk may be an old copy. {problems}Start or reconnect {_join(missing_names)}. {FORCE_ADVICE}"
+        f"no quorum: a safe start needs all {len(local.member_names)} replicas{alternative}, because one disk may be "
+        f"an old copy. {problems}Start or reconnect {_join(missing_names)}. {FORCE_ADVICE}"
     )
 
 
