@@ -1,0 +1,172 @@
+"""`fedbandit demo`."""
+
+import math
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+import click
+
+from fedbandit.cli.output import json_option, print_table, write_json
+from fedbandit.cli.signals import exit_on_termination
+from fedbandit.coordinator.deployment import DEFAULT_PRIVACY
+from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MAX_STORE_COUNT
+from fedbandit.replication.configuration import is_etcd_available
+from fedbandit.simulation.demo import campaign as planning
+from fedbandit.simulation.demo.charts import format_duration
+from fedbandit.simulation.demo.comparators import start_comparators
+from fedbandit.simulation.demo.report import format_regret_ratio, render_report
+from fedbandit.simulation.demo.result import DemoResult
+from fedbandit.simulation.demo.run import CampaignRun, Setup
+from fedbandit.simulation.demo.summary import summarize_campaign
+from fedbandit.simulation.fleet.resources import GIB, check_capacity, count_available_cores, measure_resources
+from fedbandit.simulation.workload import DAY_S, Workload, load_workload
+
+
+@click.command("demo")
+@click.option("--stores", "store_count", type=click.IntRange(1, MAX_STORE_COUNT), help="[default: fits this machine]")
+@click.option("--replicas", type=click.Choice(["1", "3", "5"]), help="[default: 3, or 1 without etcd]")
+@click.option(
+    "--duration",
+    "duration_s",
+    type=click.FloatRange(1, DAY_S),
+    default=planning.DEFAULT_DURATION_S,
+    show_default=True,
+    help="Real seconds. A workload that is longer at the clock's speed is cut.",
+)
+@click.option("--real-time", "is_real_time", is_flag=True, help="Do not accelerate the clock.")
+@click.option("--time-scale", type=click.FloatRange(1, 10_000), help="Clock speed. [default: fits this machine]")
+@click.option("--workload", "workload_path", type=click.Path(path_type=Path), help="[default: peak traffic]")
+@click.option("--seed", type=click.IntRange(0, 2**32), default=0, show_default=True, help="Of rates and checkouts.")
+@click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
+@click.option("--host", default="127.0.0.1", show_default=True, help="This machine's address for the stores.")
+@click.option("--port", type=click.IntRange(0, 65535), default=0, help="For `fedbandit fleet`. [default: a free one]")
+@click.option(
+    "--report", "report_path", type=click.Path(dir_okay=False, path_type=Path), default="report.html", show_default=True
+)
+@json_option
+def command(
+    store_count: int | None,
+    replicas: str | None,
+    duration_s: float,
+    is_real_time: bool,
+    time_scale: float | None,
+    workload_path: Path | None,
+    seed: int,
+    machine_count: int | None,
+    host: str,
+    port: int,
+    report_path: Path,
+    json_path: Path | None,
+) -> None:
+    """Run a campaign on a real cluster with one process per store, inject faults, and audit the result.
+
+    The exit code is 1 if a promise was violated.
+    """
+    if is_real_time and time_scale is not None:
+        raise InputError("--real-time and --time-scale exclude each other")
+    if math.isnan(duration_s) or math.isnan(time_scale or 0):
+        raise InputError("--duration and --time-scale must be numbers")
+    for path in filter(None, (report_path, json_path)):
+        _check_writable(path)
+    replica_count = _choose_replica_count(replicas)
+    workload = _prepare_workload(workload_path, store_count, machine_count, seed)
+    core_count = count_available_cores() * (machine_count or 1)
+    time_scale = 1.0 if is_real_time else time_scale or planning.choose_time_scale(workload, duration_s, core_count)
+    name = workload_path.name if workload_path else "launch-day at peak traffic"
+    campaign = planning.plan_campaign(name, workload, duration_s, time_scale)
+    setup = Setup(
+        replica_count=replica_count,
+        privacy=DEFAULT_PRIVACY,
+        seed=seed,
+        machine_count=machine_count,
+        host=host,
+        port=port,
+        core_count=core_count,
+    )
+    click.echo(
+        f"Running {format_duration(campaign.workload.duration_s)} of {name} in {campaign.real_duration_s:.0f} s: "
+        f"{workload.store_count:,} stores, {workload.offer_count} offers, {replica_count} replica(s)."
+    )
+    exit_on_termination()
+    run = CampaignRun(campaign, setup, click.echo)
+    with (
+        tempfile.TemporaryDirectory(prefix="fedbandit-demo-") as directory,
+        start_comparators(campaign.workload, seed, Path(directory)) as wait_for_comparators,
+    ):
+        evidence = run.collect_evidence(Path(directory))
+        click.echo("Auditing, and simulating the centralized and local-only learners on the same workload.")
+        result = summarize_campaign(campaign, setup, evidence, run.samples, wait_for_comparators())
+    _print_result(result)
+    report_path.write_text(render_report(result), encoding="utf-8")
+    click.echo(f"Report: {report_path.absolute()}")
+    write_json(json_path, result)
+    if result.violation_count:
+        sys.exit(1)
+
+
+def _check_writable(path: Path) -> None:
+    if not (os.access(path, os.W_OK) if path.exists() else path.parent.is_dir() and os.access(path.parent, os.W_OK)):
+        raise InputError(f"cannot write {path}: it is read-only, or its directory does not exist")
+
+
+def _choose_replica_count(replicas: str | None) -> int:
+    if replicas == "1" or is_etcd_available():
+        return int(replicas or 3)
+    if replicas is not None:
+        raise InputError(f"--replicas {replicas} needs etcd, which is not on PATH; install it or use --replicas 1")
+    click.echo("etcd is not on PATH, so the demo uses one embedded replica (SQLite) in place of three.")
+    return 1
+
+
+def _prepare_workload(path: Path | None, store_count: int | None, machine_count: int | None, seed: int) -> Workload:
+    workload = load_workload(path) if path else None
+    expected_count = store_count or (
+        workload.store_count if workload else planning.choose_store_count(count_available_cores())
+    )
+    if workload is not None:
+        workload = workload.select_first_stores(expected_count)
+    if machine_count is None:
+        resources = measure_resources(Path(tempfile.gettempdir()))
+        max_store_count = min(resource.max_store_count for resource in resources)
+        if store_count is None and 0 < max_store_count < expected_count:
+            click.echo(f"This machine can run {max_store_count:,} of the {expected_count:,} stores.")
+            expected_count = max_store_count
+        check_capacity(resources, expected_count)
+    elif machine_count > expected_count:
+        raise InputError(f"--machines {machine_count} exceeds the {expected_count} stores")
+    if workload is None:
+        return planning.generate_peak_workload(expected_count, seed)
+    return workload.select_first_stores(expected_count)
+
+
+def _print_result(result: DemoResult) -> None:
+    click.echo()
+    print_table(
+        ("learner", "regret per store", "value lost", "worst decile"),
+        (
+            (
+                name,
+                f"{figures['regret_per_store']:.1f}",
+                f"{figures['value_lost_percent']:.2f}%",
+                f"{figures['worst_decile_value_lost_percent']:.2f}%",
+            )
+            for name, figures in result.learners.items()
+        ),
+    )
+    click.echo(
+        f"Federated regret is {format_regret_ratio(result, 'local-only')} local-only and "
+        f"{format_regret_ratio(result, 'centralized')} centralized, at epsilon {result.epsilon:g} per store "
+        "(unit: one checkout per increment).\n"
+    )
+    for check in result.checks:
+        click.echo(f"{check.promise}  {'FAILED' if check.violation_count else 'passed'}  {check.description}")
+        for example in check.examples:
+            click.echo(f"      {example}")
+    click.echo(
+        f"\n{result.decision_count:,} decisions ({result.decisions_per_s:,.0f}/s) in at most "
+        f"{result.peak_pss_bytes / GIB:.1f} GiB. {result.acknowledged_count:,} increments acknowledged, "
+        f"{result.merged_count:,} merged, {result.violation_count} violations."
+    )

@@ -1,0 +1,185 @@
+"""Checks the promises P1 to P4: what the stores sealed, sent and saw against what the coordinator holds.
+
+Each check yields one message for each violation. All comparisons are between integers or bytes.
+"""
+
+import bisect
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+
+from fedbandit.coordinator.admin.schema import ChainTotals, StoreRecord
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.increment import Increment, compute_digest
+from fedbandit.protocol.messages import Acknowledgement
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.simulation.fleet.history import Checksum, StoreHistory
+
+MAX_EXAMPLE_COUNT = 5
+TOTAL_COLUMNS = ("increment_count", "decision_count", "noised_count", "noised_sum")
+
+
+@dataclass(frozen=True)
+class StoreEvidence:
+    history: StoreHistory
+    ledger: StoreRecord
+
+    @cached_property
+    def sealed_increments(self) -> dict[bytes, Increment]:
+        return {compute_digest(data): decode_message(data, Increment) for data in self.history.sealed}
+
+    @cached_property
+    def acknowledgements(self) -> dict[bytes, Acknowledgement]:
+        """By digest, including those whose reply the link then lost."""
+        return {item.digest: item for upload in self.history.uploads if (item := upload.acknowledgement)}
+
+    @cached_property
+    def merged_increments(self) -> dict[bytes, Increment]:
+        """The sealed increments that were acknowledged, or were sent without an answer and are in the ledger."""
+        sent_digests = {compute_digest(upload.sealed_bytes) for upload in self.history.uploads}
+        return {
+            digest: increment
+            for digest, increment in self.sealed_increments.items()
+            if digest in self.acknowledgements
+            or (digest in sent_digests and increment.sequence == self.ledger.merged_sequence)
+        }
+
+
+@dataclass(frozen=True)
+class Evidence:
+    stores: list[StoreEvidence]
+    totals: ChainTotals
+    budget_limit: int
+
+
+def check_totals(evidence: Evidence) -> Iterator[str]:
+    expected: Counter[tuple[str, str, str]] = Counter()
+    for store in evidence.stores:
+        for increment in store.merged_increments.values():
+            rows = zip(increment.offer_ids, increment.decision_counts, increment.unpack_values(), strict=True)
+            for offer_id, decision_count, values in rows:
+                for column, value in zip(TOTAL_COLUMNS, (1, decision_count, *values), strict=True):
+                    expected[store.ledger.segment, offer_id, column] += value
+    actual: Counter[tuple[str, str, str]] = Counter()
+    for row, column in itertools.product(evidence.totals.totals, TOTAL_COLUMNS):
+        actual[row.segment, row.offer_id, column] += getattr(row, column)
+    for key in sorted({*expected, *actual}):
+        if actual[key] != expected[key]:
+            yield f"{key[2]} of {key[1]} in {key[0]} is {actual[key]}; the sealed increments sum to {expected[key]}"
+    expected_count = sum(len(store.merged_increments) for store in evidence.stores)
+    if evidence.totals.merged_count != expected_count:
+        yield f"merged_count is {evidence.totals.merged_count}; expected {expected_count}"
+
+
+def check_acknowledgements(store: StoreEvidence) -> Iterator[str]:
+    for upload in store.history.uploads:
+        expected = store.acknowledgements.get(compute_digest(upload.sealed_bytes))
+        if upload.acknowledgement not in (None, expected):
+            yield f"an upload was acknowledged as {upload.acknowledgement}, and the same bytes as {expected}"
+    sequences = [increment.sequence for increment in store.merged_increments.values()]
+    actual = (store.ledger.merged_count, store.ledger.merged_sequence)
+    if actual != (expected_pair := (len(sequences), max(sequences, default=0))):
+        yield f"the ledger's (merged_count, merged_sequence) is {actual}; expected {expected_pair}"
+
+
+def check_view_order(store: StoreEvidence) -> Iterator[str]:
+    for earlier, later in itertools.pairwise(store.history.views):
+        if later.version < earlier.version:
+            yield f"received {later.version} after {earlier.version}"
+    if count := store.history.decisions.version_regression_count:
+        yield f"{count} decisions used an older view than the decision before"
+    merged_versions = {item.sequence: item.merged_version for item in store.acknowledgements.values()}
+    for view in store.history.views:
+        if view.version < merged_versions.get(view.acknowledged_sequence, view.version):
+            yield f"{view.version} is older than the acknowledged increment {view.acknowledged_sequence}"
+
+
+def _sum_increment(increment: Increment) -> Checksum:
+    return Checksum(sum(increment.decision_counts), *map(sum, zip(*increment.unpack_values(), strict=True)))
+
+
+def check_view_contents(evidence: Evidence) -> Iterator[str]:
+    merges: defaultdict[str, list[tuple[ViewVersion, Checksum]]] = defaultdict(list)
+    undecidable_segments = set()
+    for store in evidence.stores:
+        for digest, increment in store.merged_increments.items():
+            if digest in store.acknowledgements:
+                merges[store.ledger.segment].append(
+                    (store.acknowledgements[digest].merged_version, _sum_increment(increment))
+                )
+            else:
+                undecidable_segments.add(store.ledger.segment)  # No reply told the version of this merge.
+    for segment in {store.ledger.segment for store in evidence.stores} - undecidable_segments:
+        ordered = sorted(merges[segment])
+        versions = [version for version, _ in ordered]
+        prefix_sums = list(itertools.accumulate((item for _, item in ordered), Checksum.add, initial=Checksum()))
+        for history in (store.history for store in evidence.stores if store.ledger.segment == segment):
+            for view in history.views:
+                if view.checksum != (expected := prefix_sums[bisect.bisect(versions, view.version)]):
+                    yield f"{history.store_id}: {view.version} holds {view.checksum}; expected {expected}"
+
+
+def check_single_noise(store: StoreEvidence) -> Iterator[str]:
+    sequences = Counter(increment.sequence for increment in store.sealed_increments.values())
+    yield from (f"sealed sequence {sequence} {count} times" for sequence, count in sequences.items() if count > 1)
+    for upload in store.history.uploads:
+        digest = compute_digest(upload.sealed_bytes)
+        if digest not in store.sealed_increments:
+            yield f"sent bytes with digest {digest.hex()}, which are not among its sealed increments"
+        if digest not in upload.granted_digests:
+            yield f"sent bytes with digest {digest.hex()} before their grant"
+
+
+def check_budgets(evidence: Evidence) -> Iterator[str]:
+    for store in evidence.stores:
+        store_id, ledger = store.history.store_id, store.ledger
+        sealed_cost = sum(increment.cost for increment in store.sealed_increments.values())
+        if sealed_cost > evidence.budget_limit:
+            yield f"{store_id}: sealed increments cost {sealed_cost} nanorho; the budget is {evidence.budget_limit}"
+        granted_sequences = {ledger.granted_sequence, *(item.sequence for item in store.merged_increments.values())}
+        granted_cost = sum(item.cost for item in store.sealed_increments.values() if item.sequence in granted_sequences)
+        if ledger.lifetime_cost != granted_cost:
+            yield f"{store_id}: the ledger charged {ledger.lifetime_cost} nanorho; its grants cost {granted_cost}"
+
+
+def check_decisions(store: StoreEvidence) -> Iterator[str]:
+    summary = store.history.decisions
+    if summary.decision_count != summary.checkout_count:
+        yield f"only {summary.decision_count} of {summary.checkout_count} checkouts got an offer"
+    if summary.blocking_request_count:
+        yield f"made {summary.blocking_request_count} requests on the thread that serves checkouts"
+    if summary.understated_age_count:
+        yield f"{summary.understated_age_count} offline decisions reported a view age below the outage's duration"
+
+
+def _apply_to_stores(check: Callable[[StoreEvidence], Iterator[str]]) -> Callable[[Evidence], Iterator[str]]:
+    return lambda evidence: (f"{item.history.store_id}: {text}" for item in evidence.stores for text in check(item))
+
+
+CHECKS: list[tuple[str, str, Callable[[Evidence], Iterator[str]]]] = [
+    ("P1", "Totals equal the sum of the sealed bytes", check_totals),
+    ("P1", "Each acknowledged increment is merged once", _apply_to_stores(check_acknowledgements)),
+    ("P2", "No view is older than an earlier view or acknowledgement", _apply_to_stores(check_view_order)),
+    ("P2", "Each view holds exactly the merges up to its version", check_view_contents),
+    ("P3", "Retries send the sealed bytes, and only after a grant", _apply_to_stores(check_single_noise)),
+    ("P3", "Ledgers match the sealed costs, within the budget", check_budgets),
+    ("P4", "Offline stores decide at once and report the view's age", _apply_to_stores(check_decisions)),
+]
+
+
+@dataclass(frozen=True)
+class CheckResult:
+    promise: str
+    description: str
+    violation_count: int
+    examples: list[str]
+
+
+def audit_campaign(evidence: Evidence) -> list[CheckResult]:
+    results = []
+    for promise, description, check in CHECKS:
+        violations = list(check(evidence))
+        results.append(CheckResult(promise, description, len(violations), violations[:MAX_EXAMPLE_COUNT]))
+    return results

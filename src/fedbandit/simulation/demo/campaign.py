@@ -1,0 +1,124 @@
+"""Chooses the stores, the horizon, the clock's speed and the faults of a demo."""
+
+import dataclasses
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.simulation.fleet.messages import StorePlan
+from fedbandit.simulation.scenarios import generate_workload
+from fedbandit.simulation.workload import Workload
+
+DEFAULT_DURATION_S = 90.0
+MAX_TIME_SCALE = 240.0
+DECISION_CORE_S = 50e-6
+"""The core time allowed for each checkout of an accelerated store: about twice what it takes."""
+DOWNLOAD_CORE_S = 25e-3
+"""The core time allowed for each download, on both sides: about four times what it takes."""
+
+
+@dataclass(frozen=True)
+class Interval:
+    start_s: float
+    end_s: float
+
+
+@dataclass(frozen=True)
+class Campaign:
+    """All learners run on `workload`, whose duration is the horizon and whose outages include `regional_outage`."""
+
+    name: str
+    workload: Workload
+    time_scale: float
+    regional_outage: Interval
+    leader_outage: Interval
+
+    @property
+    def real_duration_s(self) -> float:
+        return self.workload.duration_s / self.time_scale
+
+    def choose_download_interval_s(self, core_count: float) -> float:
+        """Return the shortest download interval that the cores sustain, in campaign seconds."""
+        return self.time_scale * self.workload.store_count * DOWNLOAD_CORE_S / core_count
+
+
+def choose_store_count(core_count: float) -> int:
+    return int(np.clip(100 * core_count, 200, 600))
+
+
+def choose_time_scale(workload: Workload, real_duration_s: float, core_count: float) -> float:
+    """Return the highest speed that the cores sustain at the workload's peak and that does not end it early."""
+    peak_decisions_per_s = float(workload.peak_decisions_per_s.sum() * workload.traffic_profile.max())
+    sustainable_scale = core_count / DECISION_CORE_S / max(peak_decisions_per_s, 1)
+    return max(1.0, min(MAX_TIME_SCALE, sustainable_scale, workload.duration_s / real_duration_s))
+
+
+def generate_peak_workload(store_count: int, seed: int) -> Workload:
+    """Return `launch-day` with every hour at peak traffic, and without its outages."""
+    workload = generate_workload("launch-day", store_count, seed)
+    return dataclasses.replace(
+        workload,
+        traffic_profile=np.ones_like(workload.traffic_profile),
+        outages=workload.outages[:0],
+        coordinator_outages=workload.coordinator_outages[:0],
+    )
+
+
+def _find_regional_outage(workload: Workload, min_store_count: int) -> Interval | None:
+    ended = workload.outages[(workload.outages[:, 2] > 0) & (workload.outages[:, 2] < workload.duration_s)]
+    intervals, counts = np.unique(ended[:, 1:], axis=0, return_counts=True)
+    return next((Interval(*row.tolist()) for row in intervals[counts >= min_store_count]), None)
+
+
+def plan_campaign(name: str, workload: Workload, real_duration_s: float, time_scale: float) -> Campaign:
+    """Cut `workload` to the horizon, and add an outage of a third of the stores unless it already has one."""
+    horizon_s = min(workload.duration_s, real_duration_s * time_scale)
+    workload = dataclasses.replace(workload, duration_s=horizon_s)
+    region_size = max(1, workload.store_count // 3)
+    regional_outage = _find_regional_outage(workload, region_size)
+    if regional_outage is None:
+        regional_outage = Interval(0.05 * horizon_s, 0.3 * horizon_s)
+        rows = [(index, regional_outage.start_s, regional_outage.end_s) for index in range(region_size)]
+        workload = dataclasses.replace(workload, outages=np.vstack([workload.outages, rows]))
+    leader_outage = Interval(0.5 * horizon_s, 0.5 * horizon_s + min(0.1 * horizon_s, 20 * time_scale))
+    return Campaign(name, workload, time_scale, regional_outage, leader_outage)
+
+
+def build_catalogue(workload: Workload, start_s: float) -> Catalogue:
+    """Return the workload's offers in order, for a campaign that starts at `start_s`."""
+    offers = []
+    for index, value in enumerate(workload.offer_value.tolist()):
+        begin_s, end_s = np.clip([workload.offer_start_s[index], workload.offer_end_s[index]], 0, workload.duration_s)
+        offers.append(
+            Offer(
+                f"offer-{index}",
+                value=value,
+                start_s=start_s + float(begin_s) if begin_s > 0 else 0.0,
+                end_s=start_s + float(end_s) if begin_s < end_s < workload.duration_s else None,
+                outcome_window_s=0.0,
+                is_paused=bool(begin_s >= end_s),
+            )
+        )
+    return Catalogue(tuple(offers), start_s, start_s + workload.duration_s)
+
+
+def build_store_plans(workload: Workload, configs: Sequence[StoreConfig], seed: int) -> Iterator[StorePlan]:
+    outages = [[(start_s, end_s) for start_s, end_s in workload.coordinator_outages.tolist()] for _ in configs]
+    for index, start_s, end_s in workload.outages.tolist():
+        outages[int(index)].append((start_s, end_s))
+    for index, config in enumerate(configs):
+        traffic = workload.peak_decisions_per_s[index] * workload.traffic_profile[workload.time_zone[index]]
+        yield StorePlan(
+            config,
+            seed=seed * workload.store_count + index,
+            hourly_decisions_per_s=tuple(traffic.tolist()),
+            phase_start_s=tuple(workload.phase_start_s.tolist()),
+            redemption_rates=workload.redemption_rate[:, index].astype("<f4").tobytes(),
+            outages=tuple(outages[index]),
+            round_trip_s=float(workload.round_trip_ms[index]) / 1000,
+            bandwidth_bytes_per_s=float(workload.bandwidth_kbit_s[index]) * 125,
+            reply_loss=float(workload.reply_loss[index]),
+        )

@@ -1,0 +1,67 @@
+"""Simulates the comparators in a child process during the campaign, because compiling them takes up to a minute."""
+
+import contextlib
+import os
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fedbandit.protocol.errors import FedbanditError
+from fedbandit.replication.processes import start_process
+from fedbandit.simulation.engine import Settings, summarize_regret
+from fedbandit.simulation.learners import simulate_learner
+from fedbandit.simulation.workload import Workload, load_workload, save_workload
+
+COMPARATOR_NAMES = ("centralized", "local-only")
+NICENESS = 10
+
+
+@dataclass(frozen=True)
+class LearnerOutcome:
+    figures: dict[str, float]
+    curve_time_s: list[float]
+    curve_regret_per_store: list[float]
+
+
+@contextlib.contextmanager
+def start_comparators(
+    workload: Workload, seed: int, directory: Path
+) -> Iterator[Callable[[], dict[str, LearnerOutcome]]]:
+    """Yield a function that waits for the outcomes. The child is killed when the context exits."""
+    workload_path = directory / "workload.npz"
+    save_workload(workload, workload_path)
+    command = [sys.executable, "-P", "-m", __name__, str(workload_path), str(seed)]
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    with start_process(command, env=environment, stdout=subprocess.PIPE, start_new_session=True) as process:
+
+        def wait_for_outcomes() -> dict[str, LearnerOutcome]:
+            output, _ = process.communicate()
+            if process.returncode:
+                raise FedbanditError(f"the simulation of the comparators exited with code {process.returncode}")
+            return msgspec.json.decode(output, type=dict[str, LearnerOutcome])
+
+        try:
+            yield wait_for_outcomes
+        finally:
+            process.kill()
+
+
+def simulate_comparator(workload: Workload, name: str, seed: int) -> LearnerOutcome:
+    result = simulate_learner(workload, name, Settings(seed=seed))
+    figures = summarize_regret(result.regret, result.best_value)
+    return LearnerOutcome(figures, result.curve_time_s.tolist(), result.curve_regret_per_store.tolist())
+
+
+def print_outcomes(workload_path: Path, seed: int) -> None:
+    os.nice(NICENESS)
+    workload = load_workload(workload_path)
+    outcomes = {name: simulate_comparator(workload, name, seed) for name in COMPARATOR_NAMES}
+    sys.stdout.buffer.write(msgspec.json.encode(outcomes))
+
+
+if __name__ == "__main__":
+    print_outcomes(Path(sys.argv[1]), int(sys.argv[2]))

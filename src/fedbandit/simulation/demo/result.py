@@ -1,0 +1,44 @@
+"""The outcome of a demo, which `--json` writes and the report shows."""
+
+from dataclasses import dataclass
+
+from fedbandit.simulation.demo.audit import CheckResult
+from fedbandit.simulation.demo.campaign import Interval
+from fedbandit.simulation.demo.timeline import Sample
+
+
+@dataclass(frozen=True)
+class RegretCurve:
+    times_s: list[float]
+    regret_per_store: list[float]
+
+
+@dataclass(frozen=True, kw_only=True)
+class DemoResult:
+    """Times are campaign seconds since the start. `decisions_per_s` and `max_lag_s` are in real seconds."""
+
+    store_process_count: int
+    replica_count: int
+    decisions_per_s: float
+    acknowledged_count: int
+    merged_count: int
+    violation_count: int
+    learners: dict[str, dict[str, float]]
+    decision_count: int
+    offline_decision_count: int
+    lost_acknowledgement_count: int
+    max_lag_s: float
+    peak_pss_bytes: int
+    workload_name: str
+    log_backend: str
+    epsilon: float
+    delta: float
+    campaign_duration_s: float
+    time_scale: float
+    regional_outage: Interval
+    leader_outage: Interval
+    checks: list[CheckResult]
+    regret_curves: dict[str, RegretCurve]
+    upload_counts: list[int]
+    """Merged increments in equal parts of the campaign."""
+    samples: list[Sample]

@@ -1,0 +1,174 @@
+"""Runs a campaign on a cluster and a fleet, injects the leader's failure, and collects the evidence."""
+
+import contextlib
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from fedbandit.admin.client import AdminClient
+from fedbandit.coordinator.changes import SetCampaign, UpsertOffers
+from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
+from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.server.local_cluster import LocalCluster
+from fedbandit.simulation.demo.audit import Evidence, StoreEvidence
+from fedbandit.simulation.demo.campaign import Campaign, build_catalogue, build_store_plans
+from fedbandit.simulation.demo.charts import format_duration
+from fedbandit.simulation.demo.controller import FleetController
+from fedbandit.simulation.demo.timeline import Sample, build_sample
+from fedbandit.simulation.fleet.channel import TOKEN_VARIABLE
+from fedbandit.simulation.fleet.messages import Start
+from fedbandit.simulation.fleet.resources import GIB
+
+SAMPLE_INTERVAL_S = 0.5
+MAX_SAMPLE_COUNT = 400
+PROGRESS_LINE_COUNT = 18
+START_DELAY_S = 2.0
+OPEN_CORE_S = 0.05
+"""The core time allowed for a store to create its database and fetch a first view before the campaign starts."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Setup:
+    replica_count: int
+    privacy: PrivacyConfig
+    seed: int
+    machine_count: int | None
+    """How many launchers join from other machines. None starts one launcher here."""
+    host: str
+    port: int
+    core_count: float
+    """Of all machines that run stores."""
+
+
+class CampaignRun:
+    def __init__(self, campaign: Campaign, setup: Setup, print_line: Callable[[str], None]) -> None:
+        self.samples: list[Sample] = []
+        self._campaign = campaign
+        self._setup = setup
+        self._print_line = print_line
+        self._clock = Clock(campaign.time_scale, time.time())
+        self._start_s = 0.0
+        self._killed_index: int | None = None
+
+    def collect_evidence(self, directory: Path) -> Evidence:
+        """Run the campaign with the replicas' files in `directory`. No process is left on return or on any error."""
+        deployment = self._create_deployment(directory)
+        with (
+            LocalCluster(deployment.replica_config_paths) as self._cluster,
+            FleetController(self._setup.host, self._setup.port, directory) as self._fleet,
+        ):
+            admin = AdminClient(deployment.admin_config)
+            self._fork_stores(deployment)
+            self._start_campaign(admin)
+            self._monitor_campaign()
+            histories = self._fleet.get_histories()
+            ledgers = {record.store_id: record for record in admin.get_stores()}
+            stores = [StoreEvidence(histories[store_id], ledgers[store_id]) for store_id in deployment.store_configs]
+            budget_limit = convert_to_nanorho(self._setup.privacy.epsilon, self._setup.privacy.delta)
+            return Evidence(stores, admin.get_totals(), budget_limit)
+
+    def _create_deployment(self, directory: Path) -> Deployment:
+        setup = self._setup
+        options = DeploymentOptions(
+            replica_count=setup.replica_count, hosts=(setup.host,), privacy=setup.privacy, clock=self._clock
+        )
+        segments = self._campaign.workload.segment.tolist()
+        stores = {f"store-{index}": f"segment-{segment}" for index, segment in enumerate(segments)}
+        return create_deployment(directory / "cluster", options, stores=stores, write_store_files=False)
+
+    def _fork_stores(self, deployment: Deployment) -> None:
+        fleet, machine_count = self._fleet, self._setup.machine_count
+        if machine_count is None:
+            fleet.start_local_launcher()
+            fleet.accept_launcher()
+        else:
+            self._print_line(f"Run this once on each of {machine_count} machines:")
+            self._print_line(f"  {TOKEN_VARIABLE}={fleet.join_token} fedbandit fleet {fleet.host} {fleet.port}")
+            for index in range(machine_count):
+                self._print_line(f"Joined {index + 1} of {machine_count}: {fleet.accept_launcher()}")
+        interval_s = self._campaign.choose_download_interval_s(self._setup.core_count)
+        configs = [
+            msgspec.structs.replace(config, min_download_interval_s=interval_s)
+            for config in deployment.store_configs.values()
+        ]
+        self._print_line(f"Forking {len(configs):,} store processes.")
+        fleet.assign_stores(list(build_store_plans(self._campaign.workload, configs, self._setup.seed)))
+        while not fleet.is_ready:
+            fleet.sleep_unless_failed(0.1)
+
+    def _start_campaign(self, admin: AdminClient) -> None:
+        workload, clock = self._campaign.workload, self._clock
+        delay_s = START_DELAY_S + OPEN_CORE_S * workload.store_count / self._setup.core_count
+        self._start_s = clock.get_time_s() + delay_s * clock.scale
+        catalogue = build_catalogue(workload, self._start_s)
+        admin.submit_change(SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s))
+        admin.submit_change(UpsertOffers(catalogue.offers))
+        self._fleet.start_campaign(Start(clock.scale, clock.origin_s, self._start_s, workload.duration_s, catalogue))
+
+    def _monitor_campaign(self) -> None:
+        campaign = self._campaign
+        region, leader_outage = campaign.regional_outage, campaign.leader_outage
+        duration_s = campaign.workload.duration_s
+        events: list[tuple[float, Callable[[], str]]] = [
+            (region.start_s, lambda: "a third of the stores lose their link"),
+            (region.end_s, lambda: "their link returns"),
+            (leader_outage.start_s, self._kill_leader),
+            (leader_outage.end_s, self._restart_leader),
+            *(
+                (duration_s * (index + 1) / PROGRESS_LINE_COUNT, self._describe_progress)
+                for index in range(PROGRESS_LINE_COUNT)
+            ),
+        ]
+        for time_s, handle_event in sorted(events, key=lambda event: event[0]):
+            self._sample_until(time_s)
+            self._print_line(f"{time_s / duration_s:4.0%} {format_duration(time_s):>9}  {handle_event()}")
+        self._print_line("Waiting for the last uploads and the stores' histories.")
+        while not self._fleet.is_finished:
+            self._fleet.sleep_unless_failed(0.1)
+        self._cluster.wait_until_ready()
+
+    def _sample_until(self, time_s: float) -> None:
+        interval_s = max(SAMPLE_INTERVAL_S * self._clock.scale, self._campaign.workload.duration_s / MAX_SAMPLE_COUNT)
+        while (now_s := self._clock.get_time_s() - self._start_s) < time_s:
+            next_sample_s = self.samples[-1].time_s + interval_s if self.samples else 0.0
+            if now_s >= next_sample_s:
+                counters, launcher_pss_bytes = self._fleet.get_counters(), self._fleet.get_launcher_pss_bytes()
+                self.samples.append(build_sample(now_s, counters, launcher_pss_bytes, self._measure_coordinator_pss()))
+            else:
+                self._fleet.sleep_unless_failed(self._clock.to_real_s(min(next_sample_s, time_s) - now_s))
+
+    def _measure_coordinator_pss(self) -> int:
+        """Return the bytes of the replicas' process trees and of this process."""
+        total_bytes: int = psutil.Process().memory_full_info().pss
+        for index in set(range(self._setup.replica_count)) - {self._killed_index}:
+            with contextlib.suppress(psutil.Error):
+                replica = psutil.Process(self._cluster.get_pid(index))
+                total_bytes += sum(item.memory_full_info().pss for item in (replica, *replica.children(recursive=True)))
+        return total_bytes
+
+    def _kill_leader(self) -> str:
+        self._killed_index = self._cluster.find_leader()
+        self._cluster.kill_replica(self._killed_index)
+        return f"the leader, replica {self._killed_index + 1}, is killed"
+
+    def _restart_leader(self) -> str:
+        assert self._killed_index is not None
+        index, self._killed_index = self._killed_index, None
+        self._cluster.start_replica(index)
+        return f"replica {index + 1} restarts"
+
+    def _describe_progress(self) -> str:
+        if not self.samples:
+            return "starting"
+        sample = self.samples[-1]
+        return (
+            f"{sample.decision_count:>11,} decisions  {sample.acknowledged_count:>6,} uploads  "
+            f"{sample.offline_store_count:>5,} offline  median view age {format_duration(sample.view_age_s.median):>8}"
+            f"  {sample.pss_bytes / GIB:.1f} GiB"
+        )

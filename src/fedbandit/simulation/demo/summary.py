@@ -1,0 +1,74 @@
+"""Audits a finished campaign, and compares its regret with that of the simulated learners."""
+
+import numpy as np
+
+from fedbandit.simulation.demo.audit import Evidence, audit_campaign
+from fedbandit.simulation.demo.campaign import Campaign
+from fedbandit.simulation.demo.comparators import LearnerOutcome
+from fedbandit.simulation.demo.result import DemoResult, RegretCurve
+from fedbandit.simulation.demo.run import Setup
+from fedbandit.simulation.demo.timeline import Sample
+from fedbandit.simulation.engine import summarize_regret
+from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, DecisionSummary, StoreHistory
+
+UPLOAD_BIN_COUNT = 72
+
+
+def _summarize_fleet(decisions: list[DecisionSummary], duration_s: float) -> LearnerOutcome:
+    regret_by_bucket = np.array([summary.regret_by_bucket for summary in decisions])
+    return LearnerOutcome(
+        summarize_regret(regret_by_bucket.sum(axis=1), np.array([summary.best_value for summary in decisions])),
+        np.linspace(0, duration_s, REGRET_BUCKET_COUNT + 1).tolist(),
+        [0.0, *regret_by_bucket.mean(axis=0).cumsum().tolist()],
+    )
+
+
+def _count_uploads(histories: list[StoreHistory], duration_s: float) -> list[int]:
+    """Count each increment at its first attempt that the coordinator acknowledged."""
+    times_s = {
+        upload.sealed_bytes: min(upload.time_s, duration_s)
+        for history in histories
+        for upload in reversed(history.uploads)
+        if upload.acknowledgement
+    }
+    return [int(count) for count in np.histogram(list(times_s.values()), UPLOAD_BIN_COUNT, (0, duration_s))[0]]
+
+
+def summarize_campaign(
+    campaign: Campaign, setup: Setup, evidence: Evidence, samples: list[Sample], comparators: dict[str, LearnerOutcome]
+) -> DemoResult:
+    duration_s = campaign.workload.duration_s
+    histories = [store.history for store in evidence.stores]
+    decisions = [history.decisions for history in histories]
+    outcomes = {"federated": _summarize_fleet(decisions, duration_s), **comparators}
+    checks = audit_campaign(evidence)
+    uploads = [upload for history in histories for upload in history.uploads if upload.acknowledgement]
+    decision_count = sum(summary.decision_count for summary in decisions)
+    return DemoResult(
+        store_process_count=len(histories),
+        replica_count=setup.replica_count,
+        decisions_per_s=decision_count / (campaign.real_duration_s + max(item.end_lag_s for item in decisions)),
+        acknowledged_count=len({upload.sealed_bytes for upload in uploads if not upload.is_reply_lost}),
+        merged_count=evidence.totals.merged_count,
+        violation_count=sum(check.violation_count for check in checks),
+        learners={name: outcome.figures for name, outcome in outcomes.items()},
+        decision_count=decision_count,
+        offline_decision_count=sum(summary.offline_decision_count for summary in decisions),
+        lost_acknowledgement_count=sum(upload.is_reply_lost for upload in uploads),
+        max_lag_s=max((sample.max_lag_s for sample in samples), default=0.0),
+        peak_pss_bytes=max((sample.pss_bytes for sample in samples), default=0),
+        workload_name=campaign.name,
+        log_backend="etcd" if setup.replica_count > 1 else "embedded SQLite log",
+        epsilon=setup.privacy.epsilon,
+        delta=setup.privacy.delta,
+        campaign_duration_s=duration_s,
+        time_scale=campaign.time_scale,
+        regional_outage=campaign.regional_outage,
+        leader_outage=campaign.leader_outage,
+        checks=checks,
+        regret_curves={
+            name: RegretCurve(item.curve_time_s, item.curve_regret_per_store) for name, item in outcomes.items()
+        },
+        upload_counts=_count_uploads(histories, duration_s),
+        samples=samples,
+    )

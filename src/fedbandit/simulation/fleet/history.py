@@ -1,0 +1,69 @@
+"""What one store sent, received and decided. The audit reads nothing else about a store."""
+
+import operator
+from typing import NamedTuple
+
+import msgspec
+
+from fedbandit.protocol.messages import Acknowledgement
+from fedbandit.protocol.view import Totals, ViewVersion
+
+REGRET_BUCKET_COUNT = 120
+
+
+class Checksum(NamedTuple):
+    """Totals summed over all offers."""
+
+    decision_count: int = 0
+    noised_count: int = 0
+    noised_sum: int = 0
+
+    def add(self, other: "Checksum") -> "Checksum":
+        return Checksum(*map(operator.add, self, other))
+
+
+def compute_checksum(totals: Totals) -> Checksum:
+    return Checksum(sum(totals.decision_counts), sum(totals.noised_counts), sum(totals.noised_sums))
+
+
+class ViewRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    version: ViewVersion
+    checksum: Checksum
+    acknowledged_sequence: int
+    """The highest sequence number whose acknowledgement the store had received, with this view or before it."""
+
+
+class UploadRecord(msgspec.Struct, array_like=True):
+    """One attempt to send sealed bytes."""
+
+    time_s: float
+    """Since the start of the campaign."""
+    sealed_bytes: bytes
+    granted_digests: tuple[bytes, ...]
+    """The digests for which the store had received a grant."""
+    acknowledgement: Acknowledgement | None = None
+    is_reply_lost: bool = False
+
+
+class DecisionSummary(msgspec.Struct, array_like=True):
+    checkout_count: int = 0
+    decision_count: int = 0
+    offline_decision_count: int = 0
+    version_regression_count: int = 0
+    understated_age_count: int = 0
+    blocking_request_count: int = 0
+    """Requests that the client made on the thread that serves checkouts."""
+    end_lag_s: float = 0.0
+    """Real seconds from the end of the campaign until the store had served its last checkout."""
+    best_value: float = 0.0
+    regret_by_bucket: list[float] = msgspec.field(default_factory=lambda: [0.0] * REGRET_BUCKET_COUNT)
+    """Regret in equal parts of the campaign."""
+
+
+class StoreHistory(msgspec.Struct, array_like=True):
+    store_id: str
+    decisions: DecisionSummary = msgspec.field(default_factory=DecisionSummary)
+    sealed: list[bytes] = []
+    """The increments in the store's own database at the end."""
+    uploads: list[UploadRecord] = []
+    views: list[ViewRecord] = []

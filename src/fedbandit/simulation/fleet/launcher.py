@@ -1,0 +1,156 @@
+"""Forks one process for each store of a machine's share, and reports on them.
+
+The launcher has one thread, and imports all that a store needs before it forks, so the stores share those pages.
+No store outlives it: it kills them on any exit, and a store exits when its parent changes.
+"""
+
+import contextlib
+import gc
+import itertools
+import os
+import select
+import signal
+import sys
+import tempfile
+import traceback
+from pathlib import Path
+from typing import NoReturn
+
+import psutil
+
+from fedbandit.client.preload import preload
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import FedbanditError
+from fedbandit.simulation.fleet.channel import Channel, ChannelClosedError
+from fedbandit.simulation.fleet.counters import create_shared_counters
+from fedbandit.simulation.fleet.history import StoreHistory
+from fedbandit.simulation.fleet.messages import (
+    Accepted,
+    Failure,
+    LauncherMessage,
+    Progress,
+    Ready,
+    Share,
+    Start,
+    StorePlan,
+    StoreResult,
+)
+from fedbandit.simulation.fleet.resources import check_capacity, count_available_cores, measure_resources
+from fedbandit.simulation.fleet.store import SimulatedStore
+
+STORE_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1"}
+"""Read when the process starts. A thread pool or a second heap in each store would multiply by the store count."""
+PROGRESS_INTERVAL_S = 0.5
+MEMORY_SAMPLES_PER_INTERVAL = 100
+MIN_BATCH_INTERVAL_S = 0.02
+WAKEUPS_PER_CORE_S = 1000
+STORE_NICENESS = 5
+"""The replicas of a real chain do not compete with its stores for cores."""
+
+
+class Launcher:
+    def __init__(self, channel: Channel, directory: Path, store_count: int) -> None:
+        self._channel = channel
+        self._directory = directory
+        self._store_count = store_count
+        self._pid = os.getpid()
+        # An accelerated store serves its checkouts in batches, or waking up would take most of the machine.
+        self._batch_interval_s = max(MIN_BATCH_INTERVAL_S, store_count / count_available_cores() / WAKEUPS_PER_CORE_S)
+        self._counters = create_shared_counters(store_count)
+        self._index_by_pid: dict[int, int] = {}
+        self._start_reader, self._start_writer = os.pipe()
+
+    def run_stores(self) -> None:
+        try:
+            self._fork_stores()
+            self._channel.send_message(LauncherMessage(Ready()))
+            (self._directory / "start").write_bytes(self._channel.receive_frame())
+            os.close(self._start_writer)
+            self._report_progress()
+        finally:
+            self._kill_stores()
+        for index in range(self._store_count):
+            history = decode_message(self._get_history_path(index).read_bytes(), StoreHistory)
+            self._channel.send_message(LauncherMessage(StoreResult(history)))
+
+    def _get_history_path(self, index: int) -> Path:
+        return self._directory / f"{index}.history"
+
+    def _fork_stores(self) -> None:
+        for index in range(self._store_count):
+            encoded_plan = self._channel.receive_frame()
+            if index == 0:
+                preload(decode_message(encoded_plan, StorePlan).config)
+                gc.freeze()  # A collection in a store would otherwise write to, and so copy, every inherited object.
+            if pid := os.fork():
+                self._index_by_pid[pid] = index
+            else:
+                self._run_store(index, encoded_plan)
+
+    def _run_store(self, index: int, encoded_plan: bytes) -> NoReturn:
+        exit_code = 1
+        try:
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            os.nice(STORE_NICENESS)
+            os.close(self._channel.connection.detach())
+            os.close(self._start_writer)
+            os.read(self._start_reader, 1)
+            if os.getppid() == self._pid and (self._directory / "start").exists():
+                store = SimulatedStore(
+                    decode_message(encoded_plan, StorePlan),
+                    decode_message((self._directory / "start").read_bytes(), Start),
+                    self._counters[index],
+                    self._batch_interval_s,
+                    self._pid,
+                )
+                history = store.run_campaign(self._directory / str(index))
+                self._get_history_path(index).write_bytes(encode_message(history))
+                exit_code = 0
+        except Exception:
+            traceback.print_exc()
+            sys.stderr.flush()
+        finally:
+            os._exit(exit_code)
+
+    def _report_progress(self) -> None:
+        processes = itertools.cycle([(psutil.Process(pid), index) for pid, index in self._index_by_pid.items()])
+        while self._index_by_pid:
+            if select.select([self._channel.connection], [], [], PROGRESS_INTERVAL_S)[0]:
+                raise ChannelClosedError("the demo closed the connection")
+            self._reap_stores()
+            for process, index in itertools.islice(processes, min(MEMORY_SAMPLES_PER_INTERVAL, self._store_count)):
+                with contextlib.suppress(psutil.Error):
+                    self._counters["pss_bytes"][index] = process.memory_full_info().pss
+            progress = Progress(self._counters.tobytes(), psutil.Process().memory_full_info().pss)
+            self._channel.send_message(LauncherMessage(progress))
+
+    def _reap_stores(self) -> None:
+        while self._index_by_pid:
+            pid, wait_status = os.waitpid(-1, os.WNOHANG)
+            if pid == 0:
+                return
+            del self._index_by_pid[pid]
+            if wait_status:
+                raise FedbanditError(f"store process {pid} exited with code {os.waitstatus_to_exitcode(wait_status)}")
+
+    def _kill_stores(self) -> None:
+        for pid in self._index_by_pid:
+            os.kill(pid, signal.SIGKILL)
+        for pid in self._index_by_pid:
+            os.waitpid(pid, 0)
+
+
+def run_share(channel: Channel) -> int:
+    """Run the stores that the demo assigns to this machine, and return their number."""
+    try:
+        store_count = channel.receive_message(Share).store_count
+        check_capacity(measure_resources(Path(tempfile.gettempdir())), store_count)
+        channel.send_message(LauncherMessage(Accepted()))
+        with tempfile.TemporaryDirectory(prefix="fedbandit-fleet-") as directory:
+            Launcher(channel, Path(directory), store_count).run_stores()
+    except (FedbanditError, OSError) as error:
+        with contextlib.suppress(ChannelClosedError):
+            channel.send_message(LauncherMessage(Failure(str(error))))
+        raise
+    return store_count

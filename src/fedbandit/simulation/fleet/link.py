@@ -1,0 +1,97 @@
+"""A store's network link: the real transport behind the workload's delay, outages and reply loss.
+
+Invariant: a reply is delivered only after the store has served every checkout that was scheduled before it arrived.
+A process that is behind the campaign's clock therefore never decides from later information.
+"""
+
+import random
+import threading
+import time
+from collections.abc import Callable
+from http import HTTPStatus
+
+from fedbandit.client.transport import Transport, TransportError
+from fedbandit.protocol.clock import Clock
+from fedbandit.simulation.fleet.checkouts import CheckoutCursor
+from fedbandit.simulation.fleet.messages import Start, StorePlan
+from fedbandit.simulation.fleet.recorder import Recorder
+
+POLL_INTERVAL_S = 0.02
+ON_WAIT_INTERVAL_S = 0.2
+HANDSHAKE_ROUND_TRIP_COUNT = 2
+
+
+class SimulatedLink:
+    """A `Transport`. During an outage it drops packets, so a request blocks until its timeout."""
+
+    def __init__(
+        self, transport: Transport, recorder: Recorder, plan: StorePlan, start: Start, cursor: CheckoutCursor
+    ) -> None:
+        self.failing_since_s: float | None = None
+        """The time of the first failed request since the last delivered reply."""
+        self._transport = transport
+        self._recorder = recorder
+        self._plan = plan
+        self._cursor = cursor
+        self._clock = Clock(start.time_scale, start.clock_origin_s)
+        self._end_s = start.start_s + start.duration_s
+        self._outages = [(start.start_s + begin_s, start.start_s + end_s) for begin_s, end_s in plan.outages]
+        self._random_source = random.Random(f"link {plan.seed}")
+        self._is_connected = False
+
+    def get_outage_end_s(self, time_s: float) -> float | None:
+        """Return the end of an outage that contains `time_s`. Every outage ends with the campaign."""
+        for start_s, end_s in self._outages:
+            if start_s <= time_s < min(end_s, self._end_s):
+                return min(end_s, self._end_s)
+        return None
+
+    def post(
+        self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]
+    ) -> tuple[int, bytes]:
+        if threading.current_thread() is threading.main_thread():
+            self._recorder.history.decisions.blocking_request_count += 1
+        start_s = self._clock.get_time_s()
+        try:
+            self._wait_for_link(timeout_s, on_wait)
+            reply = self._exchange(replica_url, path, body, timeout_s, on_wait)
+        except TransportError:
+            self.failing_since_s = self.failing_since_s or start_s
+            self.close()
+            raise
+        self.failing_since_s = None
+        return reply
+
+    def close(self) -> None:
+        self._is_connected = False
+        self._transport.close()
+
+    def _wait_for_link(self, timeout_s: float, on_wait: Callable[[], None]) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        while (outage_end_s := self.get_outage_end_s(now_s := self._clock.get_time_s())) is not None:
+            self.failing_since_s = self.failing_since_s or now_s
+            if time.monotonic() >= deadline_s:
+                raise TransportError(f"no reply within {timeout_s} s: the simulated link is down")
+            time.sleep(min(ON_WAIT_INTERVAL_S, self._clock.to_real_s(outage_end_s - now_s)))
+            on_wait()
+
+    def _exchange(
+        self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]
+    ) -> tuple[int, bytes]:
+        self._recorder.record_request(path, body, self._clock.get_time_s())
+        status, reply = self._transport.post(replica_url, path, body, timeout_s, on_wait)
+        round_trip_count = 1 if self._is_connected else 1 + HANDSHAKE_ROUND_TRIP_COUNT
+        self._is_connected = True
+        transfer_s = (len(body) + len(reply)) / self._plan.bandwidth_bytes_per_s
+        arrival_s = self._clock.get_time_s() + round_trip_count * self._plan.round_trip_s + transfer_s
+        is_lost = arrival_s < self._end_s and self._random_source.random() < self._plan.reply_loss
+        if status == HTTPStatus.OK:
+            self._recorder.record_reply(path, reply, is_lost)
+        elif not is_lost:
+            self._recorder.record_refusal(path, reply)
+        if is_lost:
+            raise TransportError("the simulated link lost the reply")
+        while (delay_s := arrival_s - self._clock.get_time_s()) > 0 or self._cursor.time_s < arrival_s:
+            time.sleep(min(ON_WAIT_INTERVAL_S, max(self._clock.to_real_s(delay_s), POLL_INTERVAL_S)))
+            on_wait()
+        return status, reply

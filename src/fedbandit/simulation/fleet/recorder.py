@@ -1,0 +1,69 @@
+"""Writes a store's history from the bytes on its link."""
+
+import threading
+
+from fedbandit.client.transport import TransportError
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.messages import (
+    RESERVE_PATH,
+    UPLOAD_PATH,
+    Grant,
+    UploadReply,
+    UploadRequest,
+    ViewReply,
+)
+from fedbandit.protocol.refusals import Refusal
+from fedbandit.protocol.view import Estimates, View
+from fedbandit.simulation.fleet.history import Checksum, StoreHistory, UploadRecord, ViewRecord, compute_checksum
+
+
+class Recorder:
+    def __init__(self, history: StoreHistory, start_s: float) -> None:
+        self.history = history
+        self.acknowledged_sequences: set[int] = set()
+        self._start_s = start_s
+        self._granted_digests: set[bytes] = set()
+        self._estimates_checksum = Checksum()
+        self._lock = threading.Lock()
+        self._is_upload_open = False
+        self._is_stopped = False
+
+    def stop_if_idle(self) -> bool:
+        """Fail all later requests and return True, unless a reservation or an upload awaits its final answer."""
+        with self._lock:
+            self._is_stopped = not self._is_upload_open
+            return self._is_stopped
+
+    def record_request(self, path: str, body: bytes, time_s: float) -> None:
+        with self._lock:
+            if self._is_stopped:
+                raise TransportError("the campaign has ended")
+            self._is_upload_open |= path in (RESERVE_PATH, UPLOAD_PATH)
+        if path == UPLOAD_PATH:
+            sealed_bytes = decode_message(body, UploadRequest).sealed_bytes
+            self.history.uploads.append(UploadRecord(time_s - self._start_s, sealed_bytes, (*self._granted_digests,)))
+
+    def record_refusal(self, path: str, body: bytes) -> None:
+        if path == RESERVE_PATH and decode_message(body, Refusal).ledger is not None:
+            self._is_upload_open = False
+
+    def record_reply(self, path: str, body: bytes, is_lost: bool) -> None:
+        if path == UPLOAD_PATH:
+            reply, upload = decode_message(body, UploadReply), self.history.uploads[-1]
+            upload.acknowledgement, upload.is_reply_lost = reply.acknowledgement, is_lost
+            if not is_lost:
+                self.acknowledged_sequences.add(reply.acknowledgement.sequence)
+                self._record_view(reply.view)
+                self._is_upload_open = False
+        elif is_lost:
+            return
+        elif path == RESERVE_PATH:
+            self._granted_digests.add(decode_message(body, Grant).digest)
+        else:
+            self._record_view(decode_message(body, ViewReply).view)
+
+    def _record_view(self, view: View) -> None:
+        if view.estimates is not None:
+            self._estimates_checksum = compute_checksum(decode_message(view.estimates, Estimates).totals)
+        checksum = self._estimates_checksum.add(compute_checksum(view.recent))
+        self.history.views.append(ViewRecord(view.version, checksum, max(self.acknowledged_sequences, default=0)))

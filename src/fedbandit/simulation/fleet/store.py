@@ -1,0 +1,135 @@
+"""The body of a store process: a terminal that serves the workload's checkouts through `StoreClient`."""
+
+import math
+import os
+import random
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fedbandit.client.audit import read_releases
+from fedbandit.client.store_client import StoreClient
+from fedbandit.client.transport import HttpsTransport
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.simulation.fleet.checkouts import (
+    CheckoutCursor,
+    Period,
+    StoreClock,
+    generate_checkout_times,
+    generate_periods,
+)
+from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, StoreHistory
+from fedbandit.simulation.fleet.link import SimulatedLink
+from fedbandit.simulation.fleet.messages import Start, StorePlan
+from fedbandit.simulation.fleet.recorder import Recorder
+
+HOUSEKEEPING_INTERVAL_S = 0.5
+MAX_SLEEP_S = 1.0
+DRAIN_TIMEOUT_S = 60.0
+AGE_TOLERANCE_S = 1e-3
+
+
+class SimulatedStore:
+    def __init__(
+        self, plan: StorePlan, start: Start, counters: np.void, batch_interval_s: float, parent_pid: int
+    ) -> None:
+        self._plan = plan
+        self._start = start
+        self._counters = counters
+        self._min_sleep_s = batch_interval_s if start.time_scale > 1 else 0.0
+        self._parent_pid = parent_pid
+        self._config = msgspec.structs.replace(plan.config, catalogue=start.catalogue)
+        self._clock = Clock(start.time_scale, start.clock_origin_s)
+        self._cursor = CheckoutCursor(start.start_s)
+        self._random_source = random.Random(plan.seed)
+        self._recorder = Recorder(StoreHistory(plan.config.store_id), start.start_s)
+        self._summary = self._recorder.history.decisions
+        self._link = SimulatedLink(HttpsTransport(self._config), self._recorder, plan, start, self._cursor)
+        self._view_version = ViewVersion(0, 0)
+        self._outage_end_s: float | None = None
+        self._next_housekeeping_s = 0.0
+
+    def run_campaign(self, state_directory: Path) -> StoreHistory:
+        clock = StoreClock(self._clock.scale, self._clock.origin_s, cursor=self._cursor)
+        with StoreClient(self._config, state_directory, clock=clock, transport=self._link) as self._client:
+            for period in generate_periods(self._plan, self._start):
+                self._serve_period(period)
+            end_s = self._start.start_s + self._start.duration_s
+            self._summary.end_lag_s = self._clock.to_real_s(max(self._clock.get_time_s() - end_s, 0))
+            self._wait_until(end_s)
+            self._cursor.time_s = math.inf
+            self._drain_uploads()
+            self._publish_counters()
+        self._recorder.history.sealed = [release.sealed_bytes for release in read_releases(state_directory)]
+        return self._recorder.history
+
+    def _serve_period(self, period: Period) -> None:
+        best_value = max(period.expected_values.values())
+        for time_s in generate_checkout_times(period, self._random_source):
+            self._wait_until(time_s)
+            regret = best_value - self._serve_checkout(period, time_s)
+            bucket = int((time_s - self._start.start_s) / self._start.duration_s * REGRET_BUCKET_COUNT)
+            self._summary.regret_by_bucket[min(bucket, REGRET_BUCKET_COUNT - 1)] += regret
+            self._summary.best_value += best_value
+
+    def _serve_checkout(self, period: Period, time_s: float) -> float:
+        """Return the expected value of the offer shown, which is 0 if the offer is not active."""
+        summary = self._summary
+        summary.checkout_count += 1
+        decision = self._client.select_offer()
+        if decision.decision_id is None or decision.offer_id is None:
+            return 0.0
+        summary.decision_count += 1
+        view_version = decision.view_version or ViewVersion(0, 0)
+        summary.version_regression_count += view_version < self._view_version
+        self._view_version = view_version
+        if (failing_since_s := self._link.failing_since_s) is not None:
+            summary.offline_decision_count += 1
+            if decision.view_version is not None:
+                min_age_s = time_s - failing_since_s - AGE_TOLERANCE_S
+                summary.understated_age_count += decision.view_age_s is None or decision.view_age_s < min_age_s
+        is_redeemed = self._random_source.random() < period.redemption_rates.get(decision.offer_id, 0.0)
+        self._client.record_outcome(decision.decision_id, redeemed=is_redeemed)
+        return period.expected_values.get(decision.offer_id, 0.0)
+
+    def _wait_until(self, time_s: float) -> None:
+        self._cursor.time_s = time_s
+        while True:
+            now_s = self._clock.get_time_s()
+            if self._outage_end_s is not None and now_s >= self._outage_end_s:
+                self._outage_end_s = None
+                self._client.request_sync()
+            if time.monotonic() >= self._next_housekeeping_s:
+                self._next_housekeeping_s = time.monotonic() + HOUSEKEEPING_INTERVAL_S
+                self._exit_if_orphaned()
+                self._outage_end_s = self._link.get_outage_end_s(now_s)
+                self._publish_counters()
+            if now_s >= time_s:
+                return
+            sleep_s = self._clock.to_real_s(min(time_s, self._outage_end_s or math.inf) - now_s)
+            time.sleep(min(max(sleep_s, self._min_sleep_s), MAX_SLEEP_S))
+
+    def _exit_if_orphaned(self) -> None:
+        if os.getppid() != self._parent_pid:
+            os._exit(1)
+
+    def _publish_counters(self) -> None:
+        status = self._client.get_status()
+        counters = self._counters
+        counters["decision_count"] = self._summary.decision_count
+        counters["acknowledged_count"] = len(self._recorder.acknowledged_sequences)
+        counters["is_offline"] = self._outage_end_s is not None
+        counters["view_age_s"] = math.nan if status.view_age_s is None else status.view_age_s
+        counters["budget_fraction"] = status.period_cost / status.period_limit
+        counters["lag_s"] = self._clock.to_real_s(max(self._clock.get_time_s() - self._cursor.time_s, 0))
+
+    def _drain_uploads(self) -> None:
+        """Let an upload in flight finish, so that the audit finds no increment in doubt."""
+        deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
+        while not self._recorder.stop_if_idle() and time.monotonic() < deadline_s:
+            self._exit_if_orphaned()
+            self._client.request_sync()
+            time.sleep(MAX_SLEEP_S)

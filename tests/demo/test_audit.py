@@ -1,0 +1,159 @@
+"""The audit passes a correct history, and each of its checks fails on a planted bug."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.coordinator.admin.schema import ChainTotals, OfferTotals, StoreRecord
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.increment import Increment, compute_digest, pack_values
+from fedbandit.protocol.messages import Acknowledgement
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.simulation.demo import audit
+from fedbandit.simulation.fleet.history import Checksum, DecisionSummary, StoreHistory, UploadRecord, ViewRecord
+
+COST = 30
+
+
+def seal_increment(store_id, sequence=1, noised_sum=-2):
+    values = pack_values([(11, noised_sum)])
+    return encode_message(Increment(1, store_id, sequence, bytes(16), 10, 20, 0, 1, 5, ("tea",), (9,), values))
+
+
+def build_store(store_id, merged_position):
+    sealed_bytes = seal_increment(store_id)
+    digest = compute_digest(sealed_bytes)
+    acknowledgement = Acknowledgement(1, digest, ViewVersion(1, merged_position))
+    history = StoreHistory(
+        store_id,
+        DecisionSummary(checkout_count=50, decision_count=50),
+        sealed=[sealed_bytes],
+        uploads=[UploadRecord(1.0, sealed_bytes, (digest,), acknowledgement, is_lost) for is_lost in (True, False)],
+        views=[
+            ViewRecord(ViewVersion(1, 2), Checksum(), 0),
+            ViewRecord(ViewVersion(1, 5), Checksum(9, 11, -2), 0),
+            ViewRecord(ViewVersion(1, 7), Checksum(18, 22, -4), 1),
+        ],
+    )
+    return audit.StoreEvidence(
+        history, StoreRecord(store_id, "north", None, False, 0, True, 1, 1, 1, COST, 0, COST, COST)
+    )
+
+
+def build_evidence():
+    totals = ChainTotals(1, 9, merged_count=2, totals=[OfferTotals("north", "tea", 2, 18, 22, -4)])
+    return audit.Evidence([build_store("a", 5), build_store("b", 7)], totals, budget_limit=COST)
+
+
+def find_failed_checks(evidence):
+
+    return {index for index, result in enumerate(audit.audit_campaign(evidence)) if result.violation_count}
+
+
+TOTALS, MERGED_ONCE, VIEW_ORDER, VIEW_CONTENTS, SINGLE_NOISE, BUDGETS, DECISIONS = range(len(audit.CHECKS))
+
+
+def test_correct_history_passes():
+    assert find_failed_checks(build_evidence()) == set()
+
+
+def test_upload_that_was_merged_without_any_reply_passes():
+    evidence = build_evidence()
+    history = evidence.stores[1].history
+    history.uploads = [replace(history.uploads[0], acknowledgement=None)]
+    del history.views[2]
+    assert find_failed_checks(evidence) == set()
+
+
+@pytest.mark.parametrize("column", [*audit.TOTAL_COLUMNS, "segment", "offer_id"])
+def test_wrong_total_fails(column):
+    evidence = build_evidence()
+    row = evidence.totals.totals[0]
+    evidence.totals.totals[0] = replace(row, **{column: 2 * getattr(row, column)})
+    assert find_failed_checks(evidence) == {TOTALS}
+
+
+def test_wrong_merged_count_fails():
+    evidence = build_evidence()
+    assert find_failed_checks(dataclasses.replace(evidence, totals=replace(evidence.totals, merged_count=3))) == {
+        TOTALS
+    }
+
+
+def test_exceeded_budget_fails():
+    assert find_failed_checks(dataclasses.replace(build_evidence(), budget_limit=COST - 1)) == {BUDGETS}
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"merged_count": 2}, MERGED_ONCE),
+        ({"merged_count": 0, "merged_sequence": 0}, MERGED_ONCE),
+        ({"lifetime_cost": 0}, BUDGETS),
+        ({"lifetime_cost": 2 * COST}, BUDGETS),
+    ],
+)
+def test_wrong_ledger_fails(changes, expected):
+    evidence = build_evidence()
+    evidence.stores[0] = dataclasses.replace(evidence.stores[0], ledger=replace(evidence.stores[0].ledger, **changes))
+    assert find_failed_checks(evidence) == {expected}
+
+
+def merge_retry_again(history):
+    history.uploads[0].acknowledgement = replace(history.uploads[0].acknowledgement, merged_version=ViewVersion(1, 4))
+
+
+def receive_older_view(history):
+    history.views.insert(2, history.views[0])
+
+
+def omit_own_increment_by_version(history):
+    history.views[0] = replace(history.views[0], acknowledged_sequence=1)
+
+
+def omit_increment_from_view(history):
+    history.views[2] = replace(history.views[2], checksum=Checksum(9, 11, -2))
+
+
+def draw_noise_again(history):
+    sealed_bytes = seal_increment("a", noised_sum=3)
+    history.uploads.append(UploadRecord(2.0, sealed_bytes, (compute_digest(sealed_bytes),)))
+
+
+def send_before_grant(history):
+    history.uploads[0].granted_digests = ()
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "expected"),
+    [
+        (merge_retry_again, {MERGED_ONCE}),
+        (receive_older_view, {VIEW_ORDER}),
+        (omit_own_increment_by_version, {VIEW_ORDER}),
+        (omit_increment_from_view, {VIEW_CONTENTS}),
+        (draw_noise_again, {SINGLE_NOISE}),
+        (send_before_grant, {SINGLE_NOISE}),
+        (lambda history: history.sealed.append(seal_increment("a", noised_sum=3)), {SINGLE_NOISE, BUDGETS}),
+    ],
+)
+def test_wrong_exchange_fails(plant_bug, expected):
+    evidence = build_evidence()
+    plant_bug(evidence.stores[0].history)
+    assert find_failed_checks(evidence) == expected
+
+
+@pytest.mark.parametrize(
+    ("counter_name", "expected"),
+    [
+        ("version_regression_count", VIEW_ORDER),
+        ("checkout_count", DECISIONS),
+        ("blocking_request_count", DECISIONS),
+        ("understated_age_count", DECISIONS),
+    ],
+)
+def test_wrong_decision_fails(counter_name, expected):
+    evidence = build_evidence()
+    summary = evidence.stores[0].history.decisions
+    setattr(summary, counter_name, getattr(summary, counter_name) + 1)
+    assert find_failed_checks(evidence) == {expected}

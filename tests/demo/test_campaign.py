@@ -1,0 +1,72 @@
+import dataclasses
+import random
+
+import numpy as np
+import pytest
+
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.simulation.demo import campaign
+from fedbandit.simulation.fleet.checkouts import generate_checkout_times, generate_periods
+from fedbandit.simulation.fleet.messages import Start
+from fedbandit.simulation.scenarios import generate_workload
+from fedbandit.simulation.workload import DAY_S, HOUR_S
+
+START_S = 1_800_000_000.0
+CONFIG = StoreConfig(
+    format_version=1,
+    store_id="store",
+    token="x" * 16,
+    replica_urls=("https://127.0.0.1:1",),
+    ca_certificate="",
+    privacy=PrivacyConfig(1, 1e-6),
+    catalogue=Catalogue(),
+)
+
+
+def list_periods(workload, store_index):
+    plans = list(campaign.build_store_plans(workload, [CONFIG] * workload.store_count, seed=0))
+    start = Start(1, 0, START_S, workload.duration_s, campaign.build_catalogue(workload, START_S))
+    return list(generate_periods(plans[store_index], start))
+
+
+def test_periods_follow_the_phases_offers_and_traffic_of_the_workload():
+    workload = generate_workload("novelty", store_count=6)
+    periods = list_periods(workload, store_index=4)
+    assert len(periods) == 14 * np.count_nonzero(workload.traffic_profile[0])
+    for period in periods:
+        time_s = period.start_s - START_S
+        rates = workload.redemption_rate[np.searchsorted(workload.phase_start_s, time_s, "right") - 1, 4]
+        active = np.flatnonzero((workload.offer_start_s <= time_s) & (time_s < workload.offer_end_s))
+        assert period.expected_values == {f"offer-{i}": float(rates[i]) * workload.offer_value[i] for i in active}
+        multiplier = workload.traffic_profile[workload.time_zone[4], int(time_s % DAY_S // HOUR_S)]
+        assert period.decisions_per_s == workload.peak_decisions_per_s[4] * multiplier
+
+
+def test_offers_with_infinite_or_empty_dates_are_always_or_never_active():
+    workload = generate_workload("launch-day", store_count=3)
+    workload.offer_start_s[:4] = -np.inf, 50, np.inf, -9
+    workload.offer_end_s[:4] = np.inf, 50, np.inf, -1
+    for period in list_periods(workload, store_index=0):
+        assert {f"offer-{index}" for index in range(4)} & set(period.expected_values) == {"offer-0"}
+
+
+def test_checkouts_are_poisson():
+    period = dataclasses.replace(list_periods(campaign.generate_peak_workload(1, 0), 0)[0], decisions_per_s=10)
+    gaps_s = np.diff(list(generate_checkout_times(period, random.Random(0))))
+    assert len(gaps_s) == pytest.approx(10 * HOUR_S, abs=4 * (10 * HOUR_S) ** 0.5)
+    assert gaps_s.std() == pytest.approx(0.1, rel=0.03)
+
+
+def test_peak_workload_averages_two_and_a_half_decisions_per_second():
+    workload = campaign.generate_peak_workload(50, seed=3)
+    assert np.mean([list_periods(workload, index)[7].decisions_per_s for index in range(50)]) == pytest.approx(2.5)
+
+
+@pytest.mark.parametrize(("real_duration_s", "added_count"), [(DAY_S, 0), (HOUR_S, 10)])
+def test_regional_outage_is_added_unless_one_ends_within_the_horizon(real_duration_s, added_count):
+    workload = generate_workload("launch-day", store_count=30)
+    planned = campaign.plan_campaign("", workload, real_duration_s, time_scale=1)
+    assert len(planned.workload.outages) == len(workload.outages) + added_count
+    assert np.count_nonzero(planned.workload.outages[:, 2] == planned.regional_outage.end_s) == 10
+    assert planned.regional_outage.end_s < planned.workload.duration_s == real_duration_s

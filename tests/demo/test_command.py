@@ -1,0 +1,131 @@
+"""`fedbandit demo` and `fedbandit fleet` as real processes."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+
+from fedbandit.simulation.scenarios import generate_workload
+from fedbandit.simulation.workload import save_workload
+
+FEDBANDIT = [sys.executable, "-m", "fedbandit"]
+
+
+@pytest.fixture
+def start_command(tmp_path, tmp_path_factory):
+    processes = []
+    environment = os.environ | {"TMPDIR": str(tmp_path_factory.mktemp("t"))}
+
+    def start(*arguments):
+        options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True, "start_new_session": True}
+        processes.append(subprocess.Popen([*FEDBANDIT, *map(str, arguments)], cwd=tmp_path, env=environment, **options))
+        return processes[-1]
+
+    start.temporary_directory = environment["TMPDIR"]
+    yield start
+    for process in processes:
+        process.terminate()
+        process.communicate()
+
+
+def read_until(process, pattern):
+    lines = []
+    for line in process.stdout:
+        lines.append(line)
+        if match := re.search(pattern, line):
+            return match
+    pytest.fail(f"the output ended without {pattern!r}:\n{''.join(lines)}")
+
+
+def wait_for_exit(process):
+    output = process.stdout.read()
+    return process.wait(), output
+
+
+def wait_until_gone(processes):
+    def is_running(process):
+        try:
+            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return False
+
+    deadline_s = time.monotonic() + 60
+    while running := list(filter(is_running, processes)):
+        assert time.monotonic() < deadline_s, running
+        time.sleep(0.1)
+
+
+def test_demo_on_three_replicas_keeps_every_promise(start_command, tmp_path):
+    workload_path = tmp_path / "<b>&.npz"
+    save_workload(generate_workload("launch-day", store_count=30), workload_path)
+    options = ("--workload", workload_path, "--duration", 20, "--time-scale", 150, "--json", "result.json")
+    exit_code, output = wait_for_exit(start_command("demo", "--replicas", 3, *options))
+    assert exit_code == 0, output
+    result = json.loads((tmp_path / "result.json").read_text())
+    assert (result["store_process_count"], result["replica_count"], result["violation_count"]) == (30, 3, 0)
+    assert result["merged_count"] == result["acknowledged_count"] > 0
+    assert result["offline_decision_count"] > 0
+    assert set(result["learners"]) == {"federated", "centralized", "local-only"}
+    report = (tmp_path / "report.html").read_text()
+    assert "&lt;b&gt;&amp;.npz" in report
+    assert not re.search("<b>|<script|src=|href=", report)
+    assert os.listdir(start_command.temporary_directory) == []
+
+
+def test_fleet_splits_over_launchers_that_hold_the_token(start_command, tmp_path):
+    demo = start_command("demo", "--replicas", 1, "--stores", 5, "--duration", 3, "--machines", 2, "--json", "out.json")
+    secret, fingerprint, host, port = read_until(demo, r"=(\w+)\.(\w+) fedbandit fleet (\S+) (\d+)").groups()
+    for token, expected in [
+        (f"{secret[::-1]}.{fingerprint}", "closed the connection"),
+        (f"{secret}.{fingerprint[::-1]}", "does not match the join token"),
+        (secret, "malformed"),
+    ]:
+        exit_code, output = wait_for_exit(start_command("fleet", host, port, "--join-token", token))
+        assert exit_code == 1
+        assert expected in output
+    launchers = [start_command("fleet", host, port, "--join-token", f"{secret}.{fingerprint}") for _ in range(2)]
+    exit_code, output = wait_for_exit(demo)
+    assert exit_code == 0, output
+    assert sorted(wait_for_exit(launcher)[1][:5] for launcher in launchers) == ["Ran 2", "Ran 3"]
+    assert json.loads((tmp_path / "out.json").read_text())["store_process_count"] == 5
+
+
+@pytest.mark.parametrize(
+    ("target", "signal_number"),
+    [("group", signal.SIGINT), ("demo", signal.SIGTERM), ("demo", signal.SIGKILL), ("launcher", signal.SIGKILL)],
+)
+def test_no_process_outlives_an_interrupted_demo(start_command, target, signal_number):
+    demo = start_command("demo", "--replicas", 1, "--stores", 4, "--real-time", "--duration", 40)
+    read_until(demo, "lose their link")
+    descendants = psutil.Process(demo.pid).children(recursive=True)
+    (launcher,) = [child for child in psutil.Process(demo.pid).children() if "fleet" in child.cmdline()]
+    assert len(launcher.children()) == 4
+    os.kill({"group": -demo.pid, "demo": demo.pid, "launcher": launcher.pid}[target], signal_number)
+    exit_code, output = wait_for_exit(demo)
+    assert exit_code != 0
+    assert "Traceback" not in output
+    wait_until_gone(descendants)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        (["--stores", 1_000_000], "too small for 1,000,000 store processes"),
+        (["--workload", "missing.npz"], "cannot read workload missing.npz"),
+        (["--duration", "nan"], "must be numbers"),
+        (["--real-time", "--time-scale", 5], "exclude each other"),
+        (["--json", "missing/result.json"], "cannot write missing/result.json"),
+        (["--stores", 2, "--machines", 3], "exceeds the 2 stores"),
+    ],
+)
+def test_bad_input_is_refused_before_anything_starts(start_command, tmp_path, arguments, expected):
+    exit_code, output = wait_for_exit(start_command("demo", *arguments))
+    assert exit_code == 1
+    assert expected in output
+    assert os.listdir(tmp_path) == os.listdir(start_command.temporary_directory) == []
