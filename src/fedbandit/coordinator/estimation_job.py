@@ -89,5 +89,5 @@ def _summarize_budget(state: CoordinatorState) -> BudgetSummary:
         for ledger in map(state.build_ledger, accounts)
     ]
     period_end_s = state.get_period_end_ms(median.renewal_ms) / 1000 if median.renewal_ms else None
-    period_start_s = period_end_s - median.renewal_ms / 1000 if period_end_s else 0.0
+    period_start_s = period_end_s - median.renewal_ms / 1000 if period_end_s and median.renewal_ms else 0.0
     return BudgetSummary(median.period_limit, statistics.fmean(left_fractions), period_end_s, period_start_s)

@@ -19,9 +19,11 @@ from fedbandit.privacy.budget import compute_noise_variance
 
 DEFAULT_HORIZON_S = 28 * DAY_S
 INCREMENT_BUDGET_SHARE = 1.0
+URGENT_BUDGET_SHARE = 1.0
+URGENT_VARIANCE = 0.4
 MAX_INCREMENT_COST = 10**8
-PACE_EXPONENT = 3.0
-PACE_PRICE_EXPONENT = 1.0
+PACE_EXPONENT = 2.0
+PACE_PRICE_EXPONENT = 2.0
 ROUND_BUDGET_SHARE = 0.4
 
 VALUE_SCALE = 1.0
@@ -49,8 +51,8 @@ SPEED = 1.5
 MAX_OVERSHOOT = 8.0
 MIN_WASTE_GAP = 0.02
 DEADLINE_PER_AGE = 0.2
-CALM_SHARE = 0.2
-SETTLED_OFFER_COUNT = 3.0
+CALM_SHARE = 0.3
+SETTLED_OFFER_COUNT = 7.0
 PENDING_SCALE = 1.0
 PENDING_STORE_COUNT = 30.0
 
@@ -107,15 +109,17 @@ class _Need:
 def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], FloatArray]:
     """Return the demand of each segment, and by offer the error variance that it is about to remove."""
     chain, offers, store_count = situation.chain, situation.offers, situation.store_count
-    cost = max(2, int(min(chain.budget_limit * INCREMENT_BUDGET_SHARE, MAX_INCREMENT_COST)))
     start_s = np.maximum(offers.start_s, chain.now_s)
     remaining_s = np.minimum(offers.end_s, _get_horizon_s(chain)) - start_s - offers.outcome_window_s
     is_open = ~offers.is_paused & (start_s <= chain.now_s + situation.download_interval_s) & (remaining_s > 0)
     columns, pending_variance = np.zeros((4, *fit.cell_variance.shape)), np.zeros_like(fit.cell_variance)
     start_probability = np.zeros(len(store_count))
+    is_urgent = (fit.chain_variance[is_open] > URGENT_VARIANCE * fit.components.offer_variance).any()
+    budget_share = URGENT_BUDGET_SHARE if is_urgent else INCREMENT_BUDGET_SHARE
+    cost = max(2, int(min(chain.budget_limit * budget_share, MAX_INCREMENT_COST)))
     if is_open.any() and len(store_count):
         standing = _rank_offers(fit, offers.value, is_open)
-        row_spread = fit.spread.store_variance + fit.spread.level_variance / SETTLED_OFFER_COUNT
+        row_spread = fit.spread.store_variance + fit.spread.level_variance / 3
         noise_variance = compute_noise_variance(cost)
         eligibility = situation.eligibility[is_open, None]
 
@@ -154,13 +158,16 @@ def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], Float
 
         check_length = CHECK_SCALE * np.sqrt(noise_variance) / standing.contender_rate / eligibility
         alarm = _compute_alarm(fit, situation, standing, is_open, decision_cost * check_length, remaining_s[is_open])
-        is_check = (alarm > -1) & ~is_useful
-        row_count = np.maximum(row_count, CHECK_ROWS * np.clip(alarm, 0, 6) * store_count / store_count.sum())
+        is_check = (alarm > -3) & ~is_useful
+        row_count = np.maximum(
+            row_count,
+            CHECK_ROWS * np.logaddexp(0, 2 * np.minimum(alarm, 6)) / 2 * (alarm > -3) * store_count / store_count.sum(),
+        )
         run_length, trigger_count = np.where(is_check, check_length, [run_length, trigger_count])
         relative_loss = (
             need.relative_loss
             + SPREAD_LOSS * spread_growth
-            + JUMP_LOSS * np.minimum(fit.jump_odds[is_open], 1) @ (alarm > 0)
+            + JUMP_LOSS * np.minimum(fit.jump_odds[is_open], 1) @ (alarm > -3)
         )
 
         delay_s = situation.download_interval_s + offers.outcome_window_s[is_open].mean()

@@ -12,7 +12,8 @@ MAX_FACTOR_OFFER_COUNT = 64
 MAX_FACTOR_STORE_COUNT = 20_000
 ITERATION_COUNT = 12
 MIN_SIGNIFICANCE_SD = 2.5
-OFFER_SPREAD_ERROR = 0.3
+OFFER_SPREAD_ERROR = 0.15
+FACTOR_SPREAD_ERROR = 0.5
 MIN_OWN_SHARE = 0.2
 
 
@@ -39,15 +40,17 @@ def estimate_factors(
 
     square_weight = weight**2 * rows.spread_share
     precision = sum_by_index(rows.offer, square_weight * rows.spread_share, offer_count) / 2 + 1e-9
-    mean_square = (
-        sum_by_index(rows.offer, square_weight * (residual**2 - sampling_variance), offer_count) / 2 / precision
-    )
-    excess = np.log1p(np.maximum(mean_square, -0.5)) - shared_variance
-    store_variance = float(np.log1p(spread.store_variance))
-    common = store_variance - precision @ shared_variance / max(precision.sum(), 1e-9)
-    deviation = excess - precision @ excess / max(precision.sum(), 1e-9)
-    shrinkage = precision / (precision + (OFFER_SPREAD_ERROR * store_variance) ** -2)
-    return Factors(loadings, np.maximum(common + shrinkage * deviation, MIN_OWN_SHARE * store_variance))
+    squares = sum_by_index(rows.offer, square_weight * (residual**2 - sampling_variance), offer_count) / 2
+    share = precision / max(precision.sum(), 1e-9)
+    expected = (shared_variance - share @ shared_variance) / 2
+    relative_error = FACTOR_SPREAD_ERROR if len(loadings) else OFFER_SPREAD_ERROR
+    shrinkage = precision / (precision + (relative_error * spread.store_variance) ** -2)
+    deviation = expected + shrinkage * (squares / precision - share @ (squares / precision) - expected)
+    total = np.maximum(spread.store_variance + deviation, 0.4 * spread.store_variance)
+    explained_share = np.minimum(shared_variance / total, 1 - MIN_OWN_SHARE)
+    log_total = np.log1p(total)
+    loadings *= np.sqrt(explained_share * log_total / (shared_variance + 1e-12))
+    return Factors(loadings, (1 - explained_share) * log_total)
 
 
 def _estimate_loadings(
@@ -89,9 +92,10 @@ def _factorize_covariances(precision: FloatArray, information: FloatArray, prior
     """Variational alternating least squares, which shrinks the factors that the data do not support to zero."""
     eigenvalues, eigenvectors = np.linalg.eigh(information / (precision + prior_variance**-2))
     loadings: FloatArray = eigenvectors[:, -MAX_RANK:] * np.sqrt(np.maximum(eigenvalues[-MAX_RANK:], 0))
-    covariance = np.zeros((len(loadings), MAX_RANK, MAX_RANK))
+    covariance: FloatArray = np.zeros((len(loadings), MAX_RANK, MAX_RANK))
     for _ in range(ITERATION_COUNT):
         moments = (loadings[:, :, None] * loadings[:, None, :] + covariance).reshape(len(loadings), -1)
-        covariance = np.linalg.inv((precision @ moments).reshape(covariance.shape) + np.eye(MAX_RANK) / prior_variance)
+        system = (precision @ moments).reshape(covariance.shape) + np.eye(MAX_RANK) / prior_variance
+        covariance = np.asarray(np.linalg.inv(system), dtype=np.float64)
         loadings = (loadings + np.einsum("kab,kb->ka", covariance, information @ loadings)) / 2
     return loadings

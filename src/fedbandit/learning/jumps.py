@@ -36,8 +36,8 @@ def compute_jump_odds(
 
     def compute_density(mean: FloatArray) -> FloatArray:
         variance = rows.noise_variance + mean / rows.exposure + spread_variance * mean**2
-        density: FloatArray = np.exp(-0.5 * (rows.rate - mean) ** 2 / variance) / np.sqrt(variance)
-        return density + outlier_density
+        density: FloatArray = np.exp(-0.5 * (rows.rate - mean) ** 2 / variance) / np.sqrt(variance) + outlier_density
+        return density
 
     outlier_density = OUTLIER_DENSITY / np.sqrt(rows.noise_variance + np.maximum(rate, jumped_rate) ** 2)
     log_ratio = np.log(compute_density(jumped_rate) / compute_density(rate))

@@ -17,7 +17,7 @@ from fedbandit.learning.prior import DAY_S, FloatArray
 BoolArray = NDArray[np.bool_]
 IntArray = NDArray[np.int64]
 
-MAX_PLAN_OFFER_COUNT = 8
+MAX_PLAN_OFFER_COUNT = 12
 NO_OFFER = -1
 MAX_SHARED_FRACTION = 0.1
 SHARED_DECISION_BURST = 3_000.0
