@@ -7,17 +7,19 @@ import logging
 import signal
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Protocol
 
 import uvloop
 
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
+from fedbandit.replication.configuration import Member
 from fedbandit.replication.lifecycle import open_log
 from fedbandit.replication.log import Log
 from fedbandit.server import ingress
 from fedbandit.server.channel import Channel
 from fedbandit.server.children import run_child
-from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.config import ReplicaConfig, load_replica_config
 from fedbandit.server.http import HttpRequest, Respond, Response
 from fedbandit.server.https import Listener, check_listener
 from fedbandit.server.routes import PROBE_ROUTES, RouteContext, Routes, dispatch_request
@@ -50,11 +52,11 @@ class Service(RouteContext, Protocol):
 ServiceFactory = Callable[[ReplicaConfig, Log], Service]
 
 
-def run_replica(config: ReplicaConfig, create_service: ServiceFactory) -> None:
+def run_replica(config_path: Path, create_service: ServiceFactory) -> None:
     """Serve until SIGTERM or SIGINT. A worker that exits is restarted, and any other failure ends the replica."""
     try:
         with contextlib.suppress(asyncio.CancelledError):
-            uvloop.run(_run_replica(config, create_service))
+            uvloop.run(_run_replica(config_path, create_service))
     except* FedbanditError as errors:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
@@ -62,13 +64,17 @@ def run_replica(config: ReplicaConfig, create_service: ServiceFactory) -> None:
         raise error from None
 
 
-async def _run_replica(config: ReplicaConfig, create_service: ServiceFactory) -> None:
+async def _run_replica(config_path: Path, create_service: ServiceFactory) -> None:
+    def load_members() -> tuple[Member, ...]:
+        return load_replica_config(config_path).replication.members
+
+    config = load_replica_config(config_path)
     main_task = asyncio.current_task()
     assert main_task is not None
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
     await _wait_for_listener(config.listener)
-    async with open_log(config.replication) as log, asyncio.TaskGroup() as tasks:
+    async with open_log(config.replication, load_members) as log, asyncio.TaskGroup() as tasks:
         service = create_service(config, log)
         tasks.create_task(service.group_commit.run())
         tasks.create_task(service.run())

@@ -5,7 +5,6 @@ from pathlib import Path
 import click
 
 from fedbandit.coordinator.replica import create_coordinator
-from fedbandit.server.config import load_replica_config
 from fedbandit.server.core import run_replica
 from fedbandit.server.json_logs import configure_json_logs
 
@@ -15,4 +14,4 @@ from fedbandit.server.json_logs import configure_json_logs
 def command(config_path: Path) -> None:
     """Run one replica of the coordinator, until SIGTERM or Ctrl-C."""
     configure_json_logs()
-    run_replica(load_replica_config(config_path), create_coordinator)
+    run_replica(config_path, create_coordinator)
