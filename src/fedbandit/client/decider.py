@@ -190,7 +190,8 @@ class Decider:
         prior = None if model is None else model.get_prior([offer.number for offer in catalogue.offers])
         campaign_s = self._timeline.get_campaign_s()
         self._offers = {offer.offer_id: offer for offer in catalogue.offers}
-        self._learner.set_offers([_convert_offer(offer) for offer in catalogue.offers], campaign_s, prior)
+        learner_offers = [_convert_offer(offer) for offer in catalogue.offers]
+        self._learner.set_offers(learner_offers, campaign_s, prior, catalogue.campaign_end_s or math.inf)
         if model is not None:
             self._planner.set_model(model, catalogue)
         self._update_active_offers(campaign_s)

@@ -75,8 +75,13 @@ class StoreLearner:
         """The recent checkout rate, as of the last refresh."""
         return DAY_S * get_checkouts_per_s(self._store)
 
-    def set_offers(self, offers: Sequence[Offer], now_s: float, prior: Prior | None = None) -> None:
-        """Replace the offers and their `prior`, whose arrays follow `offers`. Evidence on absent offers is dropped."""
+    def set_offers(
+        self, offers: Sequence[Offer], now_s: float, prior: Prior | None = None, campaign_end_s: float = math.inf
+    ) -> None:
+        """Replace the offers and their `prior`, whose arrays follow `offers`. Evidence on absent offers is dropped.
+
+        Exploration is planned up to `campaign_end_s`, unless that is before `now_s`.
+        """
         packed_prior = layout.pack_prior(prior or create_default_prior(len(offers), now_s))
         columns = {offer.offer_id: column for column, offer in enumerate(offers)}
         if not len(offers) == len(columns) == packed_prior.shape[1]:
@@ -91,7 +96,8 @@ class StoreLearner:
         self._values = np.array([offer.value for offer in offers], dtype=float)
         self._start_s = np.array([offer.start_s for offer in offers], dtype=float)
         self._end_s = np.array([offer.end_s for offer in offers], dtype=float)
-        self._learning_end_s = self._end_s - [offer.outcome_delay_s for offer in offers]
+        planning_end_s = np.minimum(self._end_s, campaign_end_s if campaign_end_s > now_s else math.inf)
+        self._learning_end_s = planning_end_s - [offer.outcome_delay_s for offer in offers]
         self._refresh(now_s)
 
     def select_offer(self, eligible_offer_ids: Collection[str] | None = None) -> str | None:
