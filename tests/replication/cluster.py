@@ -42,7 +42,7 @@ class Deployment:
         self.host = "127.{}.{}.{}".format(*(random.SystemRandom().randrange(1, 255) for _ in range(3)))
         self.settings = {"cluster_id": "test", "grace_period_s": 1.0, **settings}
         self._ports = iter(range(20_000, 32_000))
-        authority = create_authority("test")
+        self.authority = authority = create_authority("test")
         write_bundle(directory / "ca.pem", [authority.certificate])
         issue_peer_certificate(authority, "peer", [self.host]).save(directory / "peer.pem", directory / "peer.key")
         self.members = {name: self.create_member(name) for name in "abcde"[:member_count]}

@@ -1,0 +1,126 @@
+from itertools import combinations
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedbandit.replication.data_directory import BootstrapMarker
+from fedbandit.replication.etcd.wal import RaftState
+from fedbandit.replication.supervisor.messages import Report
+from fedbandit.replication.supervisor.start_rules import (
+    CoordinateColdStart,
+    RequestAdmission,
+    StartMembers,
+    Wait,
+    plan_cold_start,
+    plan_start,
+)
+
+
+def create_report(name, index, members="abc", voters=None, latest_voters=None, **fields):
+    """A member's ID is the code point of its name. An `index` of None is an empty disk."""
+    state = RaftState(
+        member_id=ord(name),
+        term=3,
+        last_entry=(2, index),
+        commit_index=index,
+        committed_voter_ids=frozenset(map(ord, voters or members)),
+        latest_voter_ids=frozenset(map(ord, latest_voters or voters or members)),
+    )
+    fields.setdefault("reachable_names", frozenset(members) - {name})
+    fields.setdefault("epoch", 1)
+    return Report(name=name, member_names=frozenset(members), raft_state=None if index is None else state, **fields)
+
+
+def plan_first(*reports, has_grace_period_elapsed=True, has_election_timed_out=False):
+    return plan_start(
+        reports[0],
+        reports[1:],
+        has_grace_period_elapsed=has_grace_period_elapsed,
+        has_election_timed_out=has_election_timed_out,
+    )
+
+
+def choose_members(*reports):
+    return plan_cold_start(reports[0], reports, has_grace_period_elapsed=True)
+
+
+def test_running_quorum_of_the_same_epoch_admits_the_member():
+    leader = create_report("b", None, is_running=True, voter_id=1, is_leader=True)
+    assert plan_first(create_report("a", 5), leader) == RequestAdmission("b")
+    assert isinstance(plan_first(create_report("a", 5, epoch=2), leader), Wait)
+
+
+def test_running_member_is_not_stopped_for_a_start_that_cannot_succeed():
+    plan = plan_first(create_report("a", 5), create_report("b", None, is_running=True), has_election_timed_out=True)
+    assert "Start or reconnect c." in plan.reason
+    assert "force a start" in plan.reason
+
+
+def test_running_majority_gets_time_for_an_election():
+    reports = [create_report("a", 5), *(create_report(name, None, is_running=True) for name in "bc")]
+    assert "elect a leader" in plan_first(*reports).reason
+    assert plan_first(*reports, has_election_timed_out=True) == CoordinateColdStart(("a", "b", "c"))
+
+
+def test_majority_plus_one_needs_the_grace_period_and_four_logs():
+    reports = [create_report(name, 5, "abcde") for name in "abcd"]
+    assert "grace_period_s" in plan_first(*reports, has_grace_period_elapsed=False).reason
+    assert choose_members(*reports) == StartMembers(("a", "b", "c"), minimum_term=4)
+    assert isinstance(choose_members(*reports[:3], create_report("d", None, "abcde")), Wait)
+
+
+def test_status_names_the_problem_of_an_excluded_replica():
+    reports = [create_report("a", 5), create_report("b", 5, host_problem="disk full"), create_report("c", 5, "abcde")]
+    assert "b: disk full. c has the members a, b, c, d, e, not a, b, c." in plan_first(*reports).reason
+
+
+def test_one_log_of_three_is_not_enough():
+    plan = choose_members(create_report("a", 5), create_report("b", None), create_report("c", None))
+    assert "only a qualify" in plan.reason
+
+
+def test_learner_removed_member_and_uncommitted_promotion_are_not_chosen():
+    for latest_voters in ("ab", "abc"):
+        reports = [
+            create_report(name, index, voters="ab", latest_voters=latest_voters)
+            for name, index in [("a", 8), ("b", 5), ("c", 9)]
+        ]
+        assert choose_members(*reports) == StartMembers(("a", "b"))
+
+
+def test_partial_partition_selects_connected_members():
+    reports = [
+        create_report("a", 9, reachable_names=frozenset("c")),
+        create_report("b", 9, reachable_names=frozenset("c")),
+        create_report("c", 5),
+    ]
+    assert "waiting for c" in plan_first(*reports).reason
+    assert choose_members(*reports) == StartMembers(("a", "c"))
+
+
+def test_only_a_forced_genesis_starts_with_a_bare_majority():
+    def create_reports(is_forced):
+        return create_report("a", 0, marker=BootstrapMarker(is_forced=is_forced)), create_report("b", None)
+
+    assert choose_members(*create_reports(True)) == StartMembers(("a", "b"))
+    assert isinstance(choose_members(*create_reports(False)), Wait)
+    assert isinstance(choose_members(*create_reports(False), create_report("c", None)), Wait)
+
+
+@given(st.data(), st.sampled_from(["abc", "abcde"]))
+def test_every_quorum_of_running_members_holds_the_committed_entry(data, members):
+    majority = len(members) // 2 + 1
+    indexes = {name: data.draw(st.integers(1, 6)) for name in members}
+    committed_index = sorted(indexes.values())[-majority]
+    rolled_back = data.draw(st.sampled_from(members))
+    indexes[rolled_back] = data.draw(st.integers(0, indexes[rolled_back]))
+    unreachable = data.draw(st.sets(st.sampled_from(members), max_size=majority - 2))
+    reports = [
+        create_report(name, index, members, reachable_names=data.draw(st.frozensets(st.sampled_from(members))))
+        for name, index in indexes.items()
+        if name not in unreachable
+    ]
+    started = choose_members(*reports).names
+    assert len(started) == majority
+    for quorum in combinations({*started, *unreachable}, majority):
+        assert max(indexes[name] for name in quorum) >= committed_index
