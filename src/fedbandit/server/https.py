@@ -43,12 +43,18 @@ def check_listener(listener: Listener) -> None:
         raise ConfigurationError(f"cannot listen on {listener.address} port {listener.port}: {error}") from error
 
 
-async def serve_https(application: Callable[[Any, Any], Awaitable[None]], listener: Listener) -> None:
-    """Serve an RSGI application on the running event loop, until cancelled."""
+def raise_file_limit() -> int:
+    """Raise the limit on open files to the hard limit, and return it."""
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     # With threads running, each growth of the descriptor table stalls the process for an RCU grace period.
     os.close(os.dup2(sys.stderr.fileno(), min(file_limit, MAX_PREALLOCATED_DESCRIPTOR_COUNT) - 1))
+    return file_limit
+
+
+async def serve_https(application: Callable[[Any, Any], Awaitable[None]], listener: Listener) -> None:
+    """Serve an RSGI application on the running event loop, until cancelled."""
+    file_limit = raise_file_limit()
     await Server(
         application,
         address=listener.address,

@@ -1,0 +1,1 @@
+"""A reconnect storm against fedbandit and its peers. See docs/performance.md."""

@@ -1,0 +1,41 @@
+"""A deployment, and one exchange for each of its stores."""
+
+import random
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.storm.exchanges import Exchange, build_exchange
+from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
+from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.view import compute_tag
+
+SEGMENT_COUNT = 8
+
+
+@dataclass(frozen=True)
+class Chain:
+    replica_config_paths: list[Path]
+    admin_config: AdminConfig
+    catalogue: Catalogue
+    tokens: dict[str, str]
+    exchanges: list[Exchange]
+
+
+def create_chain(directory: Path, store_count: int, offer_count: int, **cluster_options) -> Chain:
+    offers = tuple(Offer(f"offer-{index:04}", name=f"Coupon number {index}") for index in range(offer_count))
+    options = DeploymentOptions(catalogue=Catalogue(offers), **cluster_options)
+    stores = {f"store-{index:06}": f"segment-{index % SEGMENT_COUNT}" for index in range(store_count)}
+    deployment = create_deployment(directory, options, stores, write_store_files=False)
+    configs = list(deployment.store_configs.values())
+    catalogue, random_source = configs[0].catalogue, random.Random(0)
+    catalogue_tag = compute_tag(encode_message(catalogue))
+    return Chain(
+        deployment.replica_config_paths,
+        deployment.admin_config,
+        catalogue,
+        {config.store_id: config.token for config in configs},
+        [build_exchange(config, catalogue_tag, time.time(), random_source) for config in configs],
+    )

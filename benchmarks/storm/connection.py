@@ -1,0 +1,85 @@
+"""A minimal HTTPS client on a non-blocking socket. asyncio's TLS transport costs the generator too much CPU."""
+
+import asyncio
+import contextlib
+import os
+import re
+import socket
+import ssl
+
+from fedbandit.protocol.codec import CONTENT_TYPE
+
+_CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
+
+
+def encode_request(path: str, token: str, body: bytes) -> bytes:
+    head = (
+        f"POST {path} HTTP/1.1\r\nHost: replica\r\nAuthorization: Bearer {token}\r\n"
+        f"Content-Type: {CONTENT_TYPE}\r\nContent-Length: {len(body)}\r\n\r\n"
+    )
+    return head.encode() + body
+
+
+class Connection:
+    """Each wait raises `TimeoutError` after `timeout_s` without progress, as in the real client."""
+
+    def __init__(self, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
+        self._loop = asyncio.get_running_loop()
+        self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+    def close(self) -> None:
+        self._socket.close()
+
+    async def connect(self, host: str, port: int, tls_context: ssl.SSLContext) -> None:
+        self._socket.connect_ex((host, port))
+        await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer)
+        if code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(code, os.strerror(code))
+        self._socket = tls_context.wrap_socket(self._socket, server_hostname=host, do_handshake_on_connect=False)
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                return self._socket.do_handshake()
+            await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader)
+
+    def send(self, data: bytes) -> None:
+        """`data` must fit in the socket's send buffer."""
+        self._socket.sendall(data)
+
+    async def post(self, request: bytes) -> tuple[int, bytes]:
+        """Return the reply's status and body."""
+        self.send(request)
+        received = b""
+        while b"\r\n\r\n" not in received:
+            received += await self._receive()
+        head, _, body = received.partition(b"\r\n\r\n")
+        body_length = int(_CONTENT_LENGTH.search(head)[1])
+        while len(body) < body_length:
+            body += await self._receive()
+        return int(head[9:12]), body
+
+    async def _receive(self) -> bytes:
+        while True:
+            await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader)
+            with contextlib.suppress(ssl.SSLWantReadError):
+                if data := self._socket.recv(32 * 1024):
+                    return data
+                raise ConnectionResetError("the server closed the connection")
+
+    async def _wait_for_socket(self, add_callback, remove_callback) -> None:
+        future = self._loop.create_future()
+
+        def finish_wait(is_ready: bool) -> None:
+            if not future.done():
+                future.set_result(is_ready)
+
+        descriptor = self._socket.fileno()
+        add_callback(descriptor, finish_wait, True)
+        timer = self._loop.call_later(self._timeout_s, finish_wait, False)
+        try:
+            if not await future:
+                raise TimeoutError
+        finally:
+            timer.cancel()
+            remove_callback(descriptor)

@@ -1,0 +1,41 @@
+"""CPU time and memory of the server's processes: every descendant of this process that is no load generator."""
+
+import contextlib
+import os
+import time
+from collections.abc import Collection
+
+import psutil
+
+
+def _read_cpu_s(pid: int) -> float:
+    """Read Linux's CPU clock of a process (see clock_getcpuclockid), which is finer than the ticks in /proc."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+class ServerMonitor:
+    """A process belongs to the server if it may run only on the server's CPUs."""
+
+    def __init__(self, server_cpus: Collection[int]) -> None:
+        self._server_cpus = set(server_cpus)
+        self._start_cpu_s: dict[int, float] = {}
+        self._last_cpu_s: dict[int, float] = {}
+        self.peak_memory_bytes = 0
+
+    @property
+    def cpu_s(self) -> float:
+        return sum(cpu_s - self._start_cpu_s.get(pid, 0.0) for pid, cpu_s in self._last_cpu_s.items())
+
+    def start_measurement(self) -> None:
+        self.sample_processes()
+        self._start_cpu_s = dict(self._last_cpu_s)
+
+    def sample_processes(self) -> None:
+        """Call this before a process is killed, and at the end."""
+        memory_bytes = 0
+        for process in psutil.Process().children(recursive=True):
+            with contextlib.suppress(psutil.Error, OSError):
+                if os.sched_getaffinity(process.pid) <= self._server_cpus:
+                    self._last_cpu_s[process.pid] = _read_cpu_s(process.pid)
+                    memory_bytes += process.memory_info().rss
+        self.peak_memory_bytes = max(self.peak_memory_bytes, memory_bytes)

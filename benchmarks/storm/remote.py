@@ -1,0 +1,85 @@
+"""The storm on separate machines, whose clocks must agree: `python -m benchmarks.storm.remote`.
+
+Run `prepare`, copy the directory to every machine and start the replicas with `fedbandit serve`. Run `generate` on
+each generator machine with the same --start-at, then `check`, and `report` on the result files. They are pickles,
+so load only your own.
+"""
+
+import os
+import pickle
+from pathlib import Path
+
+import click
+
+from benchmarks.storm.chain import Chain, create_chain
+from benchmarks.storm.generator import Load, LoadResult, run_load
+from benchmarks.storm.summary import check_totals, summarize_load
+from benchmarks.storm.targets import read_coordinator_totals
+from fedbandit.cli.output import write_json
+from fedbandit.server.https import raise_file_limit
+
+CHAIN_FILE_NAME = "chain.pickle"
+
+directory_argument = click.argument("directory", type=click.Path(path_type=Path))
+store_count_option = click.option("--stores", "store_count", type=int, required=True, help="On all machines together.")
+
+
+def load_chain(directory: Path) -> Chain:
+    return pickle.loads((directory / CHAIN_FILE_NAME).read_bytes())
+
+
+@click.group(help=__doc__)
+def main() -> None:
+    raise_file_limit()
+
+
+@main.command("prepare")
+@directory_argument
+@click.option("--host", "hosts", multiple=True, required=True, help="Once for each replica.")
+@click.option("--port", "base_port", default=8443)
+@click.option("--enrolled", "store_count", default=12_000)
+@click.option("--offers", "offer_count", default=60)
+@click.option("--workers", "worker_count", type=int)
+def prepare_chain(directory: Path, hosts: tuple[str, ...], **options) -> None:
+    chain = create_chain(directory, replica_count=len(hosts), hosts=hosts, **options)
+    (directory / CHAIN_FILE_NAME).write_bytes(pickle.dumps(chain))
+
+
+@main.command("generate")
+@directory_argument
+@click.argument("result_path", type=click.Path(path_type=Path))
+@store_count_option
+@click.option("--shard", type=(int, int), default=(0, 1), help="This machine's index, and the number of machines.")
+@click.option("--window", "window_s", default=1.0)
+@click.option("--start-at", "start_s", type=float, help="Unix time.")
+def generate_load(
+    directory: Path, result_path: Path, store_count: int, shard: tuple[int, int], window_s: float, start_s: float | None
+) -> None:
+    chain = load_chain(directory)
+    exchanges = chain.exchanges[shard[0] : store_count : shard[1]]
+    load = Load(chain.admin_config.replica_urls, chain.admin_config.ca_certificate, exchanges, window_s)
+    result_path.write_bytes(pickle.dumps(run_load(load, sorted(os.sched_getaffinity(0)), start_s=start_s)))
+
+
+@main.command("check")
+@directory_argument
+@store_count_option
+def check_cluster(directory: Path, store_count: int) -> None:
+    """Check the running cluster's totals."""
+    chain = load_chain(directory)
+    check_totals(chain.exchanges[:store_count], *read_coordinator_totals(chain.admin_config))
+    click.echo(f"the totals equal the sum of {store_count} increments")
+
+
+@main.command("report")
+@click.argument("result_paths", type=click.Path(path_type=Path), nargs=-1, required=True)
+@store_count_option
+def report_storm(result_paths: tuple[Path, ...], store_count: int) -> None:
+    result = LoadResult()
+    for path in result_paths:
+        result.add_result(pickle.loads(path.read_bytes()))
+    write_json(Path("-"), summarize_load(result, store_count))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,29 @@
+"""Replies of the peers, in fedbandit's format and of the same size."""
+
+from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.evidence import ChainDescription, create_evidence_table
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.messages import Acknowledgement, Grant, Ledger, UploadReply
+from fedbandit.protocol.view import Estimates, Totals, View, ViewVersion
+
+
+def _build_ledger(sequence: int, digest: bytes) -> Ledger:
+    return Ledger(sequence, digest, sequence, 1, 6_000_000, 0, 6_000_000, 24_000_000, 0.0)
+
+
+def encode_grant(sequence: int, digest: bytes) -> bytes:
+    return encode_message(Grant(sequence, digest, ViewVersion(1, 1), _build_ledger(sequence, digest)))
+
+
+def encode_upload_reply(sequence: int, digest: bytes, position: int, estimates: bytes) -> bytes:
+    version = ViewVersion(1, position)
+    view = View(version, 0.0, None, estimates, Totals())
+    return encode_message(
+        UploadReply(Acknowledgement(sequence, digest, version), view, _build_ledger(sequence, digest))
+    )
+
+
+def build_estimates(catalogue: Catalogue) -> bytes:
+    chain = ChainDescription(catalogue.campaign_start_s, catalogue, [1_500], 24_000_000)
+    return encode_message(Estimates(0, Totals(), estimate_models(create_evidence_table(), chain).models[0]))

@@ -1,0 +1,135 @@
+"""One storm against one target on this machine."""
+
+import contextlib
+import dataclasses
+import os
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from benchmarks.storm.abuse import abuse_replicas
+from benchmarks.storm.chain import create_chain
+from benchmarks.storm.generator import Load, run_load
+from benchmarks.storm.monitor import ServerMonitor
+from benchmarks.storm.summary import check_totals, summarize_load
+from benchmarks.storm.targets import TARGETS
+from fedbandit.server.local_cluster import LocalCluster
+
+Fault = Literal["kill-leader", "freeze-leader", "restart-all", "abuse"]
+
+WARM_UP_STORE_COUNT = 600
+SETTLE_S = 1.5
+OUTAGE_S = 5.0
+
+
+@dataclass(frozen=True)
+class Scenario:
+    store_count: int
+    enrolled_count: int
+    offer_count: int
+    window_s: float
+    replica_count: int
+    cores_per_replica: int
+    worker_count: int | None
+    fault: Fault | None
+
+
+def divide_cpus(scenario: Scenario) -> tuple[list[list[int]], list[int]]:
+    """Return a CPU set for each replica, and the generator's CPUs. A small machine gives each replica fewer."""
+    cpus = sorted(os.sched_getaffinity(0))
+    if len(cpus) < 2:
+        raise SystemExit("the benchmark needs at least 2 cores")
+    server_count = min(scenario.replica_count * scenario.cores_per_replica, max(len(cpus) // 2, len(cpus) - 8))
+    size = max(1, server_count // scenario.replica_count)
+    cpu_sets = [
+        [cpus[(index * size + offset) % server_count] for offset in range(size)]
+        for index in range(scenario.replica_count)
+    ]
+    return cpu_sets, cpus[server_count:]
+
+
+def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
+    cpu_sets, generator_cpus = divide_cpus(scenario)
+    active_count = WARM_UP_STORE_COUNT + scenario.store_count
+    with contextlib.ExitStack() as stack:
+        chain = create_chain(
+            Path(stack.enter_context(tempfile.TemporaryDirectory())),
+            max(scenario.enrolled_count, active_count),
+            scenario.offer_count,
+            replica_count=scenario.replica_count,
+            worker_count=scenario.worker_count or len(cpu_sets[0]),
+        )
+        target = stack.enter_context(TARGETS[target_name](chain, cpu_sets))
+        warm_up = Load(
+            chain.admin_config.replica_urls,
+            chain.admin_config.ca_certificate,
+            chain.exchanges[:WARM_UP_STORE_COUNT],
+            window_s=0.3,
+            checks_digest=target.read_totals is not None,
+        )
+        time.sleep(SETTLE_S)
+        run_load(warm_up, generator_cpus)
+        time.sleep(SETTLE_S)
+        if scenario.fault == "abuse":
+            stack.enter_context(abuse_replicas(chain))
+        exchanges = chain.exchanges[WARM_UP_STORE_COUNT:active_count]
+        load = dataclasses.replace(warm_up, exchanges=exchanges, window_s=scenario.window_s)
+        figures = _measure_storm(scenario, load, target.cluster, cpu_sets, generator_cpus)
+        figures["merged_count"] = 0
+        if target.read_totals is not None:
+            merged_count, totals = target.read_totals()
+            check_totals(chain.exchanges[:active_count], merged_count, totals)
+            figures["merged_count"] = merged_count - WARM_UP_STORE_COUNT
+    return figures | {"cores_per_replica": len(cpu_sets[0]), "generator_core_count": len(generator_cpus)}
+
+
+def _measure_storm(
+    scenario: Scenario, load: Load, cluster: LocalCluster | None, cpu_sets: list[list[int]], generator_cpus: list[int]
+) -> dict[str, object]:
+    monitor, is_finished = ServerMonitor({cpu for cpus in cpu_sets for cpu in cpus}), threading.Event()
+    leader = cluster.find_leader() if cluster else None
+    replica_indices = range(scenario.replica_count)
+    if scenario.fault == "restart-all":
+        for index in replica_indices:
+            cluster.kill_replica(index)
+
+    def inject_fault_and_sample() -> float:
+        """Return the time of the fault."""
+        if scenario.fault == "restart-all":
+            time.sleep(OUTAGE_S)
+            for index in replica_indices:
+                cluster.start_replica(index)
+        elif scenario.fault in ("kill-leader", "freeze-leader"):
+            time.sleep(scenario.window_s / 2)
+            monitor.sample_processes()
+            (cluster.kill_replica if scenario.fault == "kill-leader" else cluster.pause_replica)(leader)
+        fault_s = time.time()
+        while not is_finished.wait(0.5):
+            monitor.sample_processes()
+        return fault_s
+
+    def start_storm() -> None:
+        monitor.start_measurement()
+        futures.append(executor.submit(inject_fault_and_sample))
+
+    futures = []
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            result = run_load(load, generator_cpus, start_storm, monitor.sample_processes)
+        finally:
+            is_finished.set()
+    fault_s = futures[0].result()
+    figures = summarize_load(result, scenario.store_count)
+    figures["exchanges_per_core_s"] = scenario.store_count / monitor.cpu_s
+    figures["peak_server_rss_mib"] = monitor.peak_memory_bytes / 2**20
+    if scenario.fault == "restart-all":
+        figures["last_acknowledgement_after_restart_s"] = max(result.finished_s) - fault_s
+    elif scenario.fault == "freeze-leader":
+        cluster.resume_replica(leader)
+    elif cluster and scenario.fault != "kill-leader":
+        figures["has_leader_changed"] = cluster.find_leader() != leader
+    return figures

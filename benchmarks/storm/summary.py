@@ -1,0 +1,34 @@
+"""The figures of one storm, and the check of the server's totals."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from benchmarks.storm.exchanges import Exchange, OfferTotals, sum_increments
+from benchmarks.storm.generator import LoadResult
+
+
+def summarize_load(result: LoadResult, store_count: int) -> dict[str, object]:
+    if len(result.finished_s) != store_count:
+        message = f"{len(result.finished_s)} of {store_count} stores were acknowledged: {dict(result.error_counts)}"
+        raise AssertionError(message)
+    finished_s = np.array(result.finished_s)
+    p50_s, p99_s, max_s = np.quantile(finished_s - result.scheduled_s, [0.5, 0.99, 1]).tolist()
+    return {
+        "p50_s": p50_s,
+        "p99_s": p99_s,
+        "max_s": max_s,
+        "acknowledged_count": store_count,
+        # Up to the 90th percentile: the last stores are in backoff while the server is idle.
+        "goodput_per_s": 0.9 * store_count / (np.quantile(finished_s, 0.9).item() - min(result.scheduled_s)),
+        "error_counts": dict(result.error_counts),
+        "generator_p99_start_lag_s": np.quantile(result.start_lags_s, 0.99).item(),
+        "generator_cpu_s": result.cpu_s,
+    }
+
+
+def check_totals(exchanges: Sequence[Exchange], merged_count: int, totals: OfferTotals) -> None:
+    if merged_count != len(exchanges):
+        raise AssertionError(f"{len(exchanges)} increments were acknowledged, but {merged_count} were merged")
+    if totals != sum_increments(exchange.increment for exchange in exchanges):
+        raise AssertionError("the server's totals differ from the sum of the acknowledged increments")
