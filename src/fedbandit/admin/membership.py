@@ -1,4 +1,4 @@
-"""Changes the list of replicas in the deployment directory. The replicas apply it when they restart."""
+"""Changes the list of replicas in the deployment directory. Running replicas read it from their files."""
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path

@@ -17,7 +17,6 @@ from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.changes import Change, ChangeSummary
 from fedbandit.coordinator.commands import ApplyChange
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.operator_commands import plan_change
 from fedbandit.coordinator.publisher import publish_estimates
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.coordinator.store_api import StoreRequest, answer_request, check_request
@@ -78,7 +77,6 @@ class Coordinator:
         if command_id not in self.state.change_outcomes:
             # A committed command that does not decode would stop every replica.
             command = decode_message(encode_message(ApplyChange(command_id, admin_token_hash, change)), ApplyChange)
-            plan_change(self.state, command.change)
             await self.group_commit.commit(command)
         outcome = self.state.change_outcomes.get(command_id)
         if outcome is None:

@@ -47,7 +47,9 @@ async def render_dashboard(
 
 
 def _check_reports(state: CoordinatorState, replica_names: list[str]) -> dict[str, bool]:
+    """Replicas that were added after this one started are known only from their reports."""
     logged_time = state.logged_time
+    replica_names = sorted({*replica_names, *logged_time.reports})
     oldest_index = logged_time.tick_count - MAX_MISSED_TICK_COUNT * len(replica_names)
     reporting_names = {name for name, report in logged_time.reports.items() if report.tick_index >= oldest_index}
     return {name: name in reporting_names for name in replica_names}

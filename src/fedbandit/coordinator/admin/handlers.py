@@ -100,7 +100,6 @@ async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Respons
         clock_offset_s=coordinator.clock.get_time_s() - state.time_ms / 1000,
         chain=await build_chain_status(state),
         replica=_build_replica_status(coordinator),
-        replica_count=len(coordinator.config.replication.members),
         round_count=coordinator.group_commit.round_count,
         response_counts=coordinator.response_counts,
     )

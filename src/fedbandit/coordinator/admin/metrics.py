@@ -1,6 +1,7 @@
 """Prometheus metrics. Their labels are bounded: none names a store or an offer."""
 
 import hmac
+import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
@@ -20,7 +21,6 @@ def derive_metrics_token(admin_token_hash: bytes) -> str:
 class Scrape(Collector):
     chain: ChainStatus
     replica: ReplicaStatus
-    replica_count: int
     clock_offset_s: float
     round_count: int
     response_counts: Mapping[int, int]
@@ -48,10 +48,10 @@ class Scrape(Collector):
     def _list_gauges(self) -> list[tuple[str, str, float | None]]:
         chain, replica, stores = self.chain, self.replica, self.chain.stores
         budget = stores.budget
+        exhaustion_s = budget.median_exhaustion_s or math.inf
         return [
             ("replica_available", "1 if this replica has a quorum and serves stores.", replica.is_available),
             ("replica_leader", "1 if this replica leads the log.", replica.is_leader),
-            ("replicas_configured", "Replicas in this replica's configuration.", self.replica_count),
             ("certificate_expiry_timestamp_seconds", "Expiry of the certificate.", replica.certificate_expiry_s),
             ("clock_offset_seconds", "This replica's clock minus logged time.", self.clock_offset_s),
             ("epoch", "Rises with a restore or a forced start.", chain.epoch),
@@ -63,7 +63,7 @@ class Scrape(Collector):
             ("stores_excluded", "Stores that the estimator ignores.", stores.excluded_count),
             ("stores_outdated_catalogue", "Stores that lack the last offer change.", stores.outdated_catalogue_count),
             ("budget_left_ratio", "Mean fraction of the privacy budget left.", budget.mean_left_fraction),
-            ("budget_exhaustion_timestamp_seconds", "When the median store runs out.", budget.median_exhaustion_s),
+            ("budget_exhaustion_timestamp_seconds", "When the median store runs out.", exhaustion_s),
         ]
 
 

@@ -15,7 +15,7 @@ from itertools import combinations
 from fedbandit.replication.etcd.wal import RaftState
 from fedbandit.replication.supervisor.messages import Report
 
-FORCE_ADVICE = "If they are lost for good, force a start in a new epoch from a remaining replica, or restore a backup"
+FORCE_ADVICE = "If they are lost for good, force a start (`fedbandit replicas force-start`) or restore a backup"
 
 
 @dataclass(frozen=True, slots=True)

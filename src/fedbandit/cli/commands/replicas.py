@@ -1,0 +1,63 @@
+"""fedbandit replicas"""
+
+from pathlib import Path
+
+import click
+
+from fedbandit.admin import membership, recovery
+from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.session import AdminSession
+from fedbandit.cli.admin_options import session_option
+from fedbandit.cli.recovery_options import changes_option, print_recovery, replica_argument
+from fedbandit.coordinator.operator_records import ChangeRecords
+from fedbandit.server.config import load_replica_config
+
+_COPY_ADVICE = "Copy each other replica's replica.toml to its host. It reads the new members without a restart."
+_STORES_ADVICE = "Run `fedbandit stores write-configs`. Until a store has its new file, it uses the addresses it knows."
+
+_port_option = click.option(
+    "--port", type=click.IntRange(1, 65_533), help="The first of three consecutive ports.  [default: as before]"
+)
+
+
+@click.group()
+def command() -> None:
+    """Replace and add replicas, or force a start without a quorum."""
+
+
+@command.command("replace")
+@click.argument("name")
+@click.option("--host", help="The new name or IP address.  [default: unchanged]")
+@_port_option
+@session_option
+def replace_replica(name: str, host: str | None, port: int | None, session: AdminSession) -> None:
+    """Prepare the directory of the lost replica NAME for a new machine or disk: new keys and no data."""
+    path = membership.replace_replica(DeploymentDirectory(session.config_path), name, host, port)
+    steps = [f"Copy {path.parent} to its host and start it. It copies the log from the others."]
+    _print_steps(steps if host is None and port is None else [_COPY_ADVICE, *steps, _STORES_ADVICE])
+
+
+@command.command("add")
+@click.option("--host", "hosts", multiple=True, required=True, help="A new replica's name or IP address. Give two.")
+@_port_option
+@session_option
+def add_replicas(hosts: tuple[str, ...], port: int | None, session: AdminSession) -> None:
+    """Prepare the directories for growing from three replicas to five."""
+    paths = membership.add_replicas(DeploymentDirectory(session.config_path), hosts, port)
+    start_advice = f"Copy {' and '.join(str(path.parent) for path in paths)} to their hosts and start them."
+    _print_steps([_COPY_ADVICE, start_advice, _STORES_ADVICE])
+
+
+@command.command("force-start")
+@replica_argument
+@changes_option
+def force_start(replica_path: Path, changes_path: Path) -> None:
+    """Start a new epoch from this replica's log, when too many replicas are lost for a safe start.
+
+    Stop every replica, and run this on the host of the one with the newest log. Stores send again what that log lacks.
+    """
+    print_recovery(recovery.force_start(load_replica_config(replica_path), ChangeRecords(changes_path)), replica_path)
+
+
+def _print_steps(steps: list[str]) -> None:
+    click.echo("Next:" + "".join(f"\n{number}. {step}" for number, step in enumerate(steps, 1)))

@@ -1,0 +1,102 @@
+"""Backup, restore and the forced start, on real replicas with real store clients."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from tests.admin.harness import (
+    Chain,
+    list_ledgers,
+    run_chain,
+    run_load,
+    upload_increments,
+    wait_for_progress,
+    wait_for_sync,
+)
+from tests.coordinator.live import wait_until
+
+
+def restore_backup(chain, backup_path, exit_code=0):
+    arguments = (backup_path, chain.cluster.config_paths[0], "--changes", chain.directory / "changes.sqlite")
+    return chain.run_command("backup", "restore", *arguments, exit_code=exit_code)
+
+
+def get_totals(chain):
+    return sorted(chain.admin.get_totals().totals, key=lambda row: row.segment)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_restore_from_an_old_backup(tmp_path, replica_count):
+    backup_path = tmp_path / "old.backup"
+    with run_chain(tmp_path / "chain", replica_count) as chain, contextlib.ExitStack() as stack:
+        stores = {store_id: stack.enter_context(chain.open_store(store_id)) for store_id in ("001", "002")}
+        wait_for_progress(stores)
+        chain.run_command("backup", "create", backup_path)
+
+        chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n004,airport\n"))
+        chain.run_command("stores", "revoke-token", "003")
+        chain.run_command("offers", "pause", "bread")
+        chain.run_command("token", "rotate")
+        stores["004"] = stack.enter_context(chain.open_store("004"))
+        for store in stores.values():
+            upload_increments(store, 5)
+        for store in stores.values():
+            store.close()
+        ledgers, totals = list_ledgers(chain), get_totals(chain)
+        epoch = chain.admin.get_status().epoch
+        restore_backup(chain, backup_path, exit_code=1)  # The replicas are running.
+
+        for _ in range(2):  # The same backup twice: each restore gets its own epoch.
+            for index in range(replica_count):
+                chain.cluster.stop_replica(index)
+            assert "4 repeated operator changes" in restore_backup(chain, backup_path)
+            for index in range(replica_count):
+                chain.cluster.start_replica(index)
+            chain.run_command("status", "--wait", 120)
+            previous_epoch, epoch = epoch, chain.admin.get_status().epoch
+            assert epoch > previous_epoch
+            assert list_ledgers(chain) != ledgers
+            assert chain.admin.get_store("003").token_hash is None
+            assert [offer.is_paused for offer in chain.admin.get_catalogue().offers] == [False, True]
+            for store_id in stores:
+                with chain.open_store(store_id) as store:
+                    wait_for_sync(store, lambda _, key=store_id: list_ledgers(chain)[key][0] >= ledgers[key][0])
+                    wait_for_sync(store, lambda status, expected=epoch: status.view_version.epoch == expected)
+            assert list_ledgers(chain) == ledgers
+            assert get_totals(chain) == totals
+
+
+def test_invalid_backup_changes_nothing(tmp_path):
+    backup_path = tmp_path / "chain.backup"
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path)
+        assert "exists" in chain.run_command("backup", "create", backup_path, exit_code=1)
+    assert "is of cluster" in restore_backup(Chain(tmp_path / "other", 1), backup_path, exit_code=1)
+    content = backup_path.read_bytes()
+    for damaged, message in [(content[:-1], "truncated or damaged"), (b"\xff\n", "is not a file from")]:
+        backup_path.write_bytes(damaged)
+        assert message in restore_backup(chain, backup_path, exit_code=1)
+    assert not list(tmp_path.glob("*/*/data/superseded-*"))
+
+
+def test_forced_start_from_a_lagging_replica(tmp_path):
+    with run_chain(tmp_path / "chain", 3) as chain, run_load(chain) as stores:
+        cluster = chain.cluster
+        cluster.kill_replica(0)
+        wait_for_progress(stores)
+        chain.run_command("offers", "pause", "bread")
+        for index in (1, 2):
+            cluster.kill_replica(index)
+            shutil.rmtree(cluster.configs[index].replication.data_directory)
+        cluster.start_replica(0)
+        wait_until(lambda: "force-start" in chain.run_command("status", exit_code=1))
+        cluster.stop_replica(0)
+
+        changes_path = chain.directory / "changes.sqlite"
+        chain.run_command("replicas", "force-start", cluster.config_paths[0], "--changes", changes_path)
+        cluster.start_replica(0)
+        for index in (1, 2):
+            cluster.start_replica(index)
+        chain.run_command("status", "--wait", 120)
+        assert chain.admin.get_catalogue().offers[1].is_paused

@@ -1,0 +1,48 @@
+import asyncio
+
+import pytest
+
+from fedbandit.coordinator.admin.store_reports import build_chain_status
+from fedbandit.coordinator.changes import SetStoreToken, UpdateOffers
+from fedbandit.coordinator.commands import Tick
+from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
+
+DAY_S = 86_400
+
+
+def summarize_stores(coordinator):
+    return asyncio.run(build_chain_status(coordinator.state)).stores
+
+
+def record_contact(coordinator, store_id):
+    coordinator.apply(Tick("replica", 1, coordinator.time_s * 1000, (store_id,), coordinator.state.catalogue_revision))
+
+
+def test_stores_are_counted_by_last_contact_and_catalogue():
+    coordinator = InMemoryCoordinator()
+    record_contact(coordinator, "a")
+    coordinator.advance_time(2 * DAY_S)
+    coordinator.apply_change(UpdateOffers(("tea",), is_paused=True))
+    record_contact(coordinator, "b")
+    summary = summarize_stores(coordinator)
+    assert list(summary.counts_by_last_contact.values()) == [1, 0, 0, 1, 1]
+    assert summary.outdated_catalogue_count == 2
+    coordinator.apply_change(SetStoreToken("a", None))
+    summary = summarize_stores(coordinator)
+    assert (summary.counts_by_last_contact["over_24h"], summary.outdated_catalogue_count) == (0, 1)
+
+
+@pytest.mark.parametrize(
+    ("renewal_days", "first_s", "median_s"),
+    [(None, START_S + 2 * DAY_S, START_S + 10 * DAY_S), (7, START_S + 2 * DAY_S, None)],
+)
+def test_exhaustion_extrapolates_the_spending_until_the_renewal(renewal_days, first_s, median_s):
+    coordinator = InMemoryCoordinator(renewal_ms=renewal_days and renewal_days * DAY_S * 1000)
+    coordinator.exchange(seal_increment("a", 1, cost=500))
+    coordinator.exchange(seal_increment("b", 1, cost=100))
+    coordinator.advance_time(DAY_S)
+    budget = summarize_stores(coordinator).budget
+    assert (budget.first_exhaustion_s, budget.median_exhaustion_s) == (first_s, median_s)
+    assert budget.mean_left_fraction == pytest.approx(0.8)
+    coordinator.advance_time(7 * DAY_S)
+    assert summarize_stores(coordinator).budget.mean_left_fraction == pytest.approx(1 if renewal_days else 0.8)
