@@ -86,6 +86,18 @@ def test_request_carries_the_token_and_the_body(start_server, post):
     assert post(f"https://127.0.0.1:{start_server(echo_request)}") == (200, f"Bearer {TOKEN}request".encode())
 
 
+def test_connection_that_the_replica_closed_is_replaced(start_server, post):
+    def respond_and_close(handler):
+        echo_request(handler)
+        handler.connection.shutdown(socket.SHUT_RDWR)
+        is_closed.set()
+
+    is_closed, url = threading.Event(), f"https://127.0.0.1:{start_server(respond_and_close)}"
+    first_reply = post(url)
+    wait_until(is_closed.is_set)
+    assert post(url) == first_reply
+
+
 def test_untrusted_certificate_is_refused(start_server):
     transport = HttpsTransport(create_config(ca_certificate=create_authority("other").certificate_pem.decode()))
     with pytest.raises(TransportError, match="CERTIFICATE_VERIFY_FAILED"):

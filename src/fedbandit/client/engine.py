@@ -38,7 +38,8 @@ PERSIST_INTERVAL_REAL_S = 0.9
 IDLE_COMMIT_INTERVAL_REAL_S = 60.0
 PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
-KEEP_ALIVE_REAL_S = 0.2
+KEEP_ALIVE_REAL_S = 20.0
+"""Below the 30 s after which a replica closes an idle connection."""
 MIN_INCREMENT_COST = 2
 
 
@@ -75,6 +76,7 @@ class Engine:
         self._unsaved = Records()
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
         self._is_durable_commit_due = False
+        self._last_reply_s = -math.inf
         self._timeline = Timeline(clock, saved)
         self._next_persist_s = self._next_idle_commit_s = self._timeline.get_elapsed_s()
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
@@ -111,7 +113,7 @@ class Engine:
         self.persist_if_due()
         now_s = self._timeline.get_elapsed_s()
         request_delay_s = self._get_next_request_s() - now_s
-        if self._clock.to_real_s(request_delay_s) > KEEP_ALIVE_REAL_S:
+        if self._clock.to_real_s(now_s + request_delay_s - self._last_reply_s) > KEEP_ALIVE_REAL_S:
             self._dependencies.transport.close()
         delay_s = min(request_delay_s, self._next_persist_s - now_s)
         if self.decider.unreleased_count and self._get_earliest_seal_s() <= now_s:
@@ -205,9 +207,11 @@ class Engine:
         try:
             status, body = transport.post(request.replica_url, request.path, request.body, request.timeout_s, on_wait)
         except TransportError as error:
+            self._last_reply_s = -math.inf
             self.synchronizer.handle_failure(request, str(error), self._timeline.get_elapsed_s())
             return
-        self.synchronizer.handle_reply(request, status, body, self._timeline.get_elapsed_s())
+        self._last_reply_s = self._timeline.get_elapsed_s()
+        self.synchronizer.handle_reply(request, status, body, self._last_reply_s)
         if self._unsaved.tables:
             self.commit_state(is_durable=True)
 

@@ -10,7 +10,7 @@ import functools
 import http.client
 import io
 import os
-import selectors
+import select
 import socket
 import ssl
 import time
@@ -70,7 +70,8 @@ class HttpsTransport:
         deadline = _Deadline(timeout_s, on_wait)
         try:
             url = urlsplit(replica_url)
-            if self._socket is None or self._replica_url != replica_url:
+            # An idle connection is readable only if the peer has closed it.
+            if self._socket is None or self._replica_url != replica_url or _poll_socket(self._socket, select.POLLIN, 0):
                 self.close()
                 self._socket, self._replica_url = self._connect(url, deadline), replica_url
             head = (
@@ -200,11 +201,15 @@ def _connect_tcp(host: str, port: int, deadline: _Deadline) -> socket.socket:
 
 def _poll_connection(connection: socket.socket) -> int:
     """Return the error code of a finished connection attempt, or raise `TimeoutError`."""
-    with selectors.PollSelector() as selector:
-        selector.register(connection, selectors.EVENT_WRITE)
-        if not selector.select(POLL_INTERVAL_S):
-            raise TimeoutError
+    if not _poll_socket(connection, select.POLLOUT, POLL_INTERVAL_S):
+        raise TimeoutError
     return connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+
+
+def _poll_socket(connection: socket.socket, events: int, timeout_s: float) -> bool:
+    poller = select.poll()
+    poller.register(connection, events)
+    return bool(poller.poll(timeout_s * 1000))
 
 
 def _find_proxy(url: SplitResult) -> SplitResult | None:
