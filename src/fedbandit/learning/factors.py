@@ -11,7 +11,7 @@ from fedbandit.learning.spread import Spread
 MAX_FACTOR_OFFER_COUNT = 64
 MAX_FACTOR_STORE_COUNT = 20_000
 ITERATION_COUNT = 12
-MIN_SIGNIFICANCE_SD = 2.5
+MIN_SIGNIFICANCE_SD = 3.0
 OFFER_SPREAD_ERROR = 0.15
 FACTOR_SPREAD_ERROR = 0.5
 MIN_OWN_SHARE = 0.2
@@ -80,7 +80,7 @@ def _estimate_loadings(
     information -= precision * information.sum() / (precision.sum() + 1e-9)
     # The sum of squared standard scores, weighted by how much each pair could show.
     gain = precision / (precision + 4 / store_variance**2)
-    excess = (gain * (information**2 / (precision + 1e-9) - 1)).sum() / 2
+    excess = (gain * (information**2 / (sum_products((weight * residual) ** 2) + 1e-9) - 1)).sum() / 2
     if excess <= MIN_SIGNIFICANCE_SD * np.sqrt((gain**2).sum()):
         return np.zeros((0, offer_count))
     loadings = np.zeros((MAX_RANK, offer_count))

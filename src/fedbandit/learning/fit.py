@@ -171,6 +171,12 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     is_repeated = rows.repeat_count > 1
     level[is_repeated], level_variance[is_repeated] = 0, fit.spread.level_variance * rows.repeat_count[is_repeated]
     precision = trust / (sampling_variance + store_variance + level_variance * rows.spread_share)
+    # Levels average to zero. Without this, they would absorb most of an error that is common to all offers.
+    paired_precision = precision * (level != 0)
+    mean_level = sum_by_index(rows.segment, paired_precision * level) / (
+        sum_by_index(rows.segment, paired_precision) + 100
+    )
+    level -= mean_level[rows.segment] * (level != 0)
     cell_precision = sum_by_index(cell, precision, cell_rate.size).reshape(cell_rate.shape)
     cell_score = sum_by_index(cell, precision * (residual - level), cell_rate.size).reshape(cell_rate.shape)
 

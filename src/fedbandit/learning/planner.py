@@ -86,9 +86,7 @@ class Planner:
 
     def allocate_decisions(self, stores: IndexArray, checkout_counts: IntArray, is_active: BoolArray) -> IntArray:
         """Return, by slot, the shared decisions among the next `checkout_counts` checkouts of `stores`."""
-        is_served = np.append(is_active, False)[self.offers[stores]] & ~self.is_maturing[stores, None]
-        deadline_counts = self._get_checkouts_per_s(stores)[:, None] * self._deadline_s[stores]
-        is_served &= self._trigger_count[stores] - self.shared_counts[stores] <= deadline_counts
+        is_served = self._find_servable_slots(stores, is_active) & ~self.is_maturing[stores, None]
         missing = np.maximum(self._run_length[stores] - self.shared_counts[stores], 0) * is_served
         limit = np.clip(self.shared_allowance[stores], 0, checkout_counts).astype(np.int64)
         cumulative: IntArray = np.minimum(missing.cumsum(axis=1), limit[:, None])
@@ -99,12 +97,20 @@ class Planner:
         self.shared_allowance[stores] -= counts.sum(axis=1)
 
     def evaluate_triggers(
-        self, is_mature: BoolArray, may_upload: BoolArray, view_age_s: FloatArray, budget_left: IntArray
+        self,
+        is_mature: BoolArray,
+        may_upload: BoolArray,
+        view_age_s: FloatArray,
+        budget_left: IntArray,
+        is_active: BoolArray,
     ) -> tuple[IndexArray, IndexArray]:
         """Return the stores that seal now and those that discard their evidence. The caller ends both their plans."""
         stores = np.flatnonzero(self.has_plan)
-        is_useful = self._run_length[stores].any(axis=1) & self._has_budget(budget_left)[stores]
-        is_complete = (self.shared_counts[stores] >= self._trigger_count[stores]).all(axis=1)
+        is_demanded = (self._run_length[stores] > 0) & np.append(is_active, False)[self.offers[stores]]
+        is_useful = is_demanded.any(axis=1) & self._has_budget(budget_left)[stores]
+        is_reached = self.shared_counts[stores] >= self._trigger_count[stores]
+        is_unfinished = ~is_reached & self._find_servable_slots(stores, is_active)
+        is_complete = (is_reached & is_demanded).any(axis=1) & ~is_unfinished.any(axis=1)
         is_fresh = view_age_s[stores] <= 2 * self._download_interval_s[stores]
         is_ready = is_useful & is_fresh & may_upload[stores]
         self.is_maturing[stores[is_ready & is_complete]] = True
@@ -130,8 +136,14 @@ class Planner:
         self._download_debt_s[stores] = np.maximum(debt_s - delay_s, 0)
         return delay_s
 
+    def _find_servable_slots(self, stores: IndexArray, is_active: BoolArray) -> BoolArray:
+        deadline_counts = self._get_checkouts_per_s(stores)[:, None] * self._deadline_s[stores]
+        is_in_time = self._trigger_count[stores] - self.shared_counts[stores] <= deadline_counts
+        is_servable: BoolArray = is_in_time & np.append(is_active, False)[self.offers[stores]]
+        return is_servable
+
     def _get_checkouts_per_s(self, stores: IndexArray) -> FloatArray:
-        return self._recent_checkout_count[stores] / (self._recent_duration_s[stores] + 1)
+        return (self._recent_checkout_count[stores] + 0.01) / (self._recent_duration_s[stores] + 1)
 
     def _has_budget(self, budget_left: IntArray) -> BoolArray:
         return (budget_left >= MIN_COST_FRACTION * self._increment_cost) & (budget_left >= 2)

@@ -95,8 +95,9 @@ class StorePlanner:
             return Discard()
         view_age_s, budget_left = np.array([status.view_age_s]), np.array([min(status.budget_left, 2**62)])
         may_upload = np.array([status.now_s >= status.earliest_seal_s])
+        is_active = np.array([offer.is_active(status.now_s) for offer in self._offers], dtype=np.bool_)
         sealing, discarding = planner.evaluate_triggers(
-            np.array([status.is_mature]), may_upload, view_age_s, budget_left
+            np.array([status.is_mature]), may_upload, view_age_s, budget_left, is_active
         )
         if len(sealing) or len(discarding):
             offer_ids = tuple(offer_id for offer_id, count in zip(self._plan_offer_ids, counts, strict=True) if count)
@@ -104,7 +105,6 @@ class StorePlanner:
             self.cancel_plan()
             return Seal(offer_ids, int(count_cost[0]), int(sum_cost[0])) if len(sealing) and offer_ids else Discard()
 
-        is_active = np.array([offer.is_active(status.now_s) for offer in self._offers], dtype=np.bool_)
         elapsed_s = max(status.now_s - self._counted_until_s, 0.0)
         planner.add_checkouts(np.array([self._checkout_count]), elapsed_s, view_age_s, budget_left, is_active)
         self._checkout_count, self._counted_until_s = 0, status.now_s

@@ -81,6 +81,7 @@ class FederatedLearner(Learner):
             may_upload=(self._earliest_seal_s <= now_s) & step.online,
             view_age_s=self._previous_start_s - self._view_time_s,
             budget_left=self._budget_left,
+            is_active=step.active,
         )
         costs = np.array(planner.choose_costs(stores, self._budget_left))
         self._budget_left[stores] -= costs.sum(axis=0)

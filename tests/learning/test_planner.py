@@ -1,0 +1,146 @@
+from collections import Counter
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedbandit.learning.model import Demand, SegmentModel
+from fedbandit.learning.planner import (
+    DEMAND_LIFETIME_S,
+    DOWNLOAD_BURST,
+    MAX_DOWNLOADS_PER_DAY,
+    MAX_SHARED_FRACTION,
+    SHARED_DECISION_BURST,
+    Planner,
+)
+from fedbandit.learning.prior import DAY_S, create_default_prior
+from fedbandit.learning.store_planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.protocol.errors import ProtocolError
+from tests.learning.evidence_samples import BUDGET, create_catalogue
+
+CATALOGUE = create_catalogue(3)
+
+
+def create_demand(inclusion=(1, 1, 0), run_length=30, trigger_count=20, deadline_s=1e9, start_probability=1.0):
+    columns = np.array(np.broadcast_arrays(inclusion, run_length, trigger_count, deadline_s), dtype=float)
+    return Demand(start_probability, BUDGET, *columns)
+
+
+def create_model(download_interval_s=600.0, **options):
+    prior = create_default_prior(4, 0.0)
+    return SegmentModel(np.arange(3), prior, create_demand(**options), np.zeros(3), download_interval_s)
+
+
+class Store:
+    """Drives a `StorePlanner` as the client does, at one checkout and one call of `advance` per second."""
+
+    def __init__(self, model, **status):
+        self.planner = StorePlanner(np.random.default_rng(0))
+        self.planner.set_model(model, CATALOGUE)
+        self.status = replace(SharingStatus(0.0, {}, True, BUDGET, 0.0, 0.0), **status)
+        self.counts = Counter()
+
+    def run_until_action(self, checkout_count, **changes):
+        self.status = replace(self.status, **changes)
+        for _ in range(checkout_count):
+            if offer_id := self.planner.select_shared_offer():
+                self.counts[offer_id] += 1
+            self.status = replace(self.status, now_s=self.status.now_s + 1, shared_counts=self.counts)
+            if action := self.planner.advance(self.status):
+                return action
+        return None
+
+
+def test_a_plan_is_sealed_when_every_offer_reaches_its_trigger_count():
+    store = Store(create_model())
+    seal = store.run_until_action(100)
+    assert sorted(seal.offer_ids) == ["offer-0", "offer-1"]
+    assert sorted(store.counts.values()) == [20, 30]
+    assert seal.count_cost + seal.sum_cost == BUDGET and 0 < seal.count_cost < seal.sum_cost
+
+
+@pytest.mark.parametrize("obstacle", [{"is_mature": False}, {"earliest_seal_s": np.inf}, {"view_age_s": 1500.0}])
+def test_the_seal_waits_and_the_evidence_stays_one_increment(obstacle):
+    store = Store(create_model(), **obstacle)
+    assert store.run_until_action(500) is None
+    assert max(store.counts.values()) == 30
+    assert isinstance(store.run_until_action(1, is_mature=True, earliest_seal_s=0.0, view_age_s=0.0), Seal)
+
+
+@pytest.mark.parametrize("status", [{"budget_left": 0}, {"view_age_s": DEMAND_LIFETIME_S}])
+def test_no_plan_starts_without_budget_or_with_expired_demand(status):
+    store = Store(create_model(), **status)
+    assert store.run_until_action(200) is None
+    assert not store.counts
+
+
+def test_a_seal_never_costs_more_than_is_left():
+    seal = Store(create_model(), budget_left=BUDGET // 2).run_until_action(100)
+    assert seal.count_cost + seal.sum_cost == BUDGET // 2
+
+
+def test_evidence_that_is_no_longer_useful_is_discarded():
+    store = Store(create_model())
+    store.run_until_action(10)
+    store.planner.set_model(create_model(inclusion=(0, 0, 1), run_length=(0, 0, 30)), CATALOGUE)
+    assert store.run_until_action(1) == Discard()
+
+
+def test_an_offer_that_ends_is_not_served_and_does_not_block_the_seal():
+    store = Store(create_model())
+    offers = (msgspec.structs.replace(CATALOGUE.offers[0], end_s=5.0), *CATALOGUE.offers[1:])
+    store.planner.set_model(create_model(), msgspec.structs.replace(CATALOGUE, offers=offers))
+    assert isinstance(store.run_until_action(100), Seal)
+    assert store.counts["offer-0"] < 5
+
+
+def test_a_store_too_slow_for_the_deadline_shares_nothing():
+    store = Store(create_model(deadline_s=5))
+    assert store.run_until_action(200) is None
+    assert not store.counts
+
+
+def test_a_hostile_model_cannot_lift_the_cap_on_shared_decisions():
+    store, shared_count = Store(create_model(run_length=1e5, trigger_count=1e5)), 0
+    for second in range(200):
+        shared_count += sum(store.planner.select_shared_offer() is not None for _ in range(500))
+        if second % 20 == 0:
+            store.planner = StorePlanner.load(store.planner.dump(), np.random.default_rng(second))
+            store.planner.set_model(create_model(run_length=1e5, trigger_count=1e5), CATALOGUE)
+        store.planner.advance(replace(store.status, now_s=second))
+    assert 0.08 * 100_000 < shared_count <= SHARED_DECISION_BURST + MAX_SHARED_FRACTION * 100_000
+
+
+def test_a_hostile_model_cannot_lift_the_cap_on_downloads():
+    planner = Store(create_model(download_interval_s=5.0)).planner
+    download_s = np.cumsum([planner.draw_download_delay_s() for _ in range(1000)])
+    assert download_s[20] < 200
+    assert (download_s < DAY_S).sum() <= MAX_DOWNLOADS_PER_DAY + DOWNLOAD_BURST
+
+
+def test_a_plan_survives_a_restart_and_a_reordered_catalogue():
+    store = Store(create_model())
+    store.run_until_action(35)
+    store.planner = StorePlanner.load(store.planner.dump(), np.random.default_rng(1))
+    reordered = msgspec.structs.replace(CATALOGUE, offers=CATALOGUE.offers[::-1])
+    store.planner.set_model(create_model(inclusion=(0, 0, 1)), reordered)
+    assert sorted(store.run_until_action(100).offer_ids) == ["offer-0", "offer-1"]
+    assert sorted(store.counts.values()) == [20, 30]
+
+
+def test_saved_state_of_another_version_is_refused():
+    with pytest.raises(ProtocolError):
+        StorePlanner.load(msgspec.msgpack.encode([2, [], False, 0.0]), np.random.default_rng(0))
+
+
+def test_plans_start_and_name_offers_with_the_demanded_probabilities():
+    store_count, inclusion = 4000, np.array([0.9, 0.6, 0.5])
+    planner = Planner(store_count, np.random.default_rng(0))
+    planner.set_demand(np.arange(store_count), create_demand(inclusion, start_probability=0.01), 600.0)
+    budget_left = np.full(store_count, BUDGET)
+    planner.add_checkouts(np.full(store_count, 100), 10.0, np.zeros(store_count), budget_left, np.ones(3, bool))
+    plans = planner.offers[planner.has_plan]
+    assert planner.has_plan.mean() == pytest.approx(1 - np.exp(-1), abs=0.03)
+    assert ((plans >= 0).sum(axis=1) == 2).all()
+    np.testing.assert_allclose(np.bincount(plans[plans >= 0]) / len(plans), inclusion, atol=0.04)

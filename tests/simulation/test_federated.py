@@ -1,0 +1,48 @@
+import dataclasses
+
+import numpy as np
+import pytest
+
+from fedbandit.simulation.engine import Settings
+from fedbandit.simulation.learners import simulate_learner
+from fedbandit.simulation.scenarios import generate_workload
+
+WORKLOAD = generate_workload("launch-day", 400, seed=5)
+
+
+def simulate(name="federated", workload=WORKLOAD, **settings):
+    return simulate_learner(workload, name, Settings(**settings))
+
+
+def test_federated_beats_local_only_within_the_traffic_and_budget_limits():
+    result = simulate()
+    assert result.regret.mean() < 0.7 * simulate("local-only").regret.mean()
+    assert result.statistics["max_megabytes_per_store_day"] < 2
+    assert 0 <= result.statistics["budget_left_percent"] < 100
+
+
+def test_uploads_are_at_least_ten_minutes_apart():
+    assert 1 < simulate(epsilon=100.0, end_s=1500.0).statistics["max_uploads_per_store"] <= 3
+
+
+def test_a_chain_without_a_coordinator_shares_nothing():
+    workload = dataclasses.replace(WORKLOAD, coordinator_outages=np.array([[0.0, np.inf]]))
+    result = simulate(workload=workload, end_s=7200.0)
+    assert result.statistics["shared_decision_percent"] == result.statistics["uploads_per_store"] == 0
+    assert result.regret.mean() == pytest.approx(simulate("local-only", end_s=7200.0).regret.mean(), rel=0.01)
+
+
+def test_nothing_is_uploaded_before_the_outcome_window_closes():
+    assert simulate(outcome_delay_s=3600.0, end_s=3600.0).statistics["uploads_per_store"] == 0
+    assert simulate(outcome_delay_s=3600.0, end_s=7200.0).statistics["uploads_per_store"] > 0
+
+
+def test_a_renewed_budget_is_spent_again():
+    uploads = [simulate(renew_every_days=days, end_s=30_000.0).statistics["uploads_per_store"] for days in (None, 0.05)]
+    assert uploads[1] > 1.2 * uploads[0]
+
+
+def test_downloads_can_be_held_to_one_in_ten_minutes():
+    statistics = simulate(min_download_interval_s=600.0, end_s=6000.0).statistics
+    assert statistics["uploads_per_store"] > 0
+    assert statistics["max_megabytes_per_store_day"] < 0.1
