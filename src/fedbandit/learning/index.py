@@ -10,10 +10,23 @@ Number = TypeVar("Number", float, FloatArray)
 class Tuning(NamedTuple):
     """Constants of the store-side learner. Only experiments use values other than the defaults."""
 
-    bonus_scale: float = 3.6
-    horizon_scale: float = 0.3
-    skew: float = 0.3
-    drift_horizon_scale: float = 1.0
+    bonus_scale: float = 0.93
+    horizon_scale: float = 0.6
+    skew: float = 1.1
+    drift_horizon_scale: float = 0.25
+    chain_drift_weight: float = 1.0
+    carry_over: float = 1.0
+    view_jump_scale: float = 1.0
+    excess_drift_scale: float = 1.0
+    cusum_threshold: float = 11.0
+    shared_change_scale: float = 0.3
+    loose_probability: float = 0.01
+    unrelated_probability: float = 0.01
+    min_outlier_probability: float = 0.003
+    outlier_shape: float = 1.0
+    outlier_ratio: float = 2.0
+    outlier_horizon_scale: float = 1.0
+    outlier_cutoff: float = 3.0
 
 
 DEFAULT_TUNING = Tuning()
@@ -28,7 +41,8 @@ def compute_index(successes: Number, trials: Number, pending_count: Number, hori
     """
     rate = successes / trials
     size = trials + pending_count
-    growth = (((1.0 + tuning.horizon_scale * horizon / size) ** 0.5) ** 0.5) ** 0.5 - 1.0
-    bonus = tuning.bonus_scale * (growth * abs(1.0 - rate) / (rate * size)) ** 0.5
-    index: Number = rate * (1.0 + bonus * (1.0 + tuning.skew * bonus))
+    rate_variance = ((rate - rate * rate) ** 2) ** 0.5 / size
+    log_term = 32.0 * ((1.0 + tuning.horizon_scale * horizon / size) ** 0.03125 - 1.0)  # About log(1 + x).
+    bonus = tuning.bonus_scale * (log_term * rate_variance) ** 0.5
+    index: Number = rate + bonus * (1.0 + tuning.skew * bonus / rate)
     return index

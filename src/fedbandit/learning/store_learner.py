@@ -217,7 +217,8 @@ class StoreLearner:
         table = self._table
         if len(self._values) != table.shape[1]:
             return  # Loaded, and `set_offers` has not been called.
-        refresh_posterior(table, self._store, self._prior, self._learning_end_s, now_s, DEFAULT_TUNING)
+        if self._offer_ids:
+            refresh_posterior(table, self._store, self._prior, self._learning_end_s, now_s, DEFAULT_TUNING)
         self._new_decision_count = 0
         is_active = (self._start_s <= now_s) & (now_s < self._end_s)
         self._fill_counters(self._values * is_active)

@@ -21,14 +21,26 @@ HORIZON = 9  # Decisions that can still use what is learned about the offer.
 NEW_REDEEMED = 10  # Outcomes since the last refresh.
 NEW_EXPOSURE = 11
 PENDING = 12  # Decisions without an outcome.
-OFFER_ROW_COUNT = 13
+RATE = 13  # Posterior mean of the rate.
+OUTLIER_VARIANCE = 14  # Prior variance added because the offer's own evidence contradicts the prior.
+MISFIT_VARIANCE = 15  # Prior variance added because the store's evidence as a whole does.
+RISE_CUSUM = 16
+FALL_CUSUM = 17
+BLOCK_REDEEMED = 18  # Undiscounted outcomes in the current and the previous block of time, to measure drift.
+BLOCK_EXPOSURE = 19
+LAST_BLOCK_REDEEMED = 20
+LAST_BLOCK_EXPOSURE = 21
+OFFER_ROW_COUNT = 22
 
 # Entries of the store vector.
 REFRESH_TIME_S = 0
 NEW_DECISION_COUNT = 1  # Decisions since the last refresh.
 DECISION_COUNT = 2  # With OBSERVED_S, an exponentially weighted checkout rate.
 OBSERVED_S = 3
-STORE_ENTRY_COUNT = 4
+BLOCK_AGE_S = 4
+BLOCK_VARIATION_PER_S = 5  # With BLOCK_WEIGHT, a weighted mean of the drift variance between blocks.
+BLOCK_WEIGHT = 6
+STORE_ENTRY_COUNT = 7
 
 # Rows of a packed prior. The first loading is the store level's; the factors' follow.
 PRIOR_TIME_S = 0
@@ -51,7 +63,8 @@ def create_offer_table(offer_count: int) -> FloatArray:
     """Return the offer table of a store without evidence."""
     table = np.zeros((OFFER_ROW_COUNT, offer_count))
     table[LOG_RATE] = table[VIEW_LOG_MEAN] = np.log(DEFAULT_MEAN_RATE)
-    table[VIEW_VARIANCE] = MAX_VARIANCE
+    table[RATE] = DEFAULT_MEAN_RATE
+    table[LOG_VARIANCE] = table[VIEW_VARIANCE] = MAX_VARIANCE
     return table
 
 

@@ -12,7 +12,7 @@ from fedbandit.learning.index import DEFAULT_TUNING
 from fedbandit.learning.prior import MAX_RANK, FloatArray, Prior, create_default_prior
 from fedbandit.simulation.engine import Campaign, Settings, Step
 from fedbandit.simulation.outcomes import IntArray
-from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, run_decisions
+from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, run_decisions, shift_tables
 
 BATCH_GROWTH = 0.02
 STORES_PER_TASK = 250
@@ -69,10 +69,9 @@ class StorePopulation:
         self.state.prior_slot[stores] = slot
         self.state.needs_refresh[stores] = True
 
-    def shift_evidence(self, log_shift: FloatArray) -> None:
-        """Tell the stores that their log rates have changed by `log_shift`, of shape (stores, offers)."""
-        self.state.tables[:, layout.EXPOSURE] *= np.exp(-log_shift)
-        self.state.tables[:, layout.LOG_RATE] += log_shift
+    def shift_evidence(self, log_shift: FloatArray, segment: IntArray) -> None:
+        """Tell each store that its log rates have changed by `log_shift[segment[store]]`."""
+        shift_tables(self.state.tables, log_shift, segment)
 
     def run_shared_decisions(
         self, step: Step, stores: IntArray, offers: IntArray, counts: IntArray

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning import index, posterior
+from fedbandit.learning import index, posterior, store_drift, store_fit
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import Tuning, compute_index
 from fedbandit.learning.posterior import is_refresh_due, refresh_posterior
@@ -17,7 +17,7 @@ from fedbandit.simulation import outcomes
 from fedbandit.simulation.compilation import compile_kernel, register_callee
 from fedbandit.simulation.outcomes import IntArray, draw_redemptions
 
-for _module in (index, posterior):
+for _module in (index, posterior, store_drift, store_fit):
     for _, _function in inspect.getmembers(_module, inspect.isfunction):
         if _function.__module__ == _module.__name__:
             register_callee(_function)
@@ -97,6 +97,19 @@ def _serve_customers(
         indexes[offer] = value[offer] * _compute_offer_index(table, offer, tuning) + 1.0
 
 
+@compile_kernel
+def shift_tables(tables: FloatArray, log_shift: FloatArray, segment: IntArray) -> None:
+    """Rescale all evidence from before the last refresh as if the log rates had been `log_shift` higher."""
+    factor = np.exp(log_shift)
+    for store in range(len(tables)):
+        table, row = tables[store], segment[store]
+        for offer in range(table.shape[1]):
+            table[layout.LOG_RATE, offer] += log_shift[row, offer]
+            table[layout.RATE, offer] *= factor[row, offer]
+            for exposure_row in (layout.EXPOSURE, layout.BLOCK_EXPOSURE, layout.LAST_BLOCK_EXPOSURE):
+                table[exposure_row, offer] /= factor[row, offer]
+
+
 def _compile_decision_loop(source_hash: str) -> Callable[[StoreArrays, StepArrays, int, int, Tuning], None]:
     """numba's cache key covers closure variables but not callees in other files, hence `source_hash`."""
 
@@ -125,5 +138,5 @@ def _compile_decision_loop(source_hash: str) -> Callable[[StoreArrays, StepArray
     return run_decisions
 
 
-_SOURCE = "".join(inspect.getsource(module) for module in (index, posterior, layout, outcomes))
+_SOURCE = "".join(inspect.getsource(module) for module in (index, posterior, store_drift, store_fit, layout, outcomes))
 run_decisions = _compile_decision_loop(hashlib.sha256(_SOURCE.encode()).hexdigest())

@@ -20,7 +20,9 @@ INITIAL_LEVEL_VARIANCE = 0.05
 MIN_COMPONENT_VARIANCE = 1e-4
 PRIOR_DEGREES_OF_FREEDOM = 3.0
 OFFER_SPREAD_PRECISION = 20.0
-LOADING_PRECISION = 50.0
+MIN_LOADING_PRECISION = 20.0
+MAX_LOADING_PRECISION = 1000.0
+RELEVANCE_PENALTY = 2.0
 LOADING_STEP = 0.7
 LOADING_PERTURBATION = 0.003
 
@@ -59,6 +61,7 @@ class Hierarchy:
         self.store_variance = np.full(shape[1], INITIAL_STORE_VARIANCE)
         self.loadings = np.zeros((1 + MAX_RANK, shape[1]))
         self.loadings[0] = INITIAL_LEVEL_VARIANCE**0.5
+        self._loading_precision = np.full(MAX_RANK, MAX_LOADING_PRECISION)
         self._offer_variance = INITIAL_OFFER_VARIANCE
         self._segment_variance = INITIAL_SEGMENT_VARIANCE
         self._common_store_variance = INITIAL_STORE_VARIANCE
@@ -153,10 +156,15 @@ class Hierarchy:
         gradient = residuals.score.T @ factors - np.einsum("kij,jk->ki", expected, loadings)
         products = (factors[:, 1:, None] * factors[:, None, 1:]).reshape(store_count, -1)
         hessian = (residuals.precision.T @ products).reshape(-1, rank - 1, rank - 1)
-        hessian += 0.1 * expected[:, 1:, 1:] + LOADING_PRECISION * np.eye(rank - 1)
-        step = np.linalg.solve(hessian, (gradient[:, 1:] - LOADING_PRECISION * loadings[1:].T)[..., None])[..., 0].T
+        ridge = self._loading_precision
+        hessian += 0.1 * expected[:, 1:, 1:] + np.diag(ridge)
+        step = np.linalg.solve(hessian, (gradient[:, 1:] - ridge * loadings[1:].T)[..., None])[..., 0].T
         perturbation = self._rng.normal(0, LOADING_PERTURBATION, step.shape)
         self.loadings[1:, offers] += np.clip(LOADING_STEP * step, -0.1, 0.1) + perturbation
+        # Automatic relevance determination: a factor that the evidence does not support shrinks to nothing.
+        degrees_of_freedom = (1 - ridge * np.einsum("kii->ki", np.linalg.inv(hessian))).sum(axis=0)
+        relevance = RELEVANCE_PENALTY * (degrees_of_freedom + 1) / (self.loadings[1:, offers] ** 2).sum(axis=1)
+        self._loading_precision = np.clip(relevance, MIN_LOADING_PRECISION, MAX_LOADING_PRECISION)
 
         level_variance = _update_variance(
             loadings[0, 0] ** 2 * (factors[:, 0] ** 2).sum(), (1 - covariance[:, 0]).sum(), INITIAL_LEVEL_VARIANCE

@@ -5,7 +5,8 @@ import numpy as np
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
 from fedbandit.learning.prior import DAY_S, DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, FloatArray, Prior
-from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.learning.store_fit import linearize_likelihood
+from fedbandit.simulation.engine import BoolArray, Campaign, Learner, Settings, Step
 from fedbandit.simulation.learners.centralized.drift import DriftFilter
 from fedbandit.simulation.learners.centralized.hierarchy import Evidence, Hierarchy
 from fedbandit.simulation.population import Outcomes, StorePopulation
@@ -16,6 +17,9 @@ CONTENDER_REACH = 1.5
 TARGET_ERROR_SHARE = 0.3
 MIN_TARGET_VARIANCE = 0.003
 PROBE_INFORMATION_GROWTH = 0.5
+MODEL_ERROR_VARIANCE = 1e-3
+COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01
+SETTLING_S = 1800.0
 MONITORING_SCALE = 0.02
 
 
@@ -35,10 +39,11 @@ class CentralizedLearner(Learner):
         self._active = np.zeros(campaign.offer_count, bool)
         self._outcomes_since_new_offer = self._outcomes_since_refit = 0
         self._refit_time_s = 0.0
+        self._store_drift_per_day = DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY
 
     def run_step(self, step: Step) -> None:
         if not step.decision_count.any():
-            self._track_drift([], step.end_s - step.start_s)
+            self._track_drift([], step)
             return
         if (step.active & ~self._active).any():
             self._outcomes_since_new_offer = 0
@@ -48,7 +53,7 @@ class CentralizedLearner(Learner):
         self._publish_priors(step.start_s, demand > 0)
         self._run_probes(step, demand)
         outcomes = self._population.run_private_decisions(step)
-        self._track_drift(outcomes, step.end_s - step.start_s)
+        self._track_drift(outcomes, step)
 
         outcome_count = sum(int(batch.shown.sum()) for batch in outcomes)
         self._outcomes_since_new_offer += outcome_count
@@ -64,12 +69,14 @@ class CentralizedLearner(Learner):
             "store_variance": float(np.median(hierarchy.store_variance)),
             "level_variance": float(hierarchy.loadings[0, 0] ** 2),
             "factor_variance": float((hierarchy.loadings[1:] ** 2).sum(axis=0).mean()),
+            "store_drift_variance_per_day": self._store_drift_per_day,
             "drift_variance_per_day": self._drift_filters[(0,)].drift_variance_per_day,
         }
 
     def _get_mean_variance(self) -> FloatArray:
         filters = self._drift_filters
-        return self._hierarchy.mean_variance + filters[(0,)].variance + filters[()].variance
+        variance: FloatArray = self._hierarchy.mean_variance + filters[(0,)].variance + filters[()].variance
+        return variance
 
     def _get_spread(self) -> FloatArray:
         """Return each offer's variance between the stores of a segment, without the store level."""
@@ -89,9 +96,9 @@ class CentralizedLearner(Learner):
         target_variance = np.maximum(TARGET_ERROR_SHARE * spread, MIN_TARGET_VARIANCE)
         is_imprecise = (trials + self._pending_probes) * rate * target_variance < 1
         is_affordable = trials < 0.01 * horizon
-        return PROBE_INFORMATION_GROWTH * trials * (is_contender & is_imprecise & is_affordable & step.active)
+        return np.where(is_contender & is_imprecise & is_affordable & step.active, PROBE_INFORMATION_GROWTH * trials, 0)
 
-    def _publish_priors(self, now_s: float, is_probed: FloatArray) -> None:
+    def _publish_priors(self, now_s: float, is_probed: BoolArray) -> None:
         hierarchy, variance = self._hierarchy, self._get_mean_variance()
         level_variance = float(hierarchy.loadings[0, 0] ** 2)
         mean_rate = np.exp(hierarchy.log_mean + 0.5 * (self._get_spread() + level_variance))
@@ -104,7 +111,7 @@ class CentralizedLearner(Learner):
                 drift_variance_per_day=np.zeros(self._shape[1]),  # `_track_drift` moves the evidence itself.
                 loadings=hierarchy.loadings[1:],
                 level_variance=level_variance,
-                store_drift_variance_per_day=DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY,
+                store_drift_variance_per_day=self._store_drift_per_day,
                 pending_variance=variance[segment] * is_probed[segment],
             )
             self._population.set_prior(stores, prior)
@@ -123,40 +130,39 @@ class CentralizedLearner(Learner):
         stores, offers = np.hstack(probes)
         self._population.run_shared_decisions(step, stores, offers, np.ones_like(stores))
 
-    def _track_drift(self, outcomes: list[Outcomes], elapsed_s: float) -> None:
+    def _track_drift(self, outcomes: list[Outcomes], step: Step) -> None:
         """Estimate shared change from new outcomes, and move the means and all stores' evidence by it."""
-        tables = self._population.state.tables
+        tables, hierarchy = self._population.state.tables, self._hierarchy
         score, information, prior_information = np.zeros((3, *self._shape))
         for stores, offers, shown, redeemed in outcomes:
-            variance = tables[stores, layout.LOG_VARIANCE, offers]
-            expected = shown * np.exp(tables[stores, layout.LOG_RATE, offers] + 0.5 * variance)
+            variance, expected = (
+                tables[stores, layout.LOG_VARIANCE, offers],
+                shown * tables[stores, layout.RATE, offers],
+            )
             weight = 1 / (1 + expected * variance)
             cells = self._segment[stores], offers
+            prior_share = variance / (hierarchy.store_variance[offers] + hierarchy.mean_variance[cells])
             np.add.at(score, cells, weight * (redeemed - expected))
             np.add.at(information, cells, weight * expected)
-            prior_share = variance / (self._hierarchy.store_variance[offers] + self._hierarchy.mean_variance[cells])
             np.add.at(prior_information, cells, weight * expected * np.minimum(prior_share, 1))
         # An error of the segment mean looks like drift to the extent that predictions rest on that mean.
-        discount = 1 / (
-            1 + len(self._members) * self._hierarchy.mean_variance * prior_information**2 / (information + 1e-9)
-        )
+        mean_error = len(self._members) * (hierarchy.mean_variance + MODEL_ERROR_VARIANCE)
+        is_settled = step.start_s >= self._campaign.offer_start_s.clip(0) + self._settings.outcome_delay_s + SETTLING_S
+        discount = is_settled / (1 + mean_error * prior_information**2 / (information + 1e-9))
         score, information = score * discount, information * discount
         total_shift = np.zeros(self._shape)
         for axes, drift_filter in self._drift_filters.items():
-            weight = np.ones(self._shape)
-            if len(axes) == 2:  # No single offer may decide the common change.
-                weight = weight / (1 + 0.01 * information.sum(axis=0))
+            # No single offer may decide the change that is common to all.
+            weight = 1 / (1 + COMMON_SHIFT_RESIDUAL_VARIANCE * information.sum(axis=0)) if 1 in axes else 1.0
             shift = drift_filter.estimate_shift(
                 (weight * score).sum(axis=axes, keepdims=True),
                 (weight * information).sum(axis=axes, keepdims=True),
-                elapsed_s,
+                (step.end_s - step.start_s) * is_settled.any(),
             )
-            score = score - information * np.expm1(shift)
-            information = information * np.exp(shift)
-            total_shift += shift
-        total_shift *= self._active
-        self._hierarchy.log_mean += total_shift
-        self._population.shift_evidence(total_shift[self._segment])
+            score, information = score - information * np.expm1(shift), information * np.exp(shift)
+            total_shift += shift * (is_settled & step.active)
+        hierarchy.log_mean += total_shift
+        self._population.shift_evidence(total_shift, self._segment)
 
     def _refit_hierarchy(self) -> None:
         offers = np.flatnonzero(self._active)
@@ -167,10 +173,14 @@ class CentralizedLearner(Learner):
 
         redeemed = get_row(layout.REDEEMED) + get_row(layout.NEW_REDEEMED)
         exposure = get_row(layout.EXPOSURE) + get_row(layout.NEW_EXPOSURE)
-        log_rate = get_row(layout.LOG_RATE)
-        rate = np.exp(log_rate + 0.5 * get_row(layout.LOG_VARIANCE))
-        dispersion = np.maximum(1 - rate, 0.1)
-        information = exposure * rate / dispersion
-        evidence = Evidence(information, information * (log_rate - 1) + redeemed / dispersion, np.zeros_like(rate))
-        self._hierarchy.refit(evidence, offers)
+        likelihood = linearize_likelihood(redeemed, exposure, get_row(layout.LOG_RATE), get_row(layout.RATE))
+        outlier_variance = get_row(layout.OUTLIER_VARIANCE) + get_row(layout.MISFIT_VARIANCE)
+        self._hierarchy.refit(Evidence(*likelihood, outlier_variance), offers)
         self._pending_probes = np.array([tables[stores, layout.PENDING].sum(axis=0) for stores in self._members])
+        self._store_drift_per_day = DAY_S * measure_store_drift(self._population.state.vectors)
+
+
+def measure_store_drift(vectors: FloatArray) -> float:
+    """Pool the stores' own drift measurements, which exclude the change that `shift_evidence` has removed."""
+    variation, weight = vectors[:, layout.BLOCK_VARIATION_PER_S].sum(), vectors[:, layout.BLOCK_WEIGHT].sum()
+    return max(float(variation + DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY / DAY_S) / float(weight + 1), 0.0)
