@@ -50,7 +50,7 @@ rounds = st.builds(
     st.sampled_from(["none", "none", "crash", "restart", "cut_link", "pause_offer"]),
     st.sampled_from([0.2, 1.0, 10.0, 33.0]),
 )
-UNDISTURBED_ROUNDS = [Round([None, *CUSTOMER_KEYS], "none", duration_s) for duration_s in (45, 1, 1, 1, 33)]
+UNDISTURBED_ROUNDS = [Round([None, *CUSTOMER_KEYS], "none", duration_s) for duration_s in (45, 5, 5, 5, 40)]
 scripts = st.lists(rounds, min_size=2, max_size=6).map(lambda script: script + UNDISTURBED_ROUNDS)
 
 

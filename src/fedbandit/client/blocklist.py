@@ -29,7 +29,7 @@ class Blocklist:
         return True
 
     def _read_content(self) -> bytes:
-        if not os.path.exists(self._path):
+        if not os.access(self._path, os.F_OK):
             return b""
         if os.path.getsize(self._path) > MAX_FILE_BYTES:
             raise ValueError(f"it exceeds {MAX_FILE_BYTES} bytes")

@@ -3,7 +3,8 @@
 Invariants:
 - No request is sent and no view is used while the commit of a seal or of an earlier reply is outstanding.
 - Each commit holds a snapshot of the whole state, so a shared decision leaves the unreleased set in the transaction
-  that seals it. Commit times depend on no outcome, so neither does the set of decisions that survives a crash.
+  that seals it. Snapshots are taken on a fixed grid and after replies, so the set of decisions that survives a crash
+  depends on no outcome.
 """
 
 import math
@@ -35,7 +36,7 @@ from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.store_config import StoreConfig
 
 PERSIST_INTERVAL_REAL_S = 0.9
-IDLE_COMMIT_INTERVAL_REAL_S = 60.0
+TIME_SAVE_INTERVAL_REAL_S = 30.0
 PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
 KEEP_ALIVE_REAL_S = 20.0
@@ -78,7 +79,7 @@ class Engine:
         self._is_durable_commit_due = False
         self._last_reply_s = -math.inf
         self._timeline = Timeline(clock, saved)
-        self._next_persist_s = self._next_idle_commit_s = self._timeline.get_elapsed_s()
+        self._next_persist_s = self._next_time_save_s = self._timeline.get_elapsed_s()
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
         self._uploader = dependencies.uploader_class(config, self._accountant, saved, self._unsaved)
         self._acknowledged_sequence = self._uploader.acknowledged_sequence
@@ -138,9 +139,12 @@ class Engine:
         if self._dependencies.decision_log is not None:
             self._dependencies.decision_log.write_events()
         now_s = self._timeline.get_elapsed_s()
-        if not (self._unsaved.tables or self._is_durable_commit_due or now_s >= self._next_idle_commit_s):
+        # Not with every commit: a late outcome causes one, and the saved time can shift the schedule after a reboot.
+        if self._is_durable_commit_due or now_s >= self._next_time_save_s:
+            self._timeline.save_state(self._unsaved)
+            self._next_time_save_s = now_s + TIME_SAVE_INTERVAL_REAL_S * self._clock.scale
+        if not self._unsaved.tables:
             return
-        self._timeline.save_state(self._unsaved)
         if self._database is not None:
             try:
                 self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
@@ -150,7 +154,6 @@ class Engine:
             self._storage_error = None
         self._unsaved.tables.clear()
         self._is_durable_commit_due = False
-        self._next_idle_commit_s = now_s + IDLE_COMMIT_INTERVAL_REAL_S * self._clock.scale
         view = self.synchronizer.view
         if view is not None and view is not self.decider.view:
             self.decider.set_view(view)

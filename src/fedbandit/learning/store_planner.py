@@ -14,6 +14,9 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.limits import MAX_DECISION_COUNT
 
+MIN_ADVANCE_INTERVAL_S = 4.0
+"""An evaluation is some 60 numpy calls, which would be half of a store's CPU time at one a second."""
+
 _STORE = np.zeros(1, dtype=np.intp)
 
 
@@ -68,9 +71,10 @@ class StorePlanner:
         self._queued_count = 0
         self._checkout_count = 0
         self._counted_until_s = np.inf
+        self._has_new_model = False
 
     def set_model(self, model: SegmentModel, catalogue: Catalogue) -> None:
-        self._offers = catalogue.offers
+        self._offers, self._has_new_model = catalogue.offers, True
         indexes = {offer.offer_id: index for index, offer in enumerate(catalogue.offers)}
         for slot, offer_id in enumerate(self._plan_offer_ids):
             self._planner.offers[0, slot] = indexes.get(offer_id, NO_OFFER)
@@ -85,6 +89,9 @@ class StorePlanner:
 
     def advance(self, status: SharingStatus) -> Seal | Discard | None:
         """Evaluate the trigger and plan the next checkouts. A `Seal` or a `Discard` ends the plan."""
+        if not self._has_new_model and 0 <= status.now_s - self._counted_until_s < MIN_ADVANCE_INTERVAL_S:
+            return None
+        self._has_new_model = False
         self._clear_queue()
         if self._offers is None:
             return None
