@@ -53,4 +53,4 @@ groups:
         for: 1h
         labels: {severity: info}
         annotations:
-          summary: The median store spends its privacy budget within two days, and then learns only locally.
+          summary: The chain spends its privacy budget within two days. After that, stores learn only locally.

@@ -9,7 +9,7 @@ tests:
       - {series: 'fedbandit_estimates_timestamp_seconds{instance="a"}', values: 0+60x120}
       - {series: 'fedbandit_stores_enrolled{instance="a"}', values: 100x120}
       - {series: 'fedbandit_stores_revoked{instance="a"}', values: 0x120}
-      - {series: 'fedbandit_stores_by_last_contact{instance="a", range="under_24h"}', values: 33x120}
+      - {series: 'fedbandit_stores_by_last_contact{instance="a", range="2h_to_24h"}', values: 33x120}
       - {series: 'fedbandit_stores_by_last_contact{instance="a", range="over_24h"}', values: 2x120}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2h, exp_samples: []}

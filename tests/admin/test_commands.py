@@ -72,6 +72,9 @@ def test_offer_changes_reach_a_running_store(chain):
     assert get_offers(chain)["bread"].value == 3.1
     assert "must be above 0" in chain.run_command("offers", "revalue", "bread", "0", exit_code=1)
     assert "exists" in chain.run_command("offers", "add", "bread", "--name", "B", "--value", "1", exit_code=1)
+    chain.run_command("offers", "set-campaign", "--end", "2099-12-31")
+    assert chain.admin.get_catalogue().campaign_end_s == 4_102_444_800
+    assert "not after" in chain.run_command("offers", "set-campaign", "--end", "2001-01-01", exit_code=1)
     assert "3.1" in chain.run_command("offers", "list")
 
 

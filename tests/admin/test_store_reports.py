@@ -33,16 +33,16 @@ def test_stores_are_counted_by_last_contact_and_catalogue():
 
 
 @pytest.mark.parametrize(
-    ("renewal_days", "first_s", "median_s"),
-    [(None, START_S + 2 * DAY_S, START_S + 10 * DAY_S), (7, START_S + 2 * DAY_S, None)],
+    ("renewal_days", "exhaustion_s"), [(None, START_S + 5 * DAY_S), (7, START_S + 5 * DAY_S), (3, None)]
 )
-def test_exhaustion_extrapolates_the_spending_until_the_renewal(renewal_days, first_s, median_s):
+def test_exhaustion_extrapolates_the_last_day_until_the_renewal(renewal_days, exhaustion_s):
     coordinator = InMemoryCoordinator(renewal_ms=renewal_days and renewal_days * DAY_S * 1000)
-    coordinator.exchange(seal_increment("a", 1, cost=500))
+    coordinator.exchange(seal_increment("a", 1, {"tea": (10, 3), "coffee": (10, 2)}, cost=500))
     coordinator.exchange(seal_increment("b", 1, cost=100))
     coordinator.advance_time(DAY_S)
     budget = summarize_stores(coordinator).budget
-    assert (budget.first_exhaustion_s, budget.median_exhaustion_s) == (first_s, median_s)
-    assert budget.mean_left_fraction == pytest.approx(0.8)
+    assert (budget.left_fraction, budget.exhaustion_s) == pytest.approx((0.8, exhaustion_s))
+    assert list(budget.store_counts_by_left.values()) == [0, 0, 0, 1, 2]
     coordinator.advance_time(7 * DAY_S)
-    assert summarize_stores(coordinator).budget.mean_left_fraction == pytest.approx(1 if renewal_days else 0.8)
+    budget = summarize_stores(coordinator).budget
+    assert (budget.left_fraction, budget.exhaustion_s) == (1 if renewal_days else 0.8, None)

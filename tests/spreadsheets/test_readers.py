@@ -99,7 +99,7 @@ def test_outcome_windows(read_text):
     [
         ("a;n;1.234", r"line 2: value '1.234' is ambiguous; pass --decimal-mark"),
         ("a;n;1.234\nb;n;1,5\nc;n;1.5", r"line 2: value '1.234' is ambiguous"),
-        ("a;n;1;01/02/2027", r"line 2: start '01/02/2027' is ambiguous; pass --date-order dmy to read 2027-02-01"),
+        ("a;n;1;01/02/2027", r"line 2: start '01/02/2027' is ambiguous; write it as 2027-02-01 \(--date-order dmy"),
         ("a;n;1;01/02/2027;2027-03-31", "is ambiguous"),
         ("a;n;1;27/01/15", "is ambiguous"),
         ("a;n;1;46389", "serial number"),

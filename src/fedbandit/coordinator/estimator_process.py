@@ -8,7 +8,7 @@ import numpy as np
 
 from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
 from fedbandit.coordinator.estimation_job import EstimationJob, EstimationResult
-from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS, add_totals, trim_evidence
+from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS, EVIDENCE_ROW_DTYPE, add_totals, trim_evidence
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, create_evidence_table
 from fedbandit.learning.fit import Fit
@@ -17,8 +17,6 @@ from fedbandit.protocol.view import Estimates
 from fedbandit.server.channel import Channel
 
 NICENESS = 10
-
-_ROW_DTYPE = np.dtype([(name, "<" + code) for name, code in EVIDENCE_COLUMNS.items()])
 
 
 class JobRunner:
@@ -30,7 +28,7 @@ class JobRunner:
         start_s = time.process_time()
         self._evidence += job.new_evidence
         trim_evidence(self._evidence)
-        rows = np.frombuffer(bytes(self._evidence), _ROW_DTYPE)
+        rows = np.frombuffer(bytes(self._evidence), EVIDENCE_ROW_DTYPE)
         rows = rows[~np.isin(rows["store_index"], job.excluded_store_indices)]
         columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name != "time_ms"}
         chain = ChainDescription(

@@ -4,6 +4,7 @@ import struct
 from typing import Self
 
 import msgspec
+import numpy as np
 
 from fedbandit.protocol.view import Totals
 
@@ -25,6 +26,7 @@ EVIDENCE_COLUMNS = {
 """The `struct` format of each column. A row describes one offer of one increment."""
 
 EVIDENCE_ROW = struct.Struct("<" + "".join(EVIDENCE_COLUMNS.values()))
+EVIDENCE_ROW_DTYPE = np.dtype([(name, "<" + code) for name, code in EVIDENCE_COLUMNS.items()])
 
 
 def trim_evidence(rows: bytearray) -> None:

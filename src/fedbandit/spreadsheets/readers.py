@@ -1,10 +1,11 @@
 """Reads the stores and the offers of a chain."""
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, tzinfo
 from pathlib import Path
+from typing import TypeVar
 
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
@@ -23,6 +24,8 @@ from fedbandit.spreadsheets.text_cells import KeyColumn, parse_identifier, parse
 from fedbandit.spreadsheets.time_cells import TimeParser
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 _STORE_COLUMNS = (Column("store_id", ("id", "store", "store_number")), Column("segment"))
 _OFFER_COLUMNS = (
@@ -68,9 +71,18 @@ def read_offers(path: Path, options: CsvOptions) -> list[Offer]:
 
 def parse_offer_cells(cells: Mapping[str, str]) -> Offer:
     """Parse one offer from the texts of command-line arguments, by column name."""
+    return _parse_arguments(cells, _OfferParser.parse_offer)
+
+
+def parse_period(start: str, end: str) -> tuple[float, float | None]:
+    """Parse two command-line arguments like an offer's dates. An empty one sets no limit."""
+    return _parse_arguments({"start": start, "end": end}, _OfferParser.parse_period)
+
+
+def _parse_arguments(cells: Mapping[str, str], parse_row: Callable[["_OfferParser", Row], T]) -> T:
     row = Row(1, cells)
     try:
-        return _OfferParser([row], CsvOptions(decimal_mark=".")).parse_offer(row)
+        return parse_row(_OfferParser([row], CsvOptions(decimal_mark=".")), row)
     except ValueError as error:
         raise InputError(str(error)) from error
 
@@ -86,12 +98,16 @@ class _OfferParser:
         offer_id = self._keys.parse_key(row)
         name = row.parse_cell("name", lambda text: parse_text(text, MAX_NAME_LENGTH))
         value = row.parse_cell("value", self._parse_value)
+        start_s, end_s = self.parse_period(row)
+        window_s = row.parse_cell("outcome_window_s", _parse_outcome_window_s)
+        return Offer(offer_id, name=name, value=value, start_s=start_s, end_s=end_s, outcome_window_s=window_s)
+
+    def parse_period(self, row: Row) -> tuple[float, float | None]:
         start_s = row.parse_cell("start", self._times.parse_start_s) if row.cells.get("start") else 0.0
         end_s = row.parse_cell("end", self._times.parse_end_s) if row.cells.get("end") else None
         if end_s is not None and end_s <= start_s:
             raise ValueError(f"end {row.cells['end']!r} is not after start {row.cells['start']!r}; correct one of them")
-        window_s = row.parse_cell("outcome_window_s", _parse_outcome_window_s)
-        return Offer(offer_id, name=name, value=value, start_s=start_s, end_s=end_s, outcome_window_s=window_s)
+        return start_s, end_s
 
     def _parse_value(self, text: str) -> float:
         value = self._amounts.parse_amount(text)

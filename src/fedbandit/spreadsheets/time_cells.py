@@ -69,8 +69,8 @@ class TimeParser:
             return next(iter(readings.values()))
         if len(self._proven_orders) == 1 and self._proven_orders <= readings.keys():
             return readings[next(iter(self._proven_orders))]
-        choices = ", or ".join(f"--date-order {order} to read {day}" for order, day in readings.items())
-        raise ValueError(f"is ambiguous; pass {choices}")
+        choices = " or ".join(f"{day} (--date-order {order})" for order, day in readings.items())
+        raise ValueError(f"is ambiguous; write it as {choices}")
 
 
 def format_time(time_s: float) -> str:

@@ -11,11 +11,11 @@ from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, sessi
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.admin.formatting import format_duration, get_offer_state
-from fedbandit.coordinator.changes import Change, RetireOffers, UpdateOffers
+from fedbandit.coordinator.admin.formatting import format_duration, format_minute, get_offer_state
+from fedbandit.coordinator.changes import Change, RetireOffers, SetCampaign, UpdateOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
-from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, read_offers
+from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offers
 
 _offer_ids_argument = click.argument(
     "offer_ids", metavar="OFFER_ID...", nargs=-1, required=True, type=parse_argument_id
@@ -125,6 +125,18 @@ def revalue_offer(offer_id: str, value: str, session: AdminSession) -> None:
     """Set what one redemption earns. What is known about the redemption rate stays."""
     offer = parse_offer_cells({"offer_id": offer_id, "name": offer_id, "value": value})
     _apply_change(session, UpdateOffers((offer_id,), value=offer.value))
+
+
+@command.command("set-campaign")
+@click.option("--start", default="", metavar="DATE", help="[default: unchanged]")
+@click.option("--end", required=True, metavar="DATE", help="A date without a time includes that whole day, in UTC.")
+@session_option
+def set_campaign(start: str, end: str, session: AdminSession) -> None:
+    """Set the period over which exploration and the privacy budget are planned. Offers keep their own dates."""
+    start_s, end_s = parse_period(start, end)
+    start_s = start_s or session.client.get_catalogue().campaign_start_s
+    session.apply_change(SetCampaign(start_s, end_s))
+    click.echo(f"The campaign runs from {format_minute(start_s)} to {format_minute(end_s) if end_s else 'no end'}.")
 
 
 def _report_offers(rows: list[dict[str, object]], json_path: Path | None) -> None:

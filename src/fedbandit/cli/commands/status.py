@@ -10,7 +10,7 @@ from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.admin.formatting import format_duration, format_exhaustion, format_minute, format_range
+from fedbandit.coordinator.admin.formatting import format_budget_forecast, format_duration, format_minute, format_range
 
 DEGRADED_EXIT_CODE = 3
 
@@ -64,9 +64,8 @@ def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
         f"{stores.excluded_count:,} excluded",
         "Last contact": _format_counts(stores.counts_by_last_contact),
         "Outdated": f"{stores.outdated_catalogue_count:,} stores have not received the current offers",
-        "Budget left": f"mean {budget.mean_left_fraction:.0%}; {_format_counts(budget.store_counts_by_left)}",
-        "Runs out": f"median store {format_exhaustion(budget.median_exhaustion_s, chain.time_s)}; "
-        f"first store {format_exhaustion(budget.first_exhaustion_s, chain.time_s)}",
+        "Budget left": f"{budget.left_fraction:.0%} in all; {_format_counts(budget.store_counts_by_left)}",
+        "Forecast": format_budget_forecast(budget, chain.time_s),
         "Dashboard": replica_url.rstrip("/") + schema.DASHBOARD_PATH,
     }
     click.echo("".join(f"\n{title:<14}{text}" for title, text in lines.items()))

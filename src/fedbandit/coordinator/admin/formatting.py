@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime
 
+from fedbandit.coordinator.admin.schema import BudgetSummary
 from fedbandit.protocol.catalogue import Offer
 
 
@@ -24,10 +25,15 @@ def format_minute(time_s: float) -> str:
     return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%d %H:%M UTC")
 
 
-def format_exhaustion(exhaustion_s: float | None, time_s: float) -> str:
-    if exhaustion_s is None:
-        return "not at the current rate"
-    return "now" if exhaustion_s <= time_s else f"in {format_duration(exhaustion_s - time_s)}"
+def format_budget_forecast(budget: BudgetSummary, time_s: float) -> str:
+    if budget.exhaustion_s is None:
+        forecast = "Lasts at the current rate"
+    elif budget.exhaustion_s <= time_s:
+        forecast = "Spent"
+    else:
+        forecast = f"Runs out in {format_duration(budget.exhaustion_s - time_s)} at the current rate"
+    renewal = "never renews" if budget.renewal_s is None else f"renews in {format_duration(budget.renewal_s - time_s)}"
+    return f"{forecast}; {renewal}"
 
 
 def format_range(label: str) -> str:

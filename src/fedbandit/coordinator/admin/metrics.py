@@ -48,7 +48,7 @@ class Scrape(Collector):
     def _list_gauges(self) -> list[tuple[str, str, float | None]]:
         chain, replica, stores = self.chain, self.replica, self.chain.stores
         budget = stores.budget
-        exhaustion_s = budget.median_exhaustion_s or math.inf
+        exhaustion_s = budget.exhaustion_s or math.inf
         return [
             ("replica_available", "1 if this replica has a quorum and serves stores.", replica.is_available),
             ("replica_leader", "1 if this replica leads the log.", replica.is_leader),
@@ -62,8 +62,8 @@ class Scrape(Collector):
             ("stores_revoked", "Stores without a valid token.", stores.revoked_count),
             ("stores_excluded", "Stores that the estimator ignores.", stores.excluded_count),
             ("stores_outdated_catalogue", "Stores that lack the last offer change.", stores.outdated_catalogue_count),
-            ("budget_left_ratio", "Mean fraction of the privacy budget left.", budget.mean_left_fraction),
-            ("budget_exhaustion_timestamp_seconds", "When the median store runs out.", exhaustion_s),
+            ("budget_left_ratio", "Fraction of the privacy budget left.", budget.left_fraction),
+            ("budget_exhaustion_timestamp_seconds", "When the budget runs out.", exhaustion_s),
         ]
 
 

@@ -37,12 +37,12 @@ class ReplicaStatus(Body, frozen=True):
 
 
 class BudgetSummary(Body, frozen=True):
-    """Exhaustion times extrapolate each store's mean spending in its current budget period."""
+    """`exhaustion_s` extrapolates the chain's spending of the last day. It is null if the budget renews before."""
 
-    mean_left_fraction: float
+    left_fraction: float
     store_counts_by_left: dict[str, int]
-    first_exhaustion_s: float | None
-    median_exhaustion_s: float | None
+    exhaustion_s: float | None
+    renewal_s: float | None
 
 
 class StoreSummary(Body, frozen=True):

@@ -9,19 +9,17 @@ import bisect
 import math
 from collections.abc import AsyncIterator
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account
-from fedbandit.coordinator.admin.schema import BudgetSummary, ChainStatus, StoreRecord, StoresQuery, StoreSummary
+from fedbandit.coordinator.admin.budget_report import BudgetTally
+from fedbandit.coordinator.admin.schema import ChainStatus, StoreRecord, StoresQuery, StoreSummary
 from fedbandit.coordinator.state import CoordinatorState
-from fedbandit.protocol.limits import MAX_TIME_S
 
 STORES_PER_STEP = 500
-CONTACT_AGE_LIMITS_S = {"under_30m": 1_800, "under_2h": 7_200, "under_24h": 86_400, "over_24h": math.inf}
+CONTACT_AGE_LIMITS_S = {"under_30m": 1_800, "30m_to_2h": 7_200, "2h_to_24h": 86_400, "over_24h": math.inf}
 """A settled view is downloaded about every ten minutes, so a connected store is in the first range."""
 NEVER_CONTACTED = "never"
-BUDGET_LEFT_LIMITS = {"under_1%": 0.01, "under_25%": 0.25, "under_50%": 0.5, "under_75%": 0.75, "over_75%": math.inf}
 
 
 def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecord:
@@ -89,7 +87,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
     age_limits_ms = [limit_s * 1000 for limit_s in CONTACT_AGE_LIMITS_S.values()]
     contact_counts = [0] * (len(age_limits_ms) + 1)
     revoked_count = excluded_count = current_count = 0
-    budget = _BudgetTally(state)
+    budget = BudgetTally(state)
     async for accounts in _iterate_accounts(state):
         for account in accounts:
             if account.token_hash is None:
@@ -110,39 +108,3 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         counts_by_last_contact=dict(zip([*CONTACT_AGE_LIMITS_S, NEVER_CONTACTED], contact_counts, strict=True)),
         budget=budget.build_summary(),
     )
-
-
-class _BudgetTally:
-    def __init__(self, state: CoordinatorState) -> None:
-        self._state = state
-        self._campaign_start_ms = max(state.created_ms, state.catalogue.campaign_start_s * 1000)
-        self._limits = list(BUDGET_LEFT_LIMITS.values())
-        self._counts = [0] * len(self._limits)
-        self._left_fraction_sum = 0.0
-        self._exhaustion_times_ms = np.full(len(state.accounts), math.inf)
-        self._store_count = 0
-
-    def add_account(self, account: Account) -> None:
-        state, renewal_ms = self._state, account.renewal_ms
-        is_current_period = account.period_index == state.get_period_index(renewal_ms)
-        cost = account.period_cost if is_current_period else 0
-        left_fraction = max(0, account.period_limit - cost) / max(1, account.period_limit)
-        self._counts[bisect.bisect(self._limits, left_fraction)] += 1
-        self._left_fraction_sum += left_fraction
-        if cost:
-            end_ms = state.get_period_end_ms(renewal_ms) if renewal_ms else MAX_TIME_S * 1000
-            start_ms = max(self._campaign_start_ms, end_ms - renewal_ms if renewal_ms else 0)
-            exhaustion_ms = start_ms + max(0, state.time_ms - start_ms) * account.period_limit / cost
-            if exhaustion_ms < end_ms:
-                self._exhaustion_times_ms[self._store_count] = exhaustion_ms
-        self._store_count += 1
-
-    def build_summary(self) -> BudgetSummary:
-        times_s = self._exhaustion_times_ms[: self._store_count] / 1000
-        first_s, median_s = np.quantile(times_s, [0, 0.5], method="lower") if len(times_s) else (math.inf, math.inf)
-        return BudgetSummary(
-            mean_left_fraction=self._left_fraction_sum / self._store_count if self._store_count else 1.0,
-            store_counts_by_left=dict(zip(BUDGET_LEFT_LIMITS, self._counts, strict=True)),
-            first_exhaustion_s=float(first_s) if first_s < math.inf else None,
-            median_exhaustion_s=float(median_s) if median_s < math.inf else None,
-        )
