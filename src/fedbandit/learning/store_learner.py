@@ -1,7 +1,7 @@
 """One store's personalized learner.
 
-A decision or an outcome updates one offer's index in Python floats. Everything that involves all offers happens
-in `advance` and `set_offers`.
+A decision or an outcome touches one offer's counters. Everything that involves all offers happens in `advance`
+and `set_offers`.
 """
 
 import math
@@ -14,11 +14,19 @@ import numpy as np
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
 from fedbandit.learning.posterior import get_checkouts_per_s, is_refresh_due, refresh_posterior
-from fedbandit.learning.prior import DAY_S, Prior, create_default_prior
+from fedbandit.learning.prior import DAY_S, FloatArray, Prior, create_default_prior
+from fedbandit.learning.ranking import INACTIVE, OfferCounters, Ranking
 from fedbandit.protocol.errors import ProtocolError
 
 STATE_FORMAT_VERSION = 1
-INACTIVE = -math.inf
+_COUNTER_ROWS = (
+    layout.NEW_REDEEMED,
+    layout.NEW_EXPOSURE,
+    layout.PENDING,
+    layout.SUCCESSES,
+    layout.TRIALS,
+    layout.HORIZON,
+)
 
 
 class Offer(msgspec.Struct, frozen=True):
@@ -58,17 +66,11 @@ class StoreLearner:
         self._store = layout.create_store_vector(now_s)
         self._table = layout.create_offer_table(0)
         self._prior = layout.pack_prior(create_default_prior(0, now_s))
-        self._offer_ids: list[str] = []
-        self._columns: dict[str, int] = {}
         self._values = self._start_s = self._end_s = self._learning_end_s = np.zeros(0)
         self._next_change_s = math.inf
         self._new_decision_count = 0
-        # Per column: [new redeemed, new exposure, pending, successes, trials, horizon, value or 0 if inactive].
-        self._counters: list[list[float]] = []
-        self._indexes: list[float] = []
-        self._leader = 0
-        self._leader_id: str | None = None
-        self._runner_up_bound = INACTIVE  # At least the highest index other than the leader's.
+        self._counters: dict[str, OfferCounters] = {}
+        self._ranking = Ranking({}, [])
 
     @property
     def checkouts_per_day(self) -> float:
@@ -83,66 +85,77 @@ class StoreLearner:
         Exploration is planned up to `campaign_end_s`, unless that is before `now_s`.
         """
         packed_prior = layout.pack_prior(prior or create_default_prior(len(offers), now_s))
-        columns = {offer.offer_id: column for column, offer in enumerate(offers)}
-        if not len(offers) == len(columns) == packed_prior.shape[1]:
+        offer_ids = list(dict.fromkeys(offer.offer_id for offer in offers))
+        if not len(offers) == len(offer_ids) == packed_prior.shape[1]:
             raise ValueError(
-                f"{len(offers)} offers have {len(columns)} distinct IDs and a prior for {packed_prior.shape[1]}"
+                f"{len(offers)} offers have {len(offer_ids)} distinct IDs and a prior for {packed_prior.shape[1]}"
             )
         self._flush_counters()
         table = layout.create_offer_table(len(offers))
-        kept_ids = [offer_id for offer_id in columns if offer_id in self._columns]
-        table[:, [columns[each] for each in kept_ids]] = self._table[:, [self._columns[each] for each in kept_ids]]
-        self._table, self._prior, self._columns, self._offer_ids = table, packed_prior, columns, list(columns)
+        kept = {new: self._counters[each].column for new, each in enumerate(offer_ids) if each in self._counters}
+        table[:, list(kept)] = self._table[:, list(kept.values())]
+        self._table, self._prior = table, packed_prior
         self._values = np.array([offer.value for offer in offers], dtype=float)
         self._start_s = np.array([offer.start_s for offer in offers], dtype=float)
         self._end_s = np.array([offer.end_s for offer in offers], dtype=float)
         planning_end_s = np.minimum(self._end_s, campaign_end_s if campaign_end_s > now_s else math.inf)
         self._learning_end_s = planning_end_s - [offer.outcome_delay_s for offer in offers]
-        self._refresh(now_s)
+        self._refresh(offer_ids, now_s)
 
     def select_offer(self, eligible_offer_ids: Collection[str] | None = None) -> str | None:
         """Return the active, eligible offer with the highest index, or None if there is none. Changes nothing."""
-        if eligible_offer_ids is None or self._leader_id in eligible_offer_ids:
-            return self._leader_id
-        best_id, best_index = None, INACTIVE
-        columns, indexes = self._columns, self._indexes
-        for offer_id in eligible_offer_ids:
-            column = columns.get(offer_id)
-            if column is not None and indexes[column] > best_index:
-                best_id, best_index = offer_id, indexes[column]
-        return best_id
+        if eligible_offer_ids is None:
+            return self._ranking.leader_id
+        return self._ranking.select_best_offer(eligible_offer_ids)
 
     def get_ranking(self) -> list[str]:
         """Return the active offers, highest index first."""
-        columns = sorted(range(len(self._indexes)), key=self._indexes.__getitem__, reverse=True)
-        return [self._offer_ids[column] for column in columns if self._indexes[column] != INACTIVE]
+        return self._ranking.sort_offers()
 
     def add_decision(self, offer_id: str) -> None:
         """Register a private or shared decision whose outcome is pending."""
         self._new_decision_count += 1
-        self._update_offer(offer_id, 0.0, 0.0, 1.0)
+        counters = self._counters.get(offer_id)
+        if counters is not None:
+            counters.pending_count += 1.0
+            counters.slack -= 1.0
+            if counters.slack < 0.0:
+                self._ranking.update_offer(counters)
 
     def add_outcome(self, offer_id: str, redeemed: bool) -> None:
         """Resolve one pending decision."""
-        self._update_offer(offer_id, 1.0 if redeemed else 0.0, 1.0, -1.0)
+        counters = self._counters.get(offer_id)
+        if counters is not None:
+            counters.new_exposure += 1.0
+            if redeemed:
+                counters.new_redeemed += 1.0
+            if counters.pending_count > 0.0:
+                counters.pending_count -= 1.0
+            counters.slack -= 1.0
+            if counters.slack < 0.0:
+                self._ranking.update_offer(counters)
 
     def add_late_redemption(self, offer_id: str) -> None:
         """Turn a decision that `add_outcome` counted as not redeemed into a redeemed one."""
-        self._update_offer(offer_id, 1.0, 0.0, 0.0)
+        counters = self._counters.get(offer_id)
+        if counters is not None:
+            counters.new_redeemed += 1.0
+            self._ranking.update_offer(counters)
 
     def advance(self, now_s: float) -> None:
         """Apply drift, the horizon and offer start and end times. Call it about once a second."""
         self._store[layout.NEW_DECISION_COUNT] = self._new_decision_count
         is_same_catalogue = self._store[layout.REFRESH_TIME_S] <= now_s < self._next_change_s
-        if not is_same_catalogue or is_refresh_due(self._store, now_s):
+        has_offers = len(self._values) > 0  # After `load`, only `set_offers` makes this true.
+        if has_offers and (not is_same_catalogue or is_refresh_due(self._store, now_s)):
             self._flush_counters()
-            self._refresh(now_s)
+            self._refresh(list(self._counters), now_s)
 
     def dump(self) -> bytes:
         """Return the evidence and the pending counts. Offers and the prior are not included."""
         self._flush_counters()
         table, store = self._table.astype("<f4").tobytes(), self._store.astype("<f8").tobytes()
-        return msgspec.msgpack.encode(_StoredState(STATE_FORMAT_VERSION, self._offer_ids, table, store))
+        return msgspec.msgpack.encode(_StoredState(STATE_FORMAT_VERSION, list(self._counters), table, store))
 
     @classmethod
     def load(cls, data: bytes) -> Self:
@@ -152,6 +165,8 @@ class StoreLearner:
             if state.format_version != STATE_FORMAT_VERSION:
                 raise ValueError(f"format version is {state.format_version}, expected {STATE_FORMAT_VERSION}")
             table = np.frombuffer(state.table, "<f4").reshape(layout.OFFER_ROW_COUNT, len(state.offer_ids))
+            if len(set(state.offer_ids)) != len(state.offer_ids):
+                raise ValueError("an offer ID is repeated")
             store = np.frombuffer(state.store, "<f8").reshape(layout.STORE_ENTRY_COUNT)
             if not (np.isfinite(table).all() and np.isfinite(store).all()):
                 raise ValueError("a value is not finite")
@@ -160,72 +175,32 @@ class StoreLearner:
         learner = cls(0.0)
         learner._table, learner._store = table.astype(float), store.astype(float)
         learner._new_decision_count = int(store[layout.NEW_DECISION_COUNT])
-        learner._offer_ids = state.offer_ids
-        learner._columns = {offer_id: column for column, offer_id in enumerate(state.offer_ids)}
-        learner._fill_counters(np.zeros(len(state.offer_ids)))
+        learner._create_counters(state.offer_ids, np.zeros(len(state.offer_ids)))
         return learner
-
-    def _update_offer(self, offer_id: str, redeemed: float, exposure: float, pending: float) -> None:
-        column = self._columns.get(offer_id)
-        if column is None:
-            return
-        counters = self._counters[column]
-        new_redeemed, new_exposure, pending_count, successes, trials, horizon, value = counters
-        counters[0] = new_redeemed = new_redeemed + redeemed
-        counters[1] = new_exposure = new_exposure + exposure
-        pending_count += pending
-        counters[2] = pending_count = pending_count if pending_count > 0.0 else 0.0
-        if not value:
-            return
-        self._indexes[column] = index = value * compute_index(
-            successes + new_redeemed, trials + new_exposure, pending_count, horizon, DEFAULT_TUNING
-        )
-        if (index <= self._runner_up_bound) if column == self._leader else (index > self._runner_up_bound):
-            self._find_leader()
-
-    def _find_leader(self) -> None:
-        indexes = self._indexes
-        best_index = max(indexes, default=INACTIVE)
-        if best_index == INACTIVE:
-            self._leader_id = None
-            return
-        self._leader = leader = indexes.index(best_index)
-        self._leader_id = self._offer_ids[leader]
-        indexes[leader] = INACTIVE
-        self._runner_up_bound = max(indexes)
-        indexes[leader] = best_index
 
     def _flush_counters(self) -> None:
         """Copy what the decision path has changed into the arrays."""
+        all_counters = self._counters.values()
         self._store[layout.NEW_DECISION_COUNT] = self._new_decision_count
-        for position, row in enumerate((layout.NEW_REDEEMED, layout.NEW_EXPOSURE, layout.PENDING)):
-            self._table[row] = [counters[position] for counters in self._counters]
+        self._table[layout.NEW_REDEEMED] = [counters.new_redeemed for counters in all_counters]
+        self._table[layout.NEW_EXPOSURE] = [counters.new_exposure for counters in all_counters]
+        self._table[layout.PENDING] = [counters.pending_count for counters in all_counters]
 
-    def _fill_counters(self, active_values: np.ndarray) -> None:
-        rows = [
-            layout.NEW_REDEEMED,
-            layout.NEW_EXPOSURE,
-            layout.PENDING,
-            layout.SUCCESSES,
-            layout.TRIALS,
-            layout.HORIZON,
-        ]
-        self._counters = np.vstack([self._table[rows], active_values]).T.tolist()
-        self._indexes = [INACTIVE] * len(active_values)
+    def _create_counters(self, offer_ids: list[str], active_values: FloatArray) -> None:
+        rows = [self._table[row].tolist() for row in _COUNTER_ROWS]
+        all_counters = map(OfferCounters, range(len(offer_ids)), *rows, active_values.tolist())
+        self._counters = dict(zip(offer_ids, all_counters, strict=True))
 
-    def _refresh(self, now_s: float) -> None:
+    def _refresh(self, offer_ids: list[str], now_s: float) -> None:
         table = self._table
-        if len(self._values) != table.shape[1]:
-            return  # Loaded, and `set_offers` has not been called.
-        if self._offer_ids:
+        if offer_ids:
             refresh_posterior(table, self._store, self._prior, self._learning_end_s, now_s, DEFAULT_TUNING)
-        self._new_decision_count = 0
+            self._new_decision_count = 0
         is_active = (self._start_s <= now_s) & (now_s < self._end_s)
-        self._fill_counters(self._values * is_active)
+        self._create_counters(offer_ids, self._values * is_active)
         bounds = compute_index(
             table[layout.SUCCESSES], table[layout.TRIALS], table[layout.PENDING], table[layout.HORIZON], DEFAULT_TUNING
         )
-        self._indexes = np.where(is_active, self._values * bounds, INACTIVE).tolist()
-        self._find_leader()
+        self._ranking = Ranking(self._counters, np.where(is_active, self._values * bounds, INACTIVE).tolist())
         changes_s = np.concatenate([self._start_s, self._end_s])
         self._next_change_s = float(changes_s[changes_s > now_s].min(initial=math.inf))

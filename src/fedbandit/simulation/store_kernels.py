@@ -105,6 +105,7 @@ def shift_tables(tables: FloatArray, log_shift: FloatArray, segment: IntArray) -
         table, row = tables[store], segment[store]
         for offer in range(table.shape[1]):
             table[layout.LOG_RATE, offer] += log_shift[row, offer]
+            table[layout.VIEW_LOG_MEAN, offer] += log_shift[row, offer]
             table[layout.RATE, offer] *= factor[row, offer]
             for exposure_row in (layout.EXPOSURE, layout.BLOCK_EXPOSURE, layout.LAST_BLOCK_EXPOSURE):
                 table[exposure_row, offer] /= factor[row, offer]

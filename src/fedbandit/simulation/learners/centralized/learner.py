@@ -13,9 +13,10 @@ from fedbandit.simulation.population import Outcomes, StorePopulation
 
 REFIT_GROWTH = 0.15
 MAX_REFIT_INTERVAL_S = 4 * 3600.0
-CONTENDER_REACH = 1.5
-TARGET_ERROR_SHARE = 0.3
-MIN_TARGET_VARIANCE = 0.003
+PUBLISHED_DRIFT = 1.0
+CONTENDER_REACH = 0.5
+TARGET_ERROR_SHARE = 0.5
+MIN_TARGET_VARIANCE = 0.01
 PROBE_INFORMATION_GROWTH = 0.5
 MODEL_ERROR_VARIANCE = 1e-3
 COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01
@@ -108,7 +109,9 @@ class CentralizedLearner(Learner):
                 mean_rate=mean_rate[segment],
                 mean_variance=variance[segment],
                 store_variance=hierarchy.store_variance,
-                drift_variance_per_day=np.zeros(self._shape[1]),  # `_track_drift` moves the evidence itself.
+                drift_variance_per_day=np.full(
+                    self._shape[1], PUBLISHED_DRIFT * self._drift_filters[(0,)].drift_variance_per_day
+                ),
                 loadings=hierarchy.loadings[1:],
                 level_variance=level_variance,
                 store_drift_variance_per_day=self._store_drift_per_day,
