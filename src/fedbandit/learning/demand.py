@@ -22,14 +22,14 @@ INCREMENT_BUDGET_SHARE = 1.0
 URGENT_BUDGET_SHARE = 1.0
 URGENT_VARIANCE = 0.4
 MAX_INCREMENT_COST = 10**8
-PACE_EXPONENT = 2.0
-PACE_PRICE_EXPONENT = 2.0
+PACE_EXPONENT = 2.5
+PACE_PRICE_EXPONENT = 2.5
 ROUND_BUDGET_SHARE = 0.4
 
-VALUE_SCALE = 1.0
+VALUE_SCALE = 0.6
 DRIFT_VALUE_SCALE = 1.0
 LOCAL_HORIZON = 15.0
-TAIL_WIDTH = 1.2
+TAIL_WIDTH = 1.1
 TAIL_SHRINKAGE = 0.7
 OPTIMISM_SD = 0.6
 MIN_GAP = 0.1
@@ -41,20 +41,24 @@ SPREAD_ROW_SHARE = 0.3
 SPREAD_LOSS = 0.002
 CONTENDER_DENSITY = 0.1
 SETTLED_VARIANCE = 0.01
-JUMP_LOSS = 0.2
-CHECK_SCALE = 3.0
+JUMP_LOSS = 0.05
+CHECK_SCALE = 2.6
 CHECK_ROWS = 1.0
 
 RUN_SCALE = 1.3
 TRIGGER_STORE_COUNT = 800.0
 SPEED = 1.5
-MAX_OVERSHOOT = 8.0
-MIN_WASTE_GAP = 0.02
-DEADLINE_PER_AGE = 0.2
-CALM_SHARE = 0.3
+MAX_OVERSHOOT = 6.0
+OVERSHOOT_STORE_COUNT = 800.0
+LOCAL_LEARNING_COUNT = 1500.0
+DENSE_STORE_COUNT = 2500.0
+MAX_PLAN_TIME_SHARE = 0.1
+MIN_WASTE_GAP = 0.01
+DEADLINE_PER_AGE = 0.35
+CALM_SHARE = 0.1
 SETTLED_OFFER_COUNT = 7.0
 PENDING_SCALE = 1.0
-PENDING_STORE_COUNT = 30.0
+PENDING_STORE_COUNT = 100.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,6 +85,8 @@ class _Standing:
 
     Attributes:
         gap: The regret of serving the offer, as a fraction of `best_revenue`.
+        final_gap: The same, against the offer that a store would find by itself in the end.
+        contention: About 0 if one offer is the best in every store, and above 1 if many compete.
         density: The density, in log revenue, of the stores at which the offer ties with its best alternative.
         design_rate: The optimistic rate at which runs are sized: evidence matters only if the offer is that good.
         contender_rate: The rate at which the offer would equal the best.
@@ -89,6 +95,8 @@ class _Standing:
 
     best_revenue: FloatArray
     gap: FloatArray
+    final_gap: FloatArray
+    contention: float
     density: FloatArray
     design_rate: FloatArray
     contender_rate: FloatArray
@@ -130,7 +138,7 @@ def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], Float
         full_redemptions = RUN_SCALE * float(np.sqrt(noise_variance / row_spread))
         run_length = full_redemptions / standing.design_rate / eligibility
         pace = _get_budget_pace(chain)
-        decision_cost = (standing.gap + MIN_GAP) * standing.best_revenue / pace**PACE_PRICE_EXPONENT
+        decision_cost = (standing.final_gap + MIN_GAP) * standing.best_revenue / pace**PACE_PRICE_EXPONENT
         price = decision_cost * run_length / get_row_precision(full_redemptions)
         need = _compute_need(fit, situation, standing, price, remaining_s[is_open, None])
 
@@ -147,7 +155,7 @@ def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], Float
         row_count = need.precision / get_row_precision(trigger_redemptions)
 
         spread_error = fit.spread.store_variance_error / (fit.spread.store_variance + MIN_RELEVANT_VARIANCE)
-        spread_ratio = (spread_error / SPREAD_ERROR_SCALE) ** 2 * np.sqrt(store_count.sum())
+        spread_ratio = (spread_error * standing.contention / SPREAD_ERROR_SCALE) ** 2 * np.sqrt(store_count.sum())
         contender_share = standing.density * store_count / (standing.density * store_count).sum()
         is_contender = standing.density > CONTENDER_DENSITY * standing.density.max(axis=0)
         spread_growth = np.clip(spread_ratio - 1, 0, 1) * np.exp(
@@ -172,12 +180,16 @@ def compute_demands(fit: Fit, situation: Situation) -> tuple[list[Demand], Float
 
         delay_s = situation.download_interval_s + offers.outcome_window_s[is_open].mean()
         inclusion, start_probability, supply = _size_plans(
-            situation, relative_loss, standing.gap, row_count, trigger_count, affordable, delay_s
+            situation, relative_loss, standing, row_count, trigger_count, affordable, delay_s
         )
         age_s = chain.now_s - np.minimum(offers.start_s[is_open, None], chain.now_s) + situation.download_interval_s
-        deadline_s = DEADLINE_PER_AGE * age_s / (standing.gap**2 + 1e-6)
+        deadline_s = np.minimum(
+            DEADLINE_PER_AGE * age_s / (standing.gap**2 + 1e-6),
+            MAX_PLAN_TIME_SHARE * remaining_s[is_open, None] / np.maximum(inclusion.sum(axis=0), 1),
+        )
         columns[:, is_open] = np.array([inclusion, run_length, trigger_count, deadline_s]) * (is_useful | is_check)
         # What is not worth measuring for the whole chain is not worth exploring for one store either.
+        supply = min(supply, 3 * pace)
         pending_share = PENDING_SCALE * supply * store_count / (store_count + PENDING_STORE_COUNT)
         own_variance = fit.cell_variance[is_open] - np.minimum(
             fit.chain_variance[is_open, None], fit.cell_variance[is_open]
@@ -228,10 +240,13 @@ def _rank_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> _St
         is_too_low = (1 + np.tanh(0.85 * (log_revenue - threshold) / sd)).sum(axis=0) > 2
         low, high = np.where(is_too_low, threshold, low), np.where(is_too_low, high, threshold)
     width = TAIL_WIDTH * sd
+    closeness = np.exp(-0.5 * ((log_revenue - low) / width) ** 2) / np.sqrt(2 * np.pi)
     return _Standing(
         best_revenue=revenue.max(axis=0),
         gap=1 - revenue / revenue.max(axis=0),
-        density=np.exp(-0.5 * ((log_revenue - low) / width) ** 2) / (np.sqrt(2 * np.pi) * width),
+        final_gap=np.maximum(1 - revenue / np.maximum(np.exp(low), revenue.max(axis=0)), 0),
+        contention=float(closeness.sum(axis=0).mean()),
+        density=closeness / width,
         design_rate=np.minimum(
             np.exp(log_rate + np.clip(low - log_revenue, 0, OPTIMISM_SD * np.sqrt(cell_variance))), 1
         ),
@@ -275,7 +290,7 @@ def _compute_need(
 def _size_plans(
     situation: Situation,
     relative_loss: FloatArray,
-    gap: FloatArray,
+    standing: _Standing,
     row_count: FloatArray,
     trigger_count: FloatArray,
     affordable: FloatArray,
@@ -289,15 +304,22 @@ def _size_plans(
     total_row_count = row_count.sum(axis=0) + 1e-12
     mix = row_count / total_row_count
     delay = situation.checkouts_per_s * delay_s + 1
-    loss_ratio = relative_loss / ((mix * gap).sum(axis=0) + MIN_WASTE_GAP)
+    store_count = situation.store_count.sum()
+    overshoot = 1 + MAX_OVERSHOOT * store_count / (store_count + OVERSHOOT_STORE_COUNT)
 
     def get_shared_fraction(increment_count: FloatArray, plan_length: FloatArray) -> FloatArray:
         load = increment_count * plan_length / situation.store_count / (plan_length + delay)
-        return np.asarray(np.minimum(SPEED * np.sqrt(loss_ratio * load), MAX_OVERSHOOT * load))
+        # A long plan also postpones what the store would have learned by itself.
+        learned = plan_length / (plan_length + LOCAL_LEARNING_COUNT)
+        gap = (mix * (standing.gap + learned * (standing.final_gap - standing.gap))).sum(axis=0) + MIN_WASTE_GAP
+        return np.asarray(np.minimum(SPEED * np.sqrt(relative_loss / gap * load), overshoot * load))
 
     # One offer per plan answers soonest. Several cancel the store level and share one budget charge.
     urgency = get_shared_fraction(total_row_count, (mix * trigger_count).sum(axis=0))
-    min_offer_count = np.clip(CALM_SHARE / (urgency + 1e-12), 1, SETTLED_OFFER_COUNT)
+    min_offer_count = np.maximum(
+        np.clip(CALM_SHARE / (urgency + 1e-12), 1, SETTLED_OFFER_COUNT),
+        min(np.sqrt(DENSE_STORE_COUNT / store_count) / _get_budget_pace(situation.chain), MAX_PLAN_OFFER_COUNT),
+    )
     inclusion = np.minimum(np.clip(total_row_count / affordable, min_offer_count, MAX_PLAN_OFFER_COUNT) * mix, 1)
     increment_count = np.minimum(total_row_count / np.maximum(inclusion.sum(axis=0), 1e-12), affordable)
     plan_length = (inclusion * trigger_count).sum(axis=0)

@@ -48,6 +48,12 @@ class Demand:
     trigger_count: FloatArray
     deadline_s: FloatArray
 
+    @property
+    def shared_fraction(self) -> float:
+        """The fraction of checkouts that are shared decisions, at a store that follows this demand."""
+        odds = self.start_probability * float(self.inclusion_probability @ self.trigger_count)
+        return odds / (1 + odds)
+
 
 @dataclass(frozen=True, slots=True)
 class SegmentModel:

@@ -24,6 +24,9 @@ SHARED_DECISION_BURST = 3_000.0
 DEMAND_LIFETIME_S = 3 * MAX_DOWNLOAD_INTERVAL_S
 COUNT_COST_SHARE = 0.03
 MIN_COST_FRACTION = 0.4
+MIN_PLAN_FILL = 0.35
+RETENTION = 2.5
+RETAINED_MISSING_SHARE = 0.3
 TRAFFIC_MEMORY_COUNT = 100.0
 TRAFFIC_MEMORY_S = 1_800.0
 DOWNLOAD_JITTER = 0.3
@@ -47,6 +50,9 @@ class Planner:
         self._deadline_s = np.zeros(shape)
         self._recent_checkout_count = np.zeros(store_count)
         self._recent_duration_s = np.zeros(store_count)
+        self._ticket = np.zeros(store_count)
+        self._shared_fraction = np.zeros(store_count)
+        self._min_offer_count = np.zeros(store_count)
         self._demands = np.full(store_count, None, dtype=object)
         self._start_probability = np.zeros(store_count)
         self._increment_cost = np.full(store_count, 2, dtype=np.int64)
@@ -56,6 +62,8 @@ class Planner:
     def set_demand(self, stores: IndexArray, demand: Demand, download_interval_s: float) -> None:
         self._demands[stores] = demand
         self._start_probability[stores] = demand.start_probability
+        self._shared_fraction[stores] = demand.shared_fraction
+        self._min_offer_count[stores] = MIN_PLAN_FILL * min(demand.inclusion_probability.sum(), MAX_PLAN_OFFER_COUNT)
         self._increment_cost[stores] = max(demand.increment_cost, 2)
         self._download_interval_s[stores] = download_interval_s
         self._set_targets(stores[self.has_plan[stores]], demand)
@@ -107,10 +115,13 @@ class Planner:
         """Return the stores that seal now and those that discard their evidence. The caller ends both their plans."""
         stores = np.flatnonzero(self.has_plan)
         is_demanded = (self._run_length[stores] > 0) & np.append(is_active, False)[self.offers[stores]]
-        is_useful = is_demanded.any(axis=1) & self._has_budget(budget_left)[stores]
+        is_useful = is_demanded.sum(axis=1) > self._min_offer_count[stores]
+        is_useful &= self._has_budget(budget_left)[stores] & self._find_retained_plans(stores)
         is_reached = self.shared_counts[stores] >= self._trigger_count[stores]
         is_unfinished = ~is_reached & self._find_servable_slots(stores, is_active)
-        is_complete = (is_reached & is_demanded).any(axis=1) & ~is_unfinished.any(axis=1)
+        is_complete = ((is_reached & is_demanded).sum(axis=1) > self._min_offer_count[stores]) & ~is_unfinished.any(
+            axis=1
+        )
         is_fresh = view_age_s[stores] <= 2 * self._download_interval_s[stores]
         is_ready = is_useful & is_fresh & may_upload[stores]
         self.is_maturing[stores[is_ready & is_complete]] = True
@@ -136,6 +147,16 @@ class Planner:
         self._download_debt_s[stores] = np.maximum(debt_s - delay_s, 0)
         return delay_s
 
+    def _find_retained_plans(self, stores: IndexArray) -> BoolArray:
+        """When the demand falls, thin the plans in progress to match it. The furthest advanced ones stay."""
+        trigger_count = self._trigger_count[stores]
+        missing = np.maximum(trigger_count - self.shared_counts[stores], 0).sum(axis=1) / (
+            trigger_count.sum(axis=1) + 1
+        )
+        excess = np.maximum(missing - RETAINED_MISSING_SHARE, 0) / (1 - RETAINED_MISSING_SHARE)
+        is_retained: BoolArray = self._ticket[stores] * excess**2 <= RETENTION * self._shared_fraction[stores]
+        return is_retained
+
     def _find_servable_slots(self, stores: IndexArray, is_active: BoolArray) -> BoolArray:
         deadline_counts = self._get_checkouts_per_s(stores)[:, None] * self._deadline_s[stores]
         is_in_time = self._trigger_count[stores] - self.shared_counts[stores] <= deadline_counts
@@ -143,7 +164,7 @@ class Planner:
         return is_servable
 
     def _get_checkouts_per_s(self, stores: IndexArray) -> FloatArray:
-        return (self._recent_checkout_count[stores] + 0.01) / (self._recent_duration_s[stores] + 1)
+        return (self._recent_checkout_count[stores] + 1) / (self._recent_duration_s[stores] + 1)
 
     def _has_budget(self, budget_left: IntArray) -> BoolArray:
         return (budget_left >= MIN_COST_FRACTION * self._increment_cost) & (budget_left >= 2)
@@ -157,9 +178,11 @@ class Planner:
         offers = candidates[chosen[chosen < len(candidates)]]
         stores = np.array([store])
         offers = offers[demand.trigger_count[offers] <= self._get_checkouts_per_s(stores) * demand.deadline_s[offers]]
-        self.offers[store, : len(offers)] = offers
-        self.has_plan[store] = len(offers) > 0
-        self._set_targets(stores, demand)
+        if len(offers) > self._min_offer_count[store]:
+            self.offers[store, : len(offers)] = offers
+            self.has_plan[store] = True
+            self._ticket[store] = self._random_source.random() * self._shared_fraction[store]
+            self._set_targets(stores, demand)
 
     def _set_targets(self, stores: IndexArray, demand: Demand) -> None:
         offers = self.offers[stores]

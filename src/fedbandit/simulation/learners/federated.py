@@ -58,7 +58,8 @@ class FederatedLearner(Learner):
             self._budget_end_s += self._period_s
         self._seal_increments(step)
         acknowledged = self._upload_increments(step)
-        self._coordinator.update_models(step.start_s, float(self._budget_left.mean()) / self._budget_limit)
+        if len(acknowledged) or step.decision_count.any() or not self._coordinator.models:
+            self._coordinator.update_models(step.start_s, float(self._budget_left.mean()) / self._budget_limit)
         self._download_views(step, acknowledged)
         self._make_shared_decisions(step)
         self._population.run_private_decisions(step)
