@@ -50,6 +50,8 @@ class Transport(Protocol):
 @functools.cache
 def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # The certificates use P-256 too, so a larger group only adds CPU time on both sides (journal/storm-benchmark.md).
+    context.set_ecdh_curve("prime256v1")
     try:
         context.load_verify_locations(cadata=ca_certificate)
     except (ssl.SSLError, TypeError, ValueError) as error:
