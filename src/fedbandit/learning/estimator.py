@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand import Situation, compute_demands
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
@@ -21,6 +22,8 @@ STORE_DRIFT_SHARE = 0.1
 class Estimate:
     models: list[bytes]
     """The encoded `SegmentModel` of each segment."""
+    cohort_rules: list[CohortRule]
+    """By segment. They apply to the stores that use secure aggregation."""
     fit: Fit
     """Passing it to the next call saves most of the iterations. It need not be stored."""
 
@@ -41,7 +44,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
         encode_model(SegmentModel(offers.number, prior, demand, chain.now_s - evidence_time_s, download_interval_s))
         for prior, demand in zip(_build_priors(fit, pending_variance), demands, strict=True)
     ]
-    return Estimate(models, fit)
+    return Estimate(models, [CohortRule(32, download_interval_s)] * len(models), fit)
 
 
 def _list_offers(chain: ChainDescription) -> OfferColumns:

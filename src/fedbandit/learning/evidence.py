@@ -57,6 +57,7 @@ class ChainDescription:
         budget_left_fraction: The unspent part of the current period's budget, averaged over the stores.
         budget_end_s: The end of the current budget period, or None if the budget does not renew.
         budget_start_s: The start of that period.
+        is_aggregated: Whether most stores use secure aggregation.
     """
 
     now_s: float
@@ -66,3 +67,4 @@ class ChainDescription:
     budget_left_fraction: float = 1.0
     budget_end_s: float | None = None
     budget_start_s: float = 0.0
+    is_aggregated: bool = False

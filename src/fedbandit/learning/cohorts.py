@@ -1,0 +1,47 @@
+"""Cohorts of securely aggregated increments: when to close one, and how it enters the evidence table."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable, create_evidence_table
+from fedbandit.learning.observations import sum_by_index
+
+COHORT_DOSE_COUNT = 2
+"""The aggregator and the coordinator each add the full noise to every sum of a cohort."""
+STORE_DOSE_SHARE = 0.01
+"""The part of the full noise variance that each store adds before masking."""
+
+
+@dataclass(frozen=True, slots=True)
+class CohortRule:
+    """Close a segment's cohort when it has `size` increments, or when its oldest one has waited `deadline_s`."""
+
+    size: int
+    deadline_s: float
+
+
+def pool_cohort_rows(rows: EvidenceTable) -> EvidenceTable:
+    """Return one row per offer, in ascending order of the offer numbers, for the rows of one segment's cohort.
+
+    The caller sets the noised values, which are sums of those in `rows`. The noise is that of the smallest costs. A
+    row that covers a single store keeps its index, so that the store's rows can still be compared with each other.
+    """
+    numbers, first, offer, store_count = np.unique(
+        rows["offer_number"], return_index=True, return_inverse=True, return_counts=True
+    )
+    weight = rows["decision_count"] + 1e-9
+    total_weight = sum_by_index(offer, weight)
+    return create_evidence_table(
+        store_index=np.where(store_count == 1, rows["store_index"][first], COHORT_STORE_INDEX),
+        sequence=rows["sequence"][first],
+        segment_index=rows["segment_index"][first],
+        offer_number=numbers,
+        time_s=sum_by_index(offer, weight * rows["time_s"]) / total_weight,
+        **{name: sum_by_index(offer, rows[name]) for name in ("decision_count", "noised_count", "noised_sum")},
+        count_cost=rows["count_cost"].min(),
+        sum_cost=rows["sum_cost"].min(),
+        checkouts_per_day=sum_by_index(offer, rows["checkouts_per_day"].astype(np.float64)) / store_count,
+        effective_store_count=total_weight**2 / sum_by_index(offer, weight**2),
+        noise_dose_count=COHORT_DOSE_COUNT + STORE_DOSE_SHARE * store_count,
+    )
