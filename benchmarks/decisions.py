@@ -44,7 +44,7 @@ Checkout = Callable[[], object]
 
 
 class UploadingPlanner(StorePlanner):
-    """Seals an increment of 8 offers several times a second, which is over 1,000 times a real store's limit."""
+    """Seals an increment of 8 offers about once a second, which is 600 times a real store's limit."""
 
     def __init__(self) -> None:
         super().__init__(np.random.default_rng(0))

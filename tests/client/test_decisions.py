@@ -100,6 +100,23 @@ def test_late_redemptions_teach_the_learner(store):
     assert list_ranking(store)[0] == "cheese"
 
 
+def test_early_redemptions_wait_for_the_window_if_only_redemptions_are_reported(store, coordinator):
+    coordinator.apply_change(UpsertOffers(tuple(Offer(each, outcome_window_s=3 * DAY_S) for each in OFFER_IDS)))
+    store.skip_time(61)
+    decisions = [store.client.select_offer([offer_id]) for offer_id in OFFER_IDS * 200]
+    store.run_for(1)
+    ranking = list_ranking(store)
+    redeemed_ids = [decision.decision_id for decision in decisions if decision.offer_id == ranking[-1]][:50]
+    for decision_id in redeemed_ids:
+        store.client.record_outcome(decision_id, True)
+    assert list_ranking(store) == ranking
+    store.run_for(1)
+    store.restart_after_crash()
+    assert store.client.record_outcome(redeemed_ids[0], False) is OutcomeResult.DUPLICATE
+    store.skip_time(3 * DAY_S)
+    assert list_ranking(store)[0] == ranking[-1]
+
+
 def test_decisions_of_a_terminal_teach_the_learner_across_a_crash(store):
     for index, (stem, offer_id) in enumerate(zip(generate_id_stems(), OFFER_IDS * 400, strict=False)):
         decision_id = store.client.import_decision(OfflineDecision.parse_id(stem + offer_id))

@@ -4,8 +4,12 @@ Invariants:
 - The learner takes each decision and its first outcome once, also across a crash. It is saved less often than the
   decisions, so a block keeps the states that the saved learner has seen, and a restart replays the difference.
 - Blocks are evicted by age and count, never by whether an outcome arrived.
+
+A terminal that reports only redemptions would show the learner a rate of 100% until the first windows close. While
+many recent decisions have no outcome, each outcome is therefore held until its decision's window closes.
 """
 
+import itertools
 import math
 import secrets
 import struct
@@ -23,9 +27,14 @@ MAX_OPEN_DECISION_COUNT = 3_000_000
 MAX_BLOCK_COUNT = 16_384
 BLOCK_DECISION_COUNT = 256
 """A block is closed when it is saved with this many decisions or more, which bounds the size of the next write."""
+MAX_UNANSWERED_FRACTION = 0.25
+MIN_UNANSWERED_COUNT = 8
 _MAX_BLOCK_OFFER_COUNT = 256
 _DEADLINE = struct.Struct("<f")
-_ABSENT, _PENDING, _EXPIRED, _NOT_REDEEMED, _REDEEMED = range(5)
+_ABSENT, _PENDING, _EXPIRED, _NOT_REDEEMED, _REDEEMED, _HELD_NOT_REDEEMED, _HELD_REDEEMED = range(7)
+_STATE_AT_DEADLINE = {_PENDING: _EXPIRED, _HELD_NOT_REDEEMED: _NOT_REDEEMED, _HELD_REDEEMED: _REDEEMED}
+_LEARNER_STATES = bytes(_PENDING if state in _STATE_AT_DEADLINE else state for state in range(256))
+"""A table for `bytes.translate`: to the learner, a decision with a held outcome is still pending."""
 
 
 class _Block(msgspec.Struct, array_like=True, gc=False):
@@ -57,8 +66,11 @@ class OpenDecisions:
         self._unsaved: dict[str, _Block] = {}
         self._unlearned = {prefix: block for prefix, block in self._blocks.items() if block.learned_states is not None}
         self._next_deadlines_s = {
-            prefix: -math.inf for prefix, block in self._blocks.items() if _PENDING in block.states
+            prefix: -math.inf
+            for prefix, block in self._blocks.items()
+            if _PENDING in block.states.translate(_LEARNER_STATES)
         }
+        self._is_holding = False
         for block in self._unlearned.values():
             self._replay_block(block)
 
@@ -115,8 +127,11 @@ class OpenDecisions:
             return OutcomeResult.DUPLICATE
         if prefix not in self._unsaved:
             self._mark_changed(block)
-        block.states[index] = new_state = _REDEEMED if redeemed else _NOT_REDEEMED
-        self._teach_learner(block.offer_ids[block.offer_indexes[index]], state, new_state)
+        if self._is_holding and state == _PENDING:
+            block.states[index] = _HELD_REDEEMED if redeemed else _HELD_NOT_REDEEMED
+        else:
+            block.states[index] = new_state = _REDEEMED if redeemed else _NOT_REDEEMED
+            self._teach_learner(block.offer_ids[block.offer_indexes[index]], state, new_state)
         return OutcomeResult.RECORDED
 
     def close_windows(self, now_s: float) -> None:
@@ -124,6 +139,9 @@ class OpenDecisions:
         due_prefixes = [prefix for prefix, deadline_s in self._next_deadlines_s.items() if deadline_s <= now_s]
         for prefix in {*due_prefixes, *self._unsaved}:
             self._expire_decisions(self._blocks[prefix], now_s)
+        recent_states = b"".join(block.states for block in itertools.islice(reversed(self._blocks.values()), 2))
+        unanswered_count = recent_states.count(_PENDING) + recent_states.count(_EXPIRED)
+        self._is_holding = unanswered_count > max(MIN_UNANSWERED_COUNT, MAX_UNANSWERED_FRACTION * len(recent_states))
 
     def evict_blocks(self, now_s: float, unsaved: Records) -> bool:
         """Return True if a block was evicted. The caller must then save the learner."""
@@ -176,22 +194,24 @@ class OpenDecisions:
 
     def _expire_decisions(self, block: _Block, now_s: float) -> None:
         next_deadline_s, index = math.inf, -1
-        while (index := block.states.find(_PENDING, index + 1)) >= 0:
+        learner_states = block.states.translate(_LEARNER_STATES)
+        while (index := learner_states.find(_PENDING, index + 1)) >= 0:
             deadline_s = block.start_s + _DEADLINE.unpack_from(block.deadlines, index * _DEADLINE.size)[0]
             if deadline_s > now_s:
                 next_deadline_s = min(next_deadline_s, deadline_s)
                 continue
             self._mark_changed(block)
-            block.states[index] = _EXPIRED
-            self._teach_learner(block.offer_ids[block.offer_indexes[index]], _PENDING, _EXPIRED)
+            block.states[index] = state = _STATE_AT_DEADLINE[block.states[index]]
+            self._teach_learner(block.offer_ids[block.offer_indexes[index]], _PENDING, state)
         if next_deadline_s < math.inf:
             self._next_deadlines_s[block.prefix] = next_deadline_s
         else:
             self._next_deadlines_s.pop(block.prefix, None)
 
     def _replay_block(self, block: _Block) -> None:
-        old_states = (block.learned_states or b"").ljust(len(block.states), bytes([_ABSENT]))
-        for offer_index, old_state, state in zip(block.offer_indexes, old_states, block.states, strict=True):
+        old_states = (block.learned_states or b"").ljust(len(block.states), bytes([_ABSENT])).translate(_LEARNER_STATES)
+        states = block.states.translate(_LEARNER_STATES)
+        for offer_index, old_state, state in zip(block.offer_indexes, old_states, states, strict=True):
             if old_state == state:
                 continue
             offer_id = block.offer_ids[offer_index]

@@ -51,7 +51,7 @@ class StoreClient:
         config: StoreConfig,
         state_directory: Path,
         *,
-        decision_log_path: Path | None = None,
+        decision_log_path: str | os.PathLike[str] | None = None,
         clock: Clock = _REAL_TIME_CLOCK,
         transport: Transport | None = None,
         sampler: Sampler = add_noise,
@@ -74,7 +74,7 @@ class StoreClient:
             create_planner=create_planner,
             uploader_class=self.uploader_class,
             blocklist=Blocklist(state_directory),
-            decision_log=None if decision_log_path is None else DecisionLog(decision_log_path),
+            decision_log=None if decision_log_path is None else DecisionLog(Path(decision_log_path).absolute()),
         )
         self._database = self.database_class(state_directory)
         try:
