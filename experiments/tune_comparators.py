@@ -13,8 +13,8 @@ from fedbandit.simulation.scenarios import STANDARD_SCENARIOS, generate_workload
 
 GRIDS = [
     (pooled_ucb.RULE, (0.3, 1.0, 3.0), (0.25, 1.0, 4.0), (0.0,)),
-    (fedlinucb.RULE, (0.3, 1.0), (0.5, 4.0), (1e-3, 1e-4)),
-    (async_linucb.RULE, (0.5, 1.0), (0.5, 4.0), (1e-3, 0.1, 10.0, 1e9)),
+    (fedlinucb.RULE, (0.3, 0.6, 1.0), (1.5, 4.0), (1e-3, 1e-4)),
+    (async_linucb.RULE, (0.5, 1.0, 1.5), (1.0, 4.0), (1e-4, 1e-3, 0.1)),
 ]
 
 
