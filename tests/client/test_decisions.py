@@ -8,6 +8,7 @@ import pytest
 from fedbandit import Decision, OutcomeResult, StoreClient
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
+from fedbandit.client.open_decisions import MAX_BLOCK_COUNT
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
 from fedbandit.learning.prior import DAY_S
 from fedbandit.protocol.catalogue import Offer
@@ -90,6 +91,17 @@ def test_old_decisions_are_evicted_with_or_without_an_outcome(store):
     store.skip_time(37 * DAY_S)
     store.restart_after_crash()
     assert {store.client.record_outcome(each, True) for each in decision_ids} == {OutcomeResult.UNKNOWN}
+
+
+def test_oldest_block_is_evicted_at_the_limit(store):
+    oldest_id = store.client.select_offer().decision_id
+    newer_ids = [
+        store.client.import_decision(OfflineDecision(f"t{index:016x}", 0, "apple")) for index in range(MAX_BLOCK_COUNT)
+    ]
+    store.run_for(1)
+    assert store.client.record_outcome(oldest_id, True) is OutcomeResult.UNKNOWN
+    assert store.client.record_outcome(newer_ids[0], True) is OutcomeResult.RECORDED
+    assert store.client.record_outcome(store.client.select_offer().decision_id, True) is OutcomeResult.RECORDED
 
 
 def test_late_redemptions_teach_the_learner(store):

@@ -10,6 +10,7 @@ from collections.abc import Collection
 
 import msgspec
 
+from fedbandit.client.arguments import ClosedError
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import OpenDecisions
@@ -43,6 +44,7 @@ class Decider:
         decision_log: DecisionLog | None,
     ) -> None:
         self._lock = threading.Lock()
+        self._is_closed = False
         self._planner = planner
         self._timeline = timeline
         self._decision_log = decision_log
@@ -66,6 +68,8 @@ class Decider:
 
     def select_offer(self, eligible_offer_ids: Collection[str] | None, customer_key: str | None) -> Decision:
         with self._lock:
+            if self._is_closed:
+                raise ClosedError
             now_s = self._timeline.get_elapsed_s()
             campaign_s = now_s + self._timeline.campaign_offset_s
             if not self._active_since_s <= campaign_s < self._active_until_s:
@@ -97,6 +101,8 @@ class Decider:
 
     def record_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
         with self._lock:
+            if self._is_closed:
+                raise ClosedError
             # Eviction depends on how many checkouts had an eligible offer, so a shared outcome does not rely on it.
             if decision_id in self._shared.awaiting_indexes:
                 self._shared.record_outcome(decision_id, redeemed, self._timeline.get_elapsed_s())
@@ -107,6 +113,8 @@ class Decider:
 
     def import_decision(self, decision: OfflineDecision) -> str:
         with self._lock:
+            if self._is_closed:
+                raise ClosedError
             window_s = self._windows_s.get(decision.offer_id, 0.0)
             return self._open.import_decision(decision, self._timeline.get_elapsed_s(), window_s)
 
@@ -116,6 +124,11 @@ class Decider:
             self._advance_learner(campaign_s)
             offers = [self._offers[offer_id] for offer_id in self._learner.get_ranking()]
         return [RankedOffer(each.offer_id, None if each.end_s is None else each.end_s - campaign_s) for each in offers]
+
+    def refuse_calls(self) -> None:
+        """Call it before the last snapshot, so that no outcome is reported as recorded after it."""
+        with self._lock:
+            self._is_closed = True
 
     def set_view(self, view: DecodedView) -> None:
         with self._lock:

@@ -149,8 +149,10 @@ class OpenDecisions:
         while self._blocks:
             oldest = next(iter(self._blocks.values()))
             is_full = len(self._blocks) > MAX_BLOCK_COUNT or self._decision_count > MAX_OPEN_DECISION_COUNT
-            if oldest is self._current or not (is_full or now_s - oldest.start_s > RETENTION_S + DAY_S):
+            if not (is_full or now_s - oldest.start_s > RETENTION_S + DAY_S):
                 break
+            if oldest is self._current:
+                self._current = None
             self._expire_decisions(oldest, math.inf)
             for blocks in (self._blocks, self._unsaved, self._unlearned):
                 blocks.pop(oldest.prefix, None)

@@ -108,15 +108,11 @@ class StoreClient:
             customer_key: A stable identifier of the customer. With it, the budget covers all of that customer's
                 visits to this store. Without it, the budget covers one checkout per increment.
         """
-        if self._is_closed:
-            raise ClosedError
         eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key)
         return self._decider.select_offer(eligible_offer_ids, customer_key)
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
         """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second."""
-        if self._is_closed:
-            raise ClosedError
         check_outcome(redeemed)
         if not isinstance(decision_id, str):
             return OutcomeResult.UNKNOWN
@@ -124,8 +120,6 @@ class StoreClient:
 
     def import_decision(self, decision: OfflineDecision) -> str:
         """Register a private decision that a terminal made by itself, once. Return its ID for `record_outcome`."""
-        if self._is_closed:
-            raise ClosedError
         return self._decider.import_decision(decision)
 
     def get_status(self) -> StoreStatus:
@@ -158,6 +152,7 @@ class StoreClient:
         if self._is_closed:
             return
         self._is_closed = True
+        self._decider.refuse_calls()
         self._wake_event.set()
         with self._step_lock:
             try:

@@ -99,12 +99,13 @@ class HttpsTransport:
 
     def _connect(self, url: SplitResult, deadline: "_Deadline") -> socket.socket:
         host, port = url.hostname or "", url.port or http.client.HTTPS_PORT
-        proxy = _find_proxy(url)
+        proxy, start_s = _find_proxy(url), time.monotonic()
         if proxy is None:
             self._socket = _connect_tcp(host, port, deadline)
         else:
             self._socket = _connect_tcp(proxy.hostname or "", proxy.port or http.client.HTTP_PORT, deadline)
             _open_tunnel(self._socket, proxy, f"[{host}]:{port}" if ":" in host else f"{host}:{port}", deadline)
+        deadline.allow_round_trip(time.monotonic() - start_s)
         self._socket = tls_socket = self._tls_context.wrap_socket(
             self._socket, server_hostname=host, do_handshake_on_connect=False
         )
@@ -122,6 +123,11 @@ class _Deadline:
 
     def allow_bytes(self, byte_count: int) -> None:
         self._end_s += byte_count / MIN_BYTES_PER_S
+
+    def allow_round_trip(self, round_trip_s: float) -> None:
+        """A slow connection setup shows a slow link, on which the short timeout of a fast link would expire."""
+        self._timeout_s += 2 * round_trip_s
+        self._end_s += SETUP_TIMEOUT_COUNT * round_trip_s
 
     def allow_request(self, byte_count: int) -> None:
         """The kernel buffers a request, so its transmission is part of the wait for the reply."""

@@ -1,3 +1,4 @@
+import logging
 import signal
 import ssl
 from contextlib import suppress
@@ -46,6 +47,7 @@ def command(
     tls_context = None if certificate_path is None else _create_tls_context(certificate_path, key_path)
     if token_path is None and not is_loopback_host(host):
         token_path = state_directory / TOKEN_FILE_NAME
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (
         suppress(KeyboardInterrupt),

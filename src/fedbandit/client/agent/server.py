@@ -106,6 +106,7 @@ class AgentServer(socketserver.ThreadingTCPServer):
             raise ConfigurationError(f"host {host!r} is not a loopback address, so the agent needs a token")
         self.client, self.token, self._tls_context = client, token, tls_context
         self._connection_slots = threading.Semaphore(MAX_CONNECTION_COUNT)
+        self._has_error = False
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
             super().__init__((host, port), _Handler)
@@ -117,6 +118,15 @@ class AgentServer(socketserver.ThreadingTCPServer):
         host, port = self.socket.getsockname()[:2]
         scheme = "http" if self._tls_context is None else "https"
         return f"{scheme}://{f'[{host}]' if ':' in host else host}:{port}"
+
+    def service_actions(self) -> None:
+        """Log when the store's errors begin and end."""
+        error = self.client.get_status().last_error
+        if error is not None and not self._has_error:
+            logger.warning("%s", error)
+        elif error is None and self._has_error:
+            logger.info("the store has no errors again")
+        self._has_error = error is not None
 
     def verify_request(self, request: Any, client_address: Any) -> bool:
         return self._connection_slots.acquire(blocking=False)

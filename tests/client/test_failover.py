@@ -1,0 +1,47 @@
+import random
+
+import numpy as np
+import pytest
+
+from fedbandit.client.failover import Failover
+from fedbandit.learning.prior import DAY_S
+from tests.client.harness import REPLICA_URLS
+
+
+def create_failover(seed=0):
+    return Failover(REPLICA_URLS, random.Random(seed), clock_scale=1.0)
+
+
+def test_stores_spread_over_the_replicas():
+    first_urls = [create_failover(seed).replica_url for seed in range(900)]
+    assert [first_urls.count(url) for url in REPLICA_URLS] == pytest.approx([300] * 3, abs=50)
+
+
+@pytest.mark.parametrize(("failure_count", "limit_s"), [(1, 0.05), (4, 0.4), (12, 4.0)])
+def test_backoff_is_uniform_up_to_its_limit(failure_count, limit_s):
+    failovers = [create_failover(seed) for seed in range(2000)]
+    for _ in range(failure_count):
+        delays_s = [failover.record_failure(0.0, 0.0) for failover in failovers]
+    assert np.quantile(delays_s, [0, 0.5, 1]) == pytest.approx([0, limit_s / 2, limit_s], abs=0.04 * limit_s)
+
+
+def test_timeout_grows_only_after_the_second_one_and_follows_the_link():
+    failover, timeouts_s = create_failover(), []
+    for _ in range(8):
+        timeouts_s.append(failover.timeout_s)
+        failover.record_failure(failover.timeout_s, 0.0)
+    assert timeouts_s == [1, 1, 2, 4, 8, 16, 30, 30]
+    failover.record_success(2.5)
+    assert failover.timeout_s == 5
+
+
+def test_retry_after_applies_once_every_replica_has_refused():
+    failover = create_failover()
+    assert [failover.record_failure(0.0, 10.0) >= 10 for _ in range(4)] == [False, False, True, True]
+
+
+def test_day_of_refusals_fits_in_the_daily_traffic():
+    failover, time_s, bytes_per_attempt = create_failover(), 0.0, 4_000
+    while time_s < DAY_S:
+        time_s += failover.record_failure(0.0, 0.0)
+    assert failover.failure_count * bytes_per_attempt < 2e6
