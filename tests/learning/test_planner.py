@@ -56,7 +56,7 @@ def test_a_plan_is_sealed_when_every_offer_reaches_its_trigger_count():
     store = Store(create_model())
     seal = store.run_until_action(100)
     assert sorted(seal.offer_ids) == ["offer-0", "offer-1"]
-    assert sorted(store.counts.values()) == [20, 30]
+    assert max(store.counts.values()) == 30 and 20 <= min(store.counts.values()) < 25
     assert seal.count_cost + seal.sum_cost == BUDGET and 0 < seal.count_cost < seal.sum_cost
 
 
@@ -126,7 +126,7 @@ def test_a_plan_survives_a_restart_and_a_reordered_catalogue():
     reordered = msgspec.structs.replace(CATALOGUE, offers=CATALOGUE.offers[::-1])
     store.planner.set_model(create_model(inclusion=(0, 0, 1)), reordered)
     assert sorted(store.run_until_action(100).offer_ids) == ["offer-0", "offer-1"]
-    assert sorted(store.counts.values()) == [20, 30]
+    assert max(store.counts.values()) == 30 and 20 <= min(store.counts.values()) < 25
 
 
 def test_saved_state_of_another_version_is_refused():

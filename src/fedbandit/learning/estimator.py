@@ -5,12 +5,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.learning.cohorts import CohortRule
-from fedbandit.learning.demand import Situation, compute_demands
+from fedbandit.learning.demand import compute_demand, create_empty_demand
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.prior import DAY_S, FloatArray, Prior
+from fedbandit.learning.situation import describe_situation
 
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000
@@ -30,21 +31,23 @@ class Estimate:
 
 def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit | None = None) -> Estimate:
     offers = _list_offers(chain)
-    store_count = np.maximum(np.array(chain.segment_store_counts, dtype=np.float64), 1e-3)
+    store_count = chain.get_store_counts()
     rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
     fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
-    download_interval_s = _suggest_download_interval_s(offers, chain.now_s)
-    situation = Situation(
-        chain, offers, store_count, rows.eligibility, _estimate_checkouts_per_s(table), download_interval_s
-    )
+    interval_s = _suggest_download_interval_s(offers, chain.now_s)
+    if situation := describe_situation(
+        chain, fit, offers, rows.eligibility, _estimate_checkouts_per_s(table), interval_s
+    ):
+        demand = compute_demand(situation)
+    else:
+        demand = create_empty_demand(len(offers.number), len(store_count), chain.budget_limit)
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
-    demands, pending_variance = compute_demands(fit, situation)
     models = [
-        encode_model(SegmentModel(offers.number, prior, demand, chain.now_s - evidence_time_s, download_interval_s))
-        for prior, demand in zip(_build_priors(fit, pending_variance), demands, strict=True)
+        encode_model(SegmentModel(offers.number, prior, segment_demand, chain.now_s - evidence_time_s, interval_s))
+        for prior, segment_demand in zip(_build_priors(fit, demand.pending_variance), demand.demands, strict=True)
     ]
-    return Estimate(models, [CohortRule(32, download_interval_s)] * len(models), fit)
+    return Estimate(models, demand.cohort_rules, fit)
 
 
 def _list_offers(chain: ChainDescription) -> OfferColumns:

@@ -68,3 +68,7 @@ class ChainDescription:
     budget_end_s: float | None = None
     budget_start_s: float = 0.0
     is_aggregated: bool = False
+
+    def get_store_counts(self) -> NDArray[np.float64]:
+        """Return `segment_store_counts` with a small positive count for each empty segment."""
+        return np.maximum(np.array(self.segment_store_counts, dtype=np.float64), 1e-3)

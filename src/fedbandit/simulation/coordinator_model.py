@@ -1,14 +1,19 @@
-"""The coordinator as the virtual-time simulator sees it: the evidence table and the real estimator, without the log."""
+"""The coordinator as the virtual-time simulator sees it: the evidence table and the real estimator, without the log.
+
+The noise of the stores and the aggregators is added here, as a rounded, seeded Gaussian of the same variance.
+"""
 
 import numpy as np
 
+from fedbandit.learning.cohorts import CohortRule, pool_cohort_rows
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable, create_evidence_table
 from fedbandit.learning.fit import Fit
 from fedbandit.learning.model import SegmentModel, decode_model
 from fedbandit.learning.prior import DAY_S
+from fedbandit.privacy.budget import NANORHO_PER_RHO
 from fedbandit.protocol.catalogue import Catalogue, Offer
-from fedbandit.simulation.engine import Campaign, Settings
+from fedbandit.simulation.engine import BoolArray, Campaign, Settings
 
 MAX_ROW_COUNT = 200_000
 VIEW_OVERHEAD_BYTES = 200
@@ -18,10 +23,7 @@ TOTALS_BYTES_PER_OFFER = 14
 class CoordinatorModel:
     """Offer numbers are the workload's offer indexes."""
 
-    store_noise_share = 1.0
-    """The part of the full noise variance that each store adds."""
-
-    def __init__(self, campaign: Campaign, settings: Settings, budget_limit: int) -> None:
+    def __init__(self, campaign: Campaign, settings: Settings, budget_limit: int, rng: np.random.Generator) -> None:
         columns = zip(campaign.offer_value, np.maximum(campaign.offer_start_s, 0), campaign.offer_end_s, strict=True)
         offers = (
             Offer(str(number), number, "", value, start_s, end_s, settings.outcome_delay_s)
@@ -32,7 +34,12 @@ class CoordinatorModel:
         self._segment_store_counts = np.bincount(campaign.segment).tolist()
         self._budget_limit = budget_limit
         self._period_s = (settings.renew_every_days or np.inf) * DAY_S
+        self._is_aggregated = settings.privacy == "distributed"
+        self._rng = rng
         self._table = create_evidence_table()
+        self._waiting = create_evidence_table()
+        self._waiting_since_s = np.full(campaign.store_count, np.inf)
+        self._cohort_rules: list[CohortRule] = []
         self.fit: Fit | None = None
         self.models: list[SegmentModel] = []
         self.view_number = 0
@@ -42,7 +49,20 @@ class CoordinatorModel:
     def download_interval_s(self) -> float:
         return self.models[0].download_interval_s
 
+    @property
+    def is_waiting(self) -> BoolArray:
+        """By store, whether its increment waits for its cohort to close."""
+        return self._waiting_since_s < np.inf
+
     def merge_rows(self, rows: EvidenceTable, now_s: float) -> None:
+        """Add the noise to the exact values in `rows`, and merge them, or the cohorts that they complete."""
+        if self._is_aggregated:
+            self._waiting = np.concatenate([self._waiting, rows])
+            self._waiting_since_s[rows["store_index"]] = now_s
+            rows = self._close_cohorts(now_s)
+        for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):
+            variance = rows["noise_dose_count"] * NANORHO_PER_RHO / (2 * rows[cost])
+            rows[value] += np.rint(self._rng.normal(0, np.sqrt(variance)))
         if len(rows):
             self._table = np.concatenate([self._table, rows])[-MAX_ROW_COUNT:]
 
@@ -56,9 +76,25 @@ class CoordinatorModel:
             budget_left_fraction,
             period_start_s + self._period_s,
             period_start_s,
+            self._is_aggregated,
         )
         estimate = estimate_models(self._table, chain, self.fit)
         self.fit, self.models = estimate.fit, [decode_model(model) for model in estimate.models]
+        self._cohort_rules = estimate.cohort_rules
         self.view_number += 1
         totals_bytes = TOTALS_BYTES_PER_OFFER * len(self.fit.offer_numbers)
         self.view_bytes = VIEW_OVERHEAD_BYTES + totals_bytes + max(map(len, estimate.models))
+
+    def _close_cohorts(self, now_s: float) -> EvidenceTable:
+        cohorts = [create_evidence_table()]
+        for segment, rule in enumerate(self._cohort_rules):
+            rows = self._waiting[self._waiting["segment_index"] == segment]
+            # The rows of one increment are adjacent.
+            starts = np.flatnonzero(np.diff(rows["store_index"], prepend=-1))[:: rule.size]
+            for members in np.split(rows, starts)[1:]:
+                stores = np.unique(members["store_index"])
+                if len(stores) == rule.size or self._waiting_since_s[stores].min() + rule.deadline_s <= now_s:
+                    cohorts.append(pool_cohort_rows(members))
+                    self._waiting_since_s[stores] = np.inf
+        self._waiting = self._waiting[self.is_waiting[self._waiting["store_index"]]]
+        return np.concatenate(cohorts)

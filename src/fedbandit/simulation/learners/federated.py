@@ -1,7 +1,7 @@
 """`federated`: the real estimator, planner and store learner, joined by simulated links.
 
 Stores and coordinator interact at the start of each step. A trigger that fired during the previous step counts as
-having fired in its middle. The noise is a rounded, seeded Gaussian of the same variance as the client's.
+having fired in its middle.
 """
 
 import numpy as np
@@ -9,7 +9,7 @@ import numpy as np
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.planner import Planner
 from fedbandit.learning.prior import DAY_S
-from fedbandit.privacy.budget import NANORHO_PER_RHO, convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanorho
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
 from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
@@ -32,7 +32,7 @@ class FederatedLearner(Learner):
         self._population = StorePopulation(campaign, settings)
         self._planner = Planner(store_count, self._rng)
         self._budget_limit = convert_to_nanorho(settings.epsilon, DELTA)
-        self._coordinator = CoordinatorModel(campaign, settings, self._budget_limit)
+        self._coordinator = CoordinatorModel(campaign, settings, self._budget_limit, self._rng)
         self._budget_left = np.full(store_count, self._budget_limit)
         self._period_s = (settings.renew_every_days or np.inf) * DAY_S
         self._budget_end_s = self._period_s
@@ -79,7 +79,7 @@ class FederatedLearner(Learner):
         planner, now_s = self._planner, step.start_s
         stores, discarding = planner.evaluate_triggers(
             is_mature=self._evidence_span_s[1] + self._settings.outcome_delay_s <= now_s,
-            may_upload=(self._earliest_seal_s <= now_s) & step.online,
+            may_upload=(self._earliest_seal_s <= now_s) & step.online & ~self._coordinator.is_waiting,
             view_age_s=self._previous_start_s - self._view_time_s,
             budget_left=self._budget_left,
             is_active=step.active,
@@ -93,10 +93,6 @@ class FederatedLearner(Learner):
 
         row, slot = np.nonzero(planner.shared_counts[stores])
         store = stores[row]
-        noise = self._rng.normal(
-            0, np.sqrt(self._coordinator.store_noise_share * NANORHO_PER_RHO / (2 * costs[:, row]))
-        )
-        noised_count, noised_sum = self._contributions[:, store, slot] + np.rint(noise)
         rows = create_evidence_table(
             store_index=store,
             sequence=self._upload_count[store],
@@ -104,8 +100,8 @@ class FederatedLearner(Learner):
             offer_number=planner.offers[store, slot],
             time_s=self._evidence_span_s[:, store].mean(axis=0),
             decision_count=planner.shared_counts[store, slot],
-            noised_count=noised_count,
-            noised_sum=noised_sum,
+            noised_count=self._contributions[0, store, slot],
+            noised_sum=self._contributions[1, store, slot],
             count_cost=costs[0, row],
             sum_cost=costs[1, row],
             checkouts_per_day=self._checkout_count[store] * DAY_S / max(now_s, 1),
@@ -124,7 +120,8 @@ class FederatedLearner(Learner):
         stores = stores[~is_grant_lost]
         self._add_traffic(step, stores, REQUEST_BYTES + self._coordinator.view_bytes)
         is_arriving = np.isin(self._pending["store_index"], stores)
-        self._coordinator.merge_rows(self._pending[is_arriving], step.start_s)
+        if step.online.any():
+            self._coordinator.merge_rows(self._pending[is_arriving], step.start_s)
         self._pending = self._pending[~is_arriving]
         stores = stores[~step.draw_reply_loss(stores)]
         self._arrival_s[stores] = np.inf

@@ -1,0 +1,181 @@
+"""The three reasons to ask for evidence: an imprecise mean, an imprecise spread between stores, and a possible jump.
+
+Each is weighed against the regret of the shared decisions that it takes. Arrays are as in `situation`.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.learning.situation import Situation
+
+MIN_GAP = 0.1
+PACE_PRICE_EXPONENT = 2.5
+KEEP_FACTOR = 1.4
+
+RUN_SCALE = 1.3
+TRIGGER_STORE_COUNT = 800.0
+VALUE_SCALE = 0.6
+DRIFT_VALUE_SCALE = 1.0
+LOCAL_HORIZON = 15.0
+MAX_PRECISION_GROWTH = 6.0
+
+MIN_RELEVANT_VARIANCE = 0.01
+SPREAD_ERROR_SCALE = 0.8
+SPREAD_ROW_SHARE = 0.3
+SPREAD_LOSS = 0.002
+CONTENDER_DENSITY = 0.1
+SETTLED_VARIANCE = 0.01
+
+JUMP_LOSS = 0.05
+CHECK_SCALE = 2.6
+CHECK_ALARM_RANGE = (-3.0, 6.0)
+
+
+@dataclass(frozen=True, slots=True)
+class Supply:
+    """What rows cost and how many can be had.
+
+    Attributes:
+        noise_variance: The privacy noise in one store's row, or that row's part of a cohort's noise.
+        increment_count: By segment, the increments that the budget allows for this round.
+        segment_weight: The preference among the segments for evidence that any of them could give.
+    """
+
+    noise_variance: float
+    increment_count: FloatArray
+    segment_weight: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class Need:
+    """The rows to gather in this round.
+
+    Attributes:
+        is_useful: Whether a row that is already being gathered is worth finishing.
+        relative_loss: By segment, the regret per checkout that the rows remove, as a fraction of the best revenue.
+    """
+
+    row_count: FloatArray
+    is_useful: NDArray[np.bool_]
+    relative_loss: FloatArray
+    run_length: FloatArray
+    trigger_count: FloatArray
+
+
+def compute_mean_need(situation: Situation, supply: Supply) -> Need:
+    """An error variance v costs about `stake * v`, and a unit of precision `price`: the target is sqrt(stake / price).
+
+    There is one target for an offer's chain-wide error, which any segment's rows reduce, and one for each segment.
+    """
+    standing, spread = situation.standing, situation.fit.spread
+    chain_variance, own_variance = standing.chain_variance, standing.own_variance
+    # An increment's other rows cancel most of the store level.
+    row_spread = spread.store_variance + spread.level_variance / 3
+
+    def get_row_precision(redemptions: FloatArray | float) -> FloatArray:
+        return np.asarray(1 / ((supply.noise_variance / redemptions + 1) / redemptions + row_spread))
+
+    # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
+    full_redemptions = RUN_SCALE * float(np.sqrt(supply.noise_variance / row_spread))
+    run_length = full_redemptions / standing.design_rate / situation.eligibility
+    price = _get_decision_cost(situation) * run_length / get_row_precision(full_redemptions)
+    share = supply.segment_weight / price**2
+    share /= share.sum(axis=1, keepdims=True)
+    chain_target, own_target = _compute_target_precisions(situation, price, (share * price).sum(axis=1, keepdims=True))
+
+    chain_growth = np.clip(chain_target * chain_variance - 1, 0, MAX_PRECISION_GROWTH)
+    own_growth = np.clip(own_target * own_variance - 1, 0, 1) * own_variance / (own_variance + chain_variance)
+    precision = np.maximum(share * chain_growth / chain_variance, own_growth / own_variance)
+    removed = chain_variance * chain_growth / (1 + chain_growth) + own_variance * own_growth / (1 + own_growth)
+
+    # The trigger: a row is worth its budget when its precision is a set fraction of the view's.
+    trigger_precision = np.maximum(
+        TRIGGER_STORE_COUNT / situation.store_count.sum() / chain_variance,
+        precision.sum(axis=0) / supply.increment_count,
+    )
+    noise_share = np.maximum(1 - trigger_precision * row_spread, 0.01)
+    redemptions = np.minimum(np.sqrt(supply.noise_variance * trigger_precision / noise_share), full_redemptions)
+    return Need(
+        row_count=precision / get_row_precision(redemptions),
+        is_useful=KEEP_FACTOR * np.maximum(chain_target * chain_variance, own_target * own_variance) > 1,
+        relative_loss=(standing.density * removed).sum(axis=0) / 2,
+        run_length=run_length,
+        trigger_count=run_length * redemptions / full_redemptions,
+    )
+
+
+def add_spread_need(need: Need, situation: Situation, supply: Supply) -> Need:
+    """Stores explore in proportion to the spread, so it must be known before they have done so."""
+    standing, growth = situation.standing, compute_spread_growth(situation)
+    share = standing.density * situation.store_count
+    is_contender = standing.density > CONTENDER_DENSITY * standing.density.max(axis=0)
+    row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / share.sum()
+    return Need(
+        row_count=need.row_count + row_count,
+        is_useful=need.is_useful | is_contender & (KEEP_FACTOR * _get_spread_ratio(situation) > 1),
+        relative_loss=need.relative_loss + SPREAD_LOSS * growth,
+        run_length=need.run_length,
+        trigger_count=need.trigger_count,
+    )
+
+
+def compute_spread_growth(situation: Situation) -> float:
+    """Return how far the spread's precision is below its target, from 0 to 1. It waits for the contenders' means."""
+    standing = situation.standing
+    mean_variance = (standing.density * standing.chain_variance).sum() / standing.density.sum()
+    return float(np.clip(_get_spread_ratio(situation) - 1, 0, 1) * np.exp(-mean_variance / SETTLED_VARIANCE))
+
+
+def add_check_need(need: Need, situation: Situation, supply: Supply) -> Need:
+    """Checks every T seconds cost `cost / T`, and leave a jump unnoticed for T / 2: the best T bounds its odds."""
+    standing, fit = situation.standing, situation.fit
+    length = CHECK_SCALE * np.sqrt(supply.noise_variance) / standing.contender_rate / situation.eligibility
+    cost = (_get_decision_cost(situation) * length).mean(axis=1, keepdims=True)
+    loss_per_s = JUMP_LOSS * situation.checkouts_per_s * situation.store_count @ standing.best_revenue
+    threshold = np.sqrt(2 * cost * fit.jumps_per_day / DAY_S / loss_per_s) + cost / (loss_per_s * situation.remaining_s)
+    odds = fit.jump_odds[situation.is_open, None]
+    alarm = np.clip(np.log(odds / threshold + 1e-12), *CHECK_ALARM_RANGE)
+    is_due = alarm > CHECK_ALARM_RANGE[0]
+    share = supply.segment_weight / supply.segment_weight.sum(axis=1, keepdims=True)
+    return Need(
+        row_count=np.maximum(need.row_count, np.logaddexp(0, 2 * alarm) / 2 * is_due * share),
+        is_useful=need.is_useful | is_due,
+        relative_loss=need.relative_loss + JUMP_LOSS * (np.minimum(odds, 1) * is_due).sum(),
+        run_length=np.where(need.is_useful, need.run_length, length),
+        trigger_count=np.where(need.is_useful, need.trigger_count, length),
+    )
+
+
+def _get_decision_cost(situation: Situation) -> FloatArray:
+    """Return the regret of one shared decision, marked up while the budget runs ahead of its period."""
+    standing = situation.standing
+    cost: FloatArray = (standing.final_gap + MIN_GAP) * standing.best_revenue / situation.pace**PACE_PRICE_EXPONENT
+    return cost
+
+
+def _compute_target_precisions(
+    situation: Situation, price: FloatArray, chain_price: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """An error matters until the store's own data overrule it, the offer ends, or drift supersedes it."""
+    standing = situation.standing
+    variance = standing.store_variance + standing.chain_variance + standing.own_variance
+    local_horizon = LOCAL_HORIZON / standing.contender_rate / variance
+    horizon = 1 / (1 / local_horizon + 1 / (situation.checkouts_per_s * situation.remaining_s))
+    stake_per_checkout = VALUE_SCALE * situation.store_count * standing.best_revenue * standing.density / 2
+    static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
+    # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.
+    drift_per_checkout = situation.fit.components.drift_variance_per_day / DAY_S / situation.checkouts_per_s
+    drift_stake = DRIFT_VALUE_SCALE * stake_per_checkout.sum(axis=1, keepdims=True)
+    drift_target = np.cbrt(drift_stake / (2 * chain_price * drift_per_checkout))
+    return np.minimum(static_target, drift_target), np.sqrt(stake_per_checkout * horizon / price)
+
+
+def _get_spread_ratio(situation: Situation) -> float:
+    """Return the target precision of the store-offer variance over its present one."""
+    spread = situation.fit.spread
+    relative_error = spread.store_variance_error / (spread.store_variance + MIN_RELEVANT_VARIANCE)
+    scaled_error = relative_error * situation.standing.contention / SPREAD_ERROR_SCALE
+    return float(scaled_error**2 * np.sqrt(situation.store_count.sum()))

@@ -1,0 +1,154 @@
+"""What the demand is computed from: where each open offer stands against the best, and how the budget is going.
+
+Arrays are indexed by (offer, segment) and cover the open offers only. A length of 1 on either axis broadcasts.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning.evidence import ChainDescription
+from fedbandit.learning.fit import Fit, OfferColumns
+from fedbandit.learning.prior import DAY_S, FloatArray
+
+DEFAULT_HORIZON_S = 28 * DAY_S
+TAIL_WIDTH = 1.1
+TAIL_SHRINKAGE = 0.7
+OPTIMISM_SD = 0.6
+
+
+@dataclass(frozen=True, slots=True)
+class Standing:
+    """Revenue is rate times value.
+
+    Attributes:
+        gap: The regret of serving the offer in place of the view's best, as a fraction of `best_revenue`.
+        final_gap: The same, against the offer that a store would find by itself in the end.
+        density: The density, in log revenue, of the stores at which the offer ties with its best alternative.
+        contention: About 0 if one offer is the best in every store, and above 1 if many compete.
+        design_rate: The optimistic rate at which runs are sized: evidence matters only if the offer is that good.
+        contender_rate: The rate at which the offer would equal the best.
+        chain_variance: As in `Fit`, for the upper tail.
+    """
+
+    best_revenue: FloatArray
+    gap: FloatArray
+    final_gap: FloatArray
+    density: FloatArray
+    contention: float
+    design_rate: FloatArray
+    contender_rate: FloatArray
+    store_variance: FloatArray
+    chain_variance: FloatArray
+    own_variance: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class Situation:
+    """The chain at one moment.
+
+    Attributes:
+        is_open: For all of the fit's offers, whether shared decisions made now would still be of use.
+        store_count: By segment.
+        checkouts_per_s: The mean over the stores.
+        eligibility: The probability that a shared decision contributes.
+        age_s: The time since the offer started, when stores next see the view.
+        remaining_s: The time for which the offer's evidence can be used.
+        delay_s: The time from a run's last decision until other stores know of it.
+        pace: The fraction of the budget left over the fraction of its period left, at most 1.
+    """
+
+    chain: ChainDescription
+    fit: Fit
+    standing: Standing
+    is_open: NDArray[np.bool_]
+    store_count: FloatArray
+    checkouts_per_s: float
+    eligibility: FloatArray
+    age_s: FloatArray
+    remaining_s: FloatArray
+    delay_s: float
+    pace: float
+
+
+def describe_situation(
+    chain: ChainDescription,
+    fit: Fit,
+    offers: OfferColumns,
+    eligibility: FloatArray,
+    checkouts_per_s: float,
+    download_interval_s: float,
+) -> Situation | None:
+    """Return None if no offer is open or the chain has no segment."""
+    start_s = np.maximum(offers.start_s, chain.now_s)
+    remaining_s = np.minimum(offers.end_s, _get_horizon_s(chain)) - start_s - offers.outcome_window_s
+    is_open = ~offers.is_paused & (start_s <= chain.now_s + download_interval_s) & (remaining_s > 0)
+    if not is_open.any() or not chain.segment_store_counts:
+        return None
+    return Situation(
+        chain=chain,
+        fit=fit,
+        standing=_rank_offers(fit, offers.value, is_open),
+        is_open=is_open,
+        store_count=chain.get_store_counts(),
+        checkouts_per_s=checkouts_per_s,
+        eligibility=eligibility[is_open, None],
+        age_s=(start_s - offers.start_s)[is_open, None] + download_interval_s,
+        remaining_s=remaining_s[is_open, None],
+        delay_s=download_interval_s + float(offers.outcome_window_s[is_open].mean()),
+        pace=_get_budget_pace(chain),
+    )
+
+
+def _rank_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> Standing:
+    log_rate, cell_variance = fit.compute_log_rates()[is_open, :, -1], fit.cell_variance[is_open]
+    log_revenue = log_rate + np.log(value[is_open, None])
+    revenue = np.exp(log_revenue + cell_variance / 2)
+    best_revenue, log_gap = revenue.max(axis=0), log_revenue.max(axis=0) - log_revenue
+    # Noise is additive, so the data rule out a high rate more firmly than the log-scale variance at a low rate says.
+    measured_share = np.maximum(1 - cell_variance / fit.components.offer_variance, 0)
+    shrinkage = np.exp(-TAIL_SHRINKAGE * measured_share * np.minimum(log_gap, 2))
+    store_variance = fit.factors.total_variance[is_open, None]
+    sd = np.sqrt(store_variance + cell_variance * shrinkage)
+    threshold = _find_threshold(log_revenue, sd)
+    closeness = np.exp(-0.5 * ((log_revenue - threshold) / (TAIL_WIDTH * sd)) ** 2) / np.sqrt(2 * np.pi)
+    optimism = np.clip(threshold - log_revenue, 0, OPTIMISM_SD * np.sqrt(cell_variance))
+    return Standing(
+        best_revenue=best_revenue,
+        gap=1 - revenue / best_revenue,
+        final_gap=1 - revenue / np.maximum(np.exp(threshold), best_revenue),
+        density=closeness / (TAIL_WIDTH * sd),
+        contention=float(closeness.sum(axis=0).mean()),
+        design_rate=np.minimum(np.exp(log_rate + optimism), 1),
+        contender_rate=np.minimum(np.exp(log_rate + log_gap), 1),
+        store_variance=store_variance,
+        chain_variance=fit.chain_variance[is_open, None] * shrinkage.mean(axis=1, keepdims=True),
+        own_variance=fit.own_variance[is_open],
+    )
+
+
+def _find_threshold(log_revenue: FloatArray, sd: FloatArray) -> FloatArray:
+    """Bisect for the log revenue that, on average, one offer exceeds in a store. tanh approximates the normal CDF."""
+    low: FloatArray = (log_revenue - 4 * sd).max(axis=0)
+    high = (log_revenue + 4 * sd).max(axis=0)
+    for _ in range(10):
+        middle = (low + high) / 2
+        is_too_low = (1 + np.tanh(0.85 * (log_revenue - middle) / sd)).sum(axis=0) > 2
+        low, high = np.where(is_too_low, middle, low), np.where(is_too_low, high, middle)
+    return low
+
+
+def _get_horizon_s(chain: ChainDescription) -> float:
+    """Without a campaign end in the future, assume that the campaign lasts as long again, and at least four weeks."""
+    start_s, end_s = chain.catalogue.campaign_start_s, chain.catalogue.campaign_end_s
+    if end_s is not None and chain.now_s < end_s:
+        return end_s
+    return chain.now_s + max(DEFAULT_HORIZON_S, chain.now_s - start_s if start_s else 0)
+
+
+def _get_budget_pace(chain: ChainDescription) -> float:
+    end_s = min(_get_horizon_s(chain), chain.budget_end_s or np.inf)
+    start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s)
+    time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
+    return float(np.clip(chain.budget_left_fraction / time_left_fraction, 0.01, 1))
