@@ -197,3 +197,9 @@ def test_any_rows_that_the_protocol_admits_give_valid_models(rows, now_s, budget
     estimate = estimate_models(table, chain, estimate_models(table, chain).fit)
     assert np.isfinite(estimate.fit.compute_log_rates()).all()
     assert all(len(decode_model(data).offer_numbers) == 6 for data in estimate.models)
+
+
+def test_rows_that_are_mostly_noise_do_not_bias_the_rates():
+    chain = SampleChain.create(60)
+    table = chain.draw_rows(1500, offers_per_store=1, decision_count=30)
+    assert abs(chain.compute_log_errors(estimate_first_model(table, describe_chain(60, HOUR_S))).mean()) < 0.25

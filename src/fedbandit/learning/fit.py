@@ -22,7 +22,7 @@ from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spr
 
 COLD_PASS_COUNT = 10
 NEWTON_STEP_COUNT = 3
-MAX_NEWTON_STEP = 1.0
+MAX_NEWTON_STEP = 0.7
 
 FIRST_KNOT_AGE_S = 900.0
 KNOT_AGE_RATIO = 1.7
@@ -226,10 +226,7 @@ def _solve_cells(
         precision = weight * np.exp(2 * log_rate)
         precision /= 1 + precision * (SEGMENT_DRIFT_SHARE * components.drift_variance_per_day * age_days)
         prior_mean = components.predict_log_rates(log_value)
-        # Where the data lie above the fit, the Gauss-Newton step of an exponential overshoots.
-        ratio = mean_rate * np.exp(-log_rate) - 1
-        step = np.minimum(ratio, MAX_NEWTON_STEP) + np.log1p(np.maximum(ratio - MAX_NEWTON_STEP, 0))
-        response = log_rate + step - prior_mean[:, None, None] - fit.segment_level[:, None]
+        response = log_rate + mean_rate * np.exp(-log_rate) - 1 - prior_mean[:, None, None] - fit.segment_level[:, None]
         drift_variance = components.drift_variance_per_day * problem.elapsed_days * volatility + 1e-8
         step_variance = np.column_stack(
             [np.full(len(log_value), components.offer_variance), drift_variance + jump_variance]
@@ -247,15 +244,20 @@ def _solve_cells(
         level_change = (smoothed.effect.sum(axis=0) - level_ratio * fit.segment_level) / (
             (1 - smoothed.own_variance / components.segment_variance).sum(axis=0) + level_ratio
         )
+        effect_information = 1 - smoothed.effect_variance / components.segment_variance
         fit = replace(
             fit,
-            log_path=np.clip(smoothed.path + prior_mean[:, None], fit.log_path - 1.5, fit.log_path + 1.5),
-            segment_effect=smoothed.effect
-            - (1 - smoothed.effect_variance / components.segment_variance) * level_change,
-            segment_level=fit.segment_level + level_change,
+            log_path=_limit_step(fit.log_path, smoothed.path + prior_mean[:, None]),
+            segment_effect=_limit_step(fit.segment_effect, smoothed.effect - effect_information * level_change),
+            segment_level=_limit_step(fit.segment_level, fit.segment_level + level_change),
             chain_variance=smoothed.chain_variance,
             cell_variance=smoothed.cell_variance,
             own_variance=smoothed.own_variance,
             components=components if index else update_components(components, smoothed, square, information, log_value),
         )
     return fit
+
+
+def _limit_step(old: FloatArray, new: FloatArray) -> FloatArray:
+    """A long Gauss-Newton step of an exponential overshoots. Limiting the noisy responses instead would bias them."""
+    return np.clip(new, old - MAX_NEWTON_STEP, old + MAX_NEWTON_STEP)
