@@ -1,0 +1,67 @@
+# The memory and CPU time of one store process
+
+## Problem
+
+12,000 forked stores must fit in 64 GiB, or 5.5 MiB each with page tables, and in 32 cores at 2.5 decisions/s each. The
+first complete client took 7.5 MiB of private memory and 3.5 ms of background CPU time per second.
+
+All figures are means over 100 forked stores with 60 offers, against one real replica, in the first 15-40 s of a
+campaign, on a loaded 32-core machine. Memory repeats to 0.1 MiB; CPU time varied by up to 1.7x with the machine's load.
+
+## Memory
+
+Comparing a store's private pages with those of a sibling that only sleeps gave, of 6.0 MiB: 2.6 MiB identical, 1.8 MiB
+with at most 4 changed words, and 0.7 MiB of real data. The cost is reference counts on scattered objects, not state.
+
+| Change | Private MiB | Kept |
+|---|---|---|
+| Imports, then `gc.freeze()` | 7.5 | |
+| Run a throwaway store in the parent (decoders, regular expressions, specialized bytecode) | 6.2 | yes |
+| Only fill the allocator's partly used pages | 7.4 | |
+| Throwaway store and filled pages | 5.8 | yes |
+| Also copy the 430 executed code objects to adjacent pages | 5.2 | yes |
+| The same in `preload`, with a stub view in place of a real replica, and kept TLS connections | **5.6** | current |
+| Current, with 1,982 attribute names interned before any import | 5.3 | no: needs a second interpreter start |
+| Current, with `malloc`'s free chunks filled through ctypes as well | 5.4 | no: specific to glibc |
+| Current, with the type attribute cache cleared, or ten times the filling | 5.7 | no |
+| Current, with the fork hooks' code copied too | 0.05 less | no |
+| `PYTHONMALLOC=malloc`, alone and with the throwaway store | 8.4 and 7.0 | no |
+
+Wrong guesses: that allocations into half-empty pages were the main cost, and that `malloc` would keep a function's objects
+together.
+
+**The goal of 4.5 MiB is missed.** 12,000 bare clients take 66 GiB plus 3 GiB of page tables, so a fleet of that size
+needs more than 64 GiB or two machines.
+
+## CPU time
+
+Each wake-up runs with cold caches, at several times its cost in a loop.
+
+| Work | Before | Change | After |
+|---|---|---|---|
+| The planner's evaluation | 755 µs on every wake-up | At most once in 4 s, or after a view | 181 µs on average |
+| A request | 8.3 ms, with a new TLS connection | Keep the connection if the next request is within 20 s | 3.3 ms on average, first handshake included |
+| Bytes written | 5.2 kB/s | Save the time record every 30 s and with durable commits, not every second | 2.5 kB/s (a shorter run) |
+| Background total, with a download every 5 s | 3.5 ms/s | All three | 1.5-1.8 ms/s |
+
+The learner's state (3 kB) is saved once a minute. Each block of decisions keeps the states that the saved learner has
+seen, and a restart replays the difference, so the decision path keeps no journal. SQLite uses 1 KiB pages and a
+checkpoint every 256 pages: the defaults would keep a 4 MB log for each store, or 48 GB for the fleet.
+
+## One background thread
+
+Two threads per store and the main thread would be 36,000 tasks, above `pid_max`. With one, a request to a black-holed
+replica would stop persistence for the length of its timeout. A thread for the duration of each request has the same
+peak in a chain-wide outage. The transport instead blocks for 0.1 s at a time and calls back in between. This rules out
+`HTTPConnection`; only `HTTPResponse` is used. DNS lookups still block.
+
+## Timeouts
+
+One fixed timeout cannot serve both a frozen replica on a fast link and a slow link. The timeout limits time without
+progress, starts at 1 s, and grows with the measured TCP setup time.
+
+| Scenario | Result |
+|---|---|
+| The first replica is frozen, on loopback | First view after 1.15 s |
+| 64 kbit/s and 600 ms round trip, through a user-space relay | Reserve, upload and view in 2.7 s on a new connection, without a retry |
+| A download of an unchanged view, with TCP and TLS | 2.5 kB on the wire; 5.8 kB with a catalogue of 60 offers and a model |
