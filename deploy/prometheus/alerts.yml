@@ -54,3 +54,9 @@ groups:
         labels: {severity: info}
         annotations:
           summary: The chain spends its privacy budget within two days. After that, stores learn only locally.
+      - alert: FedbanditCohortsStalled
+        expr: max(fedbandit_pending_age_seconds) > 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A masked increment has waited for an hour. Read the leader's log, and check the aggregator.

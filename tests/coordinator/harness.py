@@ -36,7 +36,7 @@ class Sealed:
     sealed_bytes: bytes
 
 
-def seal_increment(store_id, sequence, values=None, cost=100, evidence_s=START_S):
+def seal_increment(store_id, sequence, values=None, cost=100, evidence_s=START_S, mask=lambda increment: increment):
     values = values or {"tea": (10, 3)}
     increment = Increment(
         1,
@@ -52,7 +52,7 @@ def seal_increment(store_id, sequence, values=None, cost=100, evidence_s=START_S
         (12,) * len(values),
         pack_values(values.values()),
     )
-    return Sealed(store_id, sequence, cost, encode_message(increment))
+    return Sealed(store_id, sequence, cost, encode_message(mask(increment)))
 
 
 class StoreApi:

@@ -21,6 +21,7 @@ class AuditedOffer(msgspec.Struct, frozen=True):
     decision_count: int
     noised_count: int
     noised_sum: int
+    """In a masked release, both values include the mask."""
 
 
 class AuditedRelease(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,6 +31,8 @@ class AuditedRelease(msgspec.Struct, frozen=True, kw_only=True):
     sealed_at_s: float
     period_index: int
     cost: int
+    is_masked: bool
+    """If True, the coordinator and the aggregator each add the noise of the two scales."""
     count_noise_scale: float
     sum_noise_scale: float
     offers: list[AuditedOffer]
@@ -88,6 +91,7 @@ def _describe_release(release: Release) -> AuditedRelease:
         sealed_at_s=release.sealed_at_s,
         period_index=release.period_index,
         cost=release.cost,
+        is_masked=bool(increment.envelope),
         count_noise_scale=math.sqrt(compute_noise_variance(increment.count_cost)),
         sum_noise_scale=math.sqrt(compute_noise_variance(increment.sum_cost)),
         offers=[AuditedOffer(offer_id, decision_count, *values) for offer_id, decision_count, values in rows],

@@ -20,7 +20,7 @@ from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.failover import Failover
 from fedbandit.client.records import Records, Section
 from fedbandit.client.results import StoreStatus
-from fedbandit.client.sealing import build_increment, compute_send_delay_real_s
+from fedbandit.client.sealing import build_increment, compute_send_delay_real_s, load_mask
 from fedbandit.client.shared_decisions import SharedDecision, tally_evidence
 from fedbandit.client.synchronizer import Synchronizer
 from fedbandit.client.timeline import Timeline
@@ -70,6 +70,7 @@ class Engine:
                 f"the state directory belongs to store {saved_store_id!r}, not {config.store_id!r}"
             )
         self._config = config
+        self._mask = load_mask(config.privacy)
         self._dependencies = dependencies
         self._clock = clock = dependencies.clock
         self._database = None if isinstance(database, StorageError) else database
@@ -242,6 +243,7 @@ class Engine:
             checkouts_per_day=self.decider.traffic.checkouts_per_day,
             sampler=self._dependencies.sampler,
             random_source=self._dependencies.random_source,
+            mask=self._mask,
         )
         self._is_durable_commit_due = True
         self._uploader.seal_increment(increment, self._timeline.get_campaign_s())

@@ -24,6 +24,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
 MAX_RETRY_AFTER_S = 3_600.0
+MIN_PENDING_POLL_INTERVAL_S = 1.0
 MAX_ERROR_LENGTH = 500
 _FINAL_CODES = (
     RefusalCode.CONFLICT,
@@ -153,6 +154,10 @@ class Synchronizer:
             self._uploader.settle_release(release)  # The backup that the new epoch started from already had it.
         elif refusal.code in _FINAL_CODES:
             self._refuse_release(release, reason, now_s)
+        elif refusal.code is RefusalCode.PENDING:
+            self._failover.reset_backoff()
+            self._next_upload_s = now_s + max(retry_after_s, MIN_PENDING_POLL_INTERVAL_S)
+            self.last_error = None
         elif refusal.code is RefusalCode.TOO_EARLY:
             self.handle_failure(request, reason, now_s)
             self._next_upload_s = now_s + retry_after_s

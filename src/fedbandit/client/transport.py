@@ -19,6 +19,7 @@ from collections.abc import Callable
 from typing import Any, Protocol, TypeVar, cast
 from urllib.parse import SplitResult, unquote, urlsplit
 
+from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import CONTENT_TYPE
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
@@ -60,7 +61,7 @@ def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
 
 
 class HttpsTransport:
-    def __init__(self, config: StoreConfig) -> None:
+    def __init__(self, config: StoreConfig | AggregatorLink) -> None:
         self._token = config.token
         self._tls_context = create_tls_context(config.ca_certificate)
         self._socket: socket.socket | None = None

@@ -26,6 +26,8 @@ class RetainedGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: bytes
     cost: int
     merged_version: ViewVersion | None = None
+    is_rejected: bool = False
+    """Whether the aggregator could not open the increment's envelope."""
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):

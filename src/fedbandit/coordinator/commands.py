@@ -7,7 +7,11 @@ replica, so input is validated before it is proposed.
 import msgspec
 
 from fedbandit.coordinator.changes import Change
+from fedbandit.learning.cohorts import CohortRule
 from fedbandit.protocol.view import Totals
+
+DEFAULT_COHORT_RULE = CohortRule(size=32, deadline_s=5.0)
+"""For a segment without estimates."""
 
 
 class LoggedCommand(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -39,6 +43,7 @@ class Merge(LoggedCommand, frozen=True, tag=2):
     offer_ids: tuple[str, ...]
     decision_counts: tuple[int, ...]
     noised_values: bytes
+    envelope: bytes = b""
 
 
 class Tick(LoggedCommand, frozen=True, tag=3):
@@ -57,6 +62,7 @@ class SegmentEstimates(LoggedCommand, frozen=True):
     """An encoded `Estimates`."""
     absorbed: Totals
     """The recent totals that `estimates` newly includes."""
+    cohort_rule: CohortRule = DEFAULT_COHORT_RULE
 
 
 class PublishEstimates(LoggedCommand, frozen=True, tag=4):
@@ -82,4 +88,50 @@ class ApplyChange(LoggedCommand, frozen=True, tag=5):
     change: Change
 
 
-Command = Reserve | Merge | Tick | PublishEstimates | ApplyChange
+class CloseCohorts(LoggedCommand, frozen=True, tag=6):
+    """Fixes the members of the next batch, as the digests of pending increments."""
+
+    batch_number: int
+    cohorts: tuple[tuple[bytes, ...], ...]
+
+
+class CohortRow(LoggedCommand, frozen=True):
+    """The public facts about one offer of a cohort. See `EVIDENCE_COLUMNS`."""
+
+    offer_id: str
+    increment_count: int
+    decision_count: int
+    store_index: int
+    sequence: int
+    time_ms: int
+    checkouts_per_day: int
+    effective_store_count: float
+    noise_dose_count: float
+
+
+class Cohort(LoggedCommand, frozen=True):
+    segment: str
+    is_excluded: bool
+    digests: tuple[bytes, ...]
+    count_cost: int
+    sum_cost: int
+    rows: tuple[CohortRow, ...]
+    values: bytes
+    """The count and the sum of each row, with the coordinator's noise. They are still masked in a memo."""
+    is_spoiled: bool = False
+
+
+class MergeCohorts(LoggedCommand, frozen=True, tag=7):
+    batch_number: int
+    cohorts: tuple[Cohort, ...]
+
+
+class DropIncrements(LoggedCommand, frozen=True, tag=8):
+    """The aggregator refused the batch, because it has used these increments earlier or cannot open them."""
+
+    batch_number: int
+    used_digests: tuple[bytes, ...]
+    invalid_digests: tuple[bytes, ...]
+
+
+Command = Reserve | Merge | Tick | PublishEstimates | ApplyChange | CloseCohorts | MergeCohorts | DropIncrements

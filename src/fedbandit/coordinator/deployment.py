@@ -7,10 +7,12 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.coordinator import enrolment
+from fedbandit.coordinator.aggregation.connection import write_connection
 from fedbandit.coordinator.changes import UpsertStores
 from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME, AdminConfig
 from fedbandit.coordinator.genesis import create_state, encode_state
 from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
+from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import decode_message, encode_message, write_private_file
 from fedbandit.protocol.errors import ConfigurationError
@@ -30,6 +32,8 @@ class DeploymentOptions(ClusterOptions):
     """A `campaign_start_s` of 0 stands for the time of creation."""
     privacy: PrivacyConfig = DEFAULT_PRIVACY
     upload_interval_s: Seconds = DEFAULT_UPLOAD_INTERVAL_S
+    aggregator: AggregatorLink | None = None
+    """If given, every store uses distributed privacy."""
 
 
 @dataclass(frozen=True)
@@ -54,11 +58,13 @@ def create_deployment(
 ) -> Deployment:
     """`stores` maps each store's ID to its segment. On an error, `directory` is left as it was."""
     _validate_settings(options)
+    privacy = options.privacy
+    if options.aggregator is not None:
+        privacy = msgspec.structs.replace(privacy, aggregator_key=options.aggregator.public_key)
     admin_token, now_s = generate_token(), options.clock.get_time_s()
     tokens = {store_id: generate_token() for store_id in stores}
     enrolments = tuple(
-        enrolment.create_enrolment(store_id, segment, tokens[store_id], options.privacy)
-        for store_id, segment in stores.items()
+        enrolment.create_enrolment(store_id, segment, tokens[store_id], privacy) for store_id, segment in stores.items()
     )
     state = create_state(
         time_s=now_s,
@@ -72,16 +78,18 @@ def create_deployment(
     )
     with create_directory(directory):
         replica_config_paths = create_replicas(directory, options, encode_state(state))
+        if options.aggregator is not None:
+            write_connection(replica_config_paths, options.aggregator)
         admin = AdminConfig(
             format_version=1,
             token=admin_token,
             replica_urls=tuple(load_replica_config(path).url for path in replica_config_paths),
             ca_certificate=(directory / CA_CERTIFICATE_FILE_NAME).read_text(),
             upload_interval_s=options.upload_interval_s,
-            privacy=options.privacy,
+            privacy=privacy,
         )
         write_private_file(directory / ADMIN_FILE_NAME, msgspec.toml.encode(admin))
-        TokenRecords(directory / TOKENS_FILE_NAME).add_tokens(tokens.items(), options.privacy)
+        TokenRecords(directory / TOKENS_FILE_NAME).add_tokens(tokens.items(), privacy)
         ChangeRecords(directory / CHANGES_FILE_NAME).create_file()
         store_configs = {
             store_id: enrolment.build_store_config(admin, store_id, token, state.catalogue)

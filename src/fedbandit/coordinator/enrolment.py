@@ -14,7 +14,7 @@ from fedbandit.privacy.budget import convert_to_nanorho
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import write_private_file
 from fedbandit.protocol.limits import Seconds
-from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig
+from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig, Token
 from fedbandit.server.http import hash_token
 
 SECONDS_PER_DAY = 86_400
@@ -24,7 +24,7 @@ STORE_FILE_NAME = "store.toml"
 
 class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: Literal[1]
-    token: Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{16,128}\Z")]
+    token: Token
     replica_urls: Annotated[tuple[ReplicaUrl, ...], Meta(min_length=1)]
     ca_certificate: str
     upload_interval_s: Seconds

@@ -38,6 +38,8 @@ class EstimationJob(msgspec.Struct, frozen=True):
     catalogue: Catalogue
     segments: list[SegmentInput]
     budget: BudgetSummary
+    is_aggregated: bool
+    """Whether at least half of the increments are masked."""
     excluded_store_indices: list[int]
     new_evidence: bytes
     """The rows that the process has not received in an earlier job."""
@@ -51,7 +53,8 @@ class EstimationResult(msgspec.Struct, frozen=True):
 class JobBuilder:
     """Builds the successive jobs of one estimator process, in one epoch."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_aggregator: bool = False) -> None:
+        self._has_aggregator = has_aggregator
         self._sent_row_count = 0
         self._change_count = -1
         self._store_counts: Counter[str] = Counter()
@@ -75,6 +78,7 @@ class JobBuilder:
                 for name, segment in state.segments.items()
             ],
             _summarize_budget(state),
+            self._has_aggregator and 2 * state.aggregation.received_count >= state.merged_count,
             self._excluded_store_indices,
             bytes(memoryview(state.evidence)[max(0, len(state.evidence) - new_bytes) :]),
         )

@@ -35,6 +35,7 @@ class JobRunner:
             now_s=job.basis.time_ms / 1000,
             catalogue=job.catalogue,
             segment_store_counts=[segment.store_count for segment in job.segments],
+            is_aggregated=job.is_aggregated,
             budget_limit=job.budget.median_limit,
             budget_left_fraction=job.budget.mean_left_fraction,
             budget_end_s=job.budget.period_end_s,
@@ -43,10 +44,10 @@ class JobRunner:
         estimate = estimate_models(create_evidence_table(time_s=rows["time_ms"] / 1000, **columns), chain, self._fit)
         self._fit = estimate.fit
         segments = []
-        for segment, model in zip(job.segments, estimate.models, strict=True):
+        for segment, model, cohort_rule in zip(job.segments, estimate.models, estimate.cohort_rules, strict=True):
             totals = add_totals(decode_message(segment.estimates, Estimates).totals, segment.recent)
             encoded = encode_message(Estimates(job.position, totals, model))
-            segments.append(SegmentEstimates(segment.name, encoded, segment.recent))
+            segments.append(SegmentEstimates(segment.name, encoded, segment.recent, cohort_rule))
         command = PublishEstimates(job.previous_revision, job.basis, tuple(segments))
         return EstimationResult(command, time.process_time() - start_s)
 

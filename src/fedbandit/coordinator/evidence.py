@@ -11,19 +11,21 @@ from fedbandit.protocol.view import Totals
 MAX_EVIDENCE_ROW_COUNT = 200_000
 
 EVIDENCE_COLUMNS = {
-    "store_index": "I",
+    "store_index": "i",
     "sequence": "I",
     "segment_index": "H",
     "count_cost": "q",
     "sum_cost": "q",
     "time_ms": "q",
     "checkouts_per_day": "q",
+    "effective_store_count": "f",
+    "noise_dose_count": "f",
     "offer_number": "I",
     "decision_count": "I",
     "noised_count": "i",
     "noised_sum": "i",
 }
-"""The `struct` format of each column. A row describes one offer of one increment."""
+"""The `struct` format of each column. A row describes one offer of one increment or of one cohort."""
 
 EVIDENCE_ROW = struct.Struct("<" + "".join(EVIDENCE_COLUMNS.values()))
 EVIDENCE_ROW_DTYPE = np.dtype([(name, "<" + code) for name, code in EVIDENCE_COLUMNS.items()])

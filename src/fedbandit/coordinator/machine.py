@@ -5,11 +5,11 @@ no floating-point arithmetic that is stored, and never raises.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from typing import assert_never
 
 import msgspec
 
 from fedbandit.coordinator import snapshots
+from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
 from fedbandit.coordinator.commands import ApplyChange, Command, Merge, PublishEstimates, Reserve, Tick
 from fedbandit.coordinator.evidence import RunningTotals
 from fedbandit.coordinator.operator_commands import apply_operator_command
@@ -46,7 +46,7 @@ class CoordinatorMachine:
             elif isinstance(command, ApplyChange):
                 apply_operator_command(state, command)
             else:
-                assert_never(command)
+                apply_cohort_command(state, command)
 
     def capture_state(self) -> Iterator[bytes]:
         return snapshots.capture_state(self.state)
@@ -67,5 +67,6 @@ def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None
         segment = state.segments[update.segment]
         segment.estimates = Section.from_bytes(update.estimates)
         segment.recent = RunningTotals.from_difference(segment.recent.freeze(), update.absorbed)
+        state.aggregation.cohort_rules[update.segment] = update.cohort_rule
     state.estimates_revision += 1
     state.estimation_basis = command.basis

@@ -38,24 +38,20 @@ def is_estimation_due(state: CoordinatorState) -> bool:
     return state.time_ms - basis.time_ms >= interval_ms
 
 
-async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine]) -> None:
+async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool) -> None:
     while True:
-        while not _is_leading(group_commit):
+        while not group_commit.is_leading:
             await asyncio.sleep(POLL_INTERVAL_S)
         results: asyncio.Queue[EstimationResult] = asyncio.Queue()
         channel = Channel(EstimationResult, results.put_nowait)
         try:
             async with run_child(ESTIMATOR_NAME, None, channel), asyncio.TaskGroup() as tasks:
                 exit_watcher = tasks.create_task(_raise_on_close(channel))
-                await _run_jobs(group_commit, channel, results)
+                await _run_jobs(group_commit, JobBuilder(has_aggregator), channel, results)
                 exit_watcher.cancel()
         except* OSError as errors:
             logger.error("the estimator failed, and restarts in %s s: %r", RESTART_DELAY_S, errors.exceptions[0])
             await asyncio.sleep(RESTART_DELAY_S)
-
-
-def _is_leading(group_commit: GroupCommit[CoordinatorMachine]) -> bool:
-    return group_commit.is_available and group_commit.log.get_status().is_leader
 
 
 async def _raise_on_close(channel: Channel) -> None:
@@ -64,12 +60,15 @@ async def _raise_on_close(channel: Channel) -> None:
 
 
 async def _run_jobs(
-    group_commit: GroupCommit[CoordinatorMachine], channel: Channel, results: asyncio.Queue[EstimationResult]
+    group_commit: GroupCommit[CoordinatorMachine],
+    builder: JobBuilder,
+    channel: Channel,
+    results: asyncio.Queue[EstimationResult],
 ) -> None:
     """Return when this replica stops leading, or the epoch changes."""
-    machine, builder = group_commit.replicated.machine, JobBuilder()
+    machine = group_commit.replicated.machine
     epoch = machine.state.version.epoch
-    while _is_leading(group_commit) and machine.state.version.epoch == epoch:
+    while group_commit.is_leading and machine.state.version.epoch == epoch:
         if not is_estimation_due(machine.state):
             await asyncio.sleep(POLL_INTERVAL_S)
             continue

@@ -14,8 +14,9 @@ import msgspec
 
 from fedbandit.coordinator import store_api
 from fedbandit.coordinator.accounts import Account
+from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.changes import Change, ChangeSummary
-from fedbandit.coordinator.commands import ApplyChange
+from fedbandit.coordinator.commands import ApplyChange, Merge
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.publisher import publish_estimates
 from fedbandit.coordinator.state import CoordinatorState
@@ -33,6 +34,9 @@ from fedbandit.server.http import UNAVAILABLE, Respond, encode_refusal
 from fedbandit.server.routes import Routes
 
 UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
+PENDING_HOLD_S = 0.6
+"""A masked upload waits this long for its cohort, to save the store a second connection. Below a store's timeout."""
+PENDING_POLL_INTERVAL_S = 0.1
 
 
 class Coordinator:
@@ -70,7 +74,9 @@ class Coordinator:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._timekeeper.run())
-            tasks.create_task(publish_estimates(self.group_commit))
+            tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
+            if self.config.aggregator is not None:
+                tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
 
     async def submit_change(self, command_id: str, admin_token_hash: bytes, change: Change) -> ChangeSummary:
         """Apply `change` once for `command_id`. Raises `InputError`, `RefusedError` or `LogUnavailableError`."""
@@ -96,6 +102,19 @@ class Coordinator:
         self.group_commit.enqueue(command, functools.partial(self._finish_request, request, respond))
 
     def _finish_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
+        if is_confirmed and isinstance(request.command, Merge) and request.command.envelope:
+            self._hold_request(request, respond, request.command.digest, self.clock.to_real_s(PENDING_HOLD_S))
+        else:
+            self._answer_request(request, respond, is_confirmed)
+
+    def _hold_request(self, request: StoreRequest, respond: Respond, digest: bytes, hold_s: float) -> None:
+        if hold_s >= PENDING_POLL_INTERVAL_S and digest in self.state.aggregation.pending:
+            arguments = (request, respond, digest, hold_s - PENDING_POLL_INTERVAL_S)
+            asyncio.get_running_loop().call_later(PENDING_POLL_INTERVAL_S, self._hold_request, *arguments)
+        else:
+            self._answer_request(request, respond, is_confirmed=True)
+
+    def _answer_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
         response = answer_request(self._machine.state, request) if is_confirmed else UNAVAILABLE_RESPONSE
         if response is None:  # The state had been stale when the request arrived.
             self._enqueue_request(request, respond, request.command)

@@ -9,9 +9,10 @@ import msgspec
 
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.changes import ChangeSummary
-from fedbandit.coordinator.commands import EstimationBasis
+from fedbandit.coordinator.commands import DEFAULT_COHORT_RULE, EstimationBasis, Merge
 from fedbandit.coordinator.evidence import RunningTotals, add_totals
 from fedbandit.coordinator.logged_time import LoggedTime
+from fedbandit.learning.cohorts import CohortRule
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import Ledger
@@ -54,6 +55,25 @@ class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     catalogue_revision: int
 
 
+class PendingIncrement(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    merge: Merge
+    received_ms: int
+    evidence_ms: int
+
+
+class Aggregation(msgspec.Struct):
+    """Masked increments, from their upload until their cohort is merged."""
+
+    pending: dict[bytes, PendingIncrement] = {}
+    """By digest, oldest first."""
+    closed_cohorts: tuple[tuple[bytes, ...], ...] = ()
+    """The digests in batch `batch_count + 1`, once it is closed."""
+    batch_count: int = 0
+    received_count: int = 0
+    spoiled_cohort_count: int = 0
+    cohort_rules: dict[str, CohortRule] = {}
+
+
 class CoordinatorState(msgspec.Struct, kw_only=True):
     version: ViewVersion
     created_ms: int
@@ -79,6 +99,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """The summaries or error messages of the most recent operator commands, by command ID."""
     estimates_revision: int = 0
     estimation_basis: EstimationBasis = EstimationBasis()
+    aggregation: Aggregation = msgspec.field(default_factory=Aggregation)
+    granted_cost_by_hour: dict[int, int] = {}
+    """The chain's spending in the most recent hours in which it spent, by hours since `created_ms`."""
 
     accounts: dict[str, Account] = {}
     contacts: dict[str, Contact] = {}
@@ -100,6 +123,12 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     def get_period_end_ms(self, renewal_ms: int) -> int:
         return self.created_ms + (self.get_period_index(renewal_ms) + 1) * renewal_ms
+
+    def get_cohort_rule(self, pending: PendingIncrement) -> CohortRule:
+        return self.aggregation.cohort_rules.get(self.accounts[pending.merge.store_id].segment, DEFAULT_COHORT_RULE)
+
+    def get_cohort_deadline_ms(self, pending: PendingIncrement) -> int:
+        return pending.received_ms + round(1000 * self.get_cohort_rule(pending).deadline_s)
 
     def build_ledger(self, account: Account) -> Ledger:
         period_index = self.get_period_index(account.renewal_ms)

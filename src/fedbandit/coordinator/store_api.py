@@ -64,6 +64,7 @@ def parse_upload_request(token_hash: bytes, body: bytes) -> StoreRequest:
         increment.offer_ids,
         increment.decision_counts,
         increment.noised_values,
+        increment.envelope,
     )
     return StoreRequest(request.store_id, token_hash, command, request.known)
 

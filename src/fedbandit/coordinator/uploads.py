@@ -9,14 +9,20 @@ from msgspec.structs import replace
 from fedbandit.coordinator.accounts import Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Reserve
 from fedbandit.coordinator.evidence import EVIDENCE_ROW, trim_evidence
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.protocol.increment import unpack_values
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 
 MAX_LIFETIME_COST = 2**53
 MAX_UNLISTED_OFFER_COUNT = 2_000
 MAX_UNLISTED_OFFERS_PER_STORE = 100
-UNLISTED_OFFER_RETRY_MS = 600_000
+MAX_PENDING_PER_STORE = 2
+"""On average over the chain."""
+MAX_RETRY_MS = 600_000
+COHORT_MERGE_MS = 1_500
+"""How long after its deadline a cohort is expected to be merged."""
+HOUR_MS = 3_600_000
+SPENDING_HOUR_COUNT = 25
 
 UNAUTHENTICATED = Refusal(RefusalCode.UNAUTHENTICATED, "the store ID or the token is unknown or revoked")
 
@@ -75,6 +81,11 @@ def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
         gaps=gaps,
         resend_count=account.resend_count + is_exempt,
     )
+    if not is_exempt:
+        spending, hour = state.granted_cost_by_hour, (state.logged_time.time_ms - state.created_ms) // HOUR_MS
+        spending[hour] = min(spending.get(hour, 0) + command.cost, MAX_LIFETIME_COST)
+        if len(spending) > SPENDING_HOUR_COUNT:
+            del spending[next(iter(spending))]
 
 
 def check_merge(state: CoordinatorState, command: Merge) -> Verdict:
@@ -95,6 +106,8 @@ def check_merge(state: CoordinatorState, command: Merge) -> Verdict:
     if cost != grant.cost:
         message = f"the increment's cost {cost} differs from the reserved cost {grant.cost}"
         return _refuse(state, account, RefusalCode.MALFORMED, message)
+    if command.envelope and (refusal := _check_masked_increment(state, account, grant)):
+        return refusal
     if not all(map(state.offer_numbers.__contains__, command.offer_ids)):
         return _check_unlisted_offers(state, account, command)
     return account
@@ -104,42 +117,69 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
     account = check_merge(state, command)
     if not isinstance(account, Account):
         return
-    segment, offer_numbers, evidence = state.segments[account.segment], state.offer_numbers, state.evidence
+    offer_numbers = state.offer_numbers
     known_offer_count = len(offer_numbers)
-    sequence = command.sequence
+    numbers = [offer_numbers.setdefault(offer_id, len(offer_numbers)) for offer_id in command.offer_ids]
+    if unlisted_count := len(offer_numbers) - known_offer_count:
+        state.unlisted_offer_count += unlisted_count
+        account = replace(account, unlisted_offer_count=account.unlisted_offer_count + unlisted_count)
+        state.accounts[command.store_id] = account
     end_ms = min(command.evidence_end_ms, state.logged_time.time_ms)
-    start_ms = min(command.evidence_start_ms, end_ms)
+    evidence_ms = max((min(command.evidence_start_ms, end_ms) + end_ms) // 2, state.created_ms)
+    if command.envelope:
+        state.aggregation.pending[command.digest] = PendingIncrement(command, state.time_ms, evidence_ms)
+        state.aggregation.received_count += 1
+        return
+
+    segment, evidence = state.segments[account.segment], state.evidence
     shared_columns = (
         account.index,
-        sequence,
+        command.sequence,
         segment.index,
         command.count_cost,
         command.sum_cost,
-        max((start_ms + end_ms) // 2, state.created_ms),
+        evidence_ms,
         command.checkouts_per_day,
+        1.0,
+        1.0,
     )
-    rows = zip(command.offer_ids, command.decision_counts, unpack_values(command.noised_values), strict=True)
-    for offer_id, decision_count, (noised_count, noised_sum) in rows:
-        number = offer_numbers.setdefault(offer_id, len(offer_numbers))
+    rows = zip(numbers, command.decision_counts, unpack_values(command.noised_values), strict=True)
+    for number, decision_count, (noised_count, noised_sum) in rows:
         segment.recent.add_row(number, 1, decision_count, noised_count, noised_sum)
         evidence += EVIDENCE_ROW.pack(*shared_columns, number, decision_count, noised_count, noised_sum)
     trim_evidence(evidence)
+    state.merged_row_count += len(numbers)
+    record_merge(state, account, command.sequence)
 
-    unlisted_count = len(offer_numbers) - known_offer_count
-    state.unlisted_offer_count += unlisted_count
+
+def record_merge(state: CoordinatorState, account: Account, sequence: int) -> None:
+    """Make `sequence` acknowledgeable, now that the totals include it."""
     state.merged_count += 1
-    state.merged_row_count += len(command.offer_ids)
     grants = [
         replace(grant, merged_version=state.version) if grant.sequence == sequence else grant
         for grant in account.grants
     ]
-    state.accounts[command.store_id] = replace(
+    state.accounts[account.store_id] = replace(
         account,
         grants=tuple(grants),
         merged_sequence=max(account.merged_sequence, sequence),
         merged_count=account.merged_count + 1,
-        unlisted_offer_count=account.unlisted_offer_count + unlisted_count,
     )
+
+
+def _check_masked_increment(state: CoordinatorState, account: Account, grant: RetainedGrant) -> Refusal | None:
+    if grant.is_rejected:
+        message = "the aggregator cannot open the increment's envelope; check aggregator_key in store.toml"
+        return _refuse(state, account, RefusalCode.MALFORMED, message)
+    if pending := state.aggregation.pending.get(grant.digest):
+        # Past the deadline, the wait grows with the delay so far: the aggregator is down.
+        wait_ms = min(abs(state.get_cohort_deadline_ms(pending) - state.time_ms) + COHORT_MERGE_MS, MAX_RETRY_MS)
+        return _refuse(state, account, RefusalCode.PENDING, "the increment waits for its cohort", wait_ms)
+    if len(state.aggregation.pending) >= MAX_PENDING_PER_STORE * len(state.accounts):
+        return _refuse(
+            state, account, RefusalCode.TOO_EARLY, "too many increments wait for their cohorts", MAX_RETRY_MS
+        )
+    return None
 
 
 def _is_resend(state: CoordinatorState, command: Reserve) -> bool:
@@ -170,7 +210,7 @@ def _check_unlisted_offers(state: CoordinatorState, account: Account, command: M
         or state.unlisted_offer_count + len(offer_ids) > MAX_UNLISTED_OFFER_COUNT
     ):
         message += "; the increment is accepted once the operator adds the offer again"
-        return _refuse(state, account, RefusalCode.TOO_EARLY, message, UNLISTED_OFFER_RETRY_MS)
+        return _refuse(state, account, RefusalCode.TOO_EARLY, message, MAX_RETRY_MS)
     return account
 
 

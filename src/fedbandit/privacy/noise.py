@@ -4,6 +4,7 @@ Invariant: OpenDP's own privacy map, at L2 sensitivity 1, is at most the cost th
 the operating system's entropy through OpenSSL, cannot be seeded, and is never clipped.
 """
 
+import functools
 import math
 from collections.abc import Callable, Sequence
 from fractions import Fraction
@@ -28,6 +29,7 @@ def add_noise(values: Sequence[int], cost: int) -> list[int]:
     return noised_values
 
 
+@functools.lru_cache(maxsize=64)
 def create_measurement(cost: int) -> Any:
     """Return the OpenDP measurement with the smallest scale whose privacy map does not exceed `cost` nanorho."""
     scale = math.sqrt(compute_noise_variance(cost))

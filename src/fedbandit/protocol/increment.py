@@ -12,6 +12,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedbandit.protocol.limits import (
+    MAX_ENVELOPE_BYTES,
     MAX_OFFERS_PER_INCREMENT,
     Cost,
     Count,
@@ -41,6 +42,8 @@ class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     """The number of shared decisions for each offer, including those that contributed (0, 0)."""
     noised_values: bytes
     """For each offer, the noised count of contributing customers and the noised sum of their redemptions."""
+    envelope: Annotated[bytes, msgspec.Meta(max_length=MAX_ENVELOPE_BYTES)] = b""
+    """Under distributed privacy, the seed of the mask on `noised_values`, sealed to the aggregator."""
 
     def __post_init__(self) -> None:
         offer_count = len(self.offer_ids)

@@ -21,6 +21,8 @@ class RefusalCode(enum.Enum):
     NOT_RESERVED = "not_reserved"
     """The upload has no grant in this epoch. The store must reserve it again."""
     TOO_EARLY = "too_early"
+    PENDING = "pending"
+    """The masked increment is durable, and waits for its cohort. The same upload later gets its acknowledgement."""
     OVERLOADED = "overloaded"
     UNAVAILABLE = "unavailable"
     """No quorum answered. The request may still take effect."""
@@ -31,7 +33,7 @@ class RefusalCode(enum.Enum):
 
     @property
     def is_retryable(self) -> bool:
-        return self.http_status in (429, 503)
+        return self.http_status in (202, 429, 503)
 
 
 _HTTP_STATUS = {
@@ -44,6 +46,7 @@ _HTTP_STATUS = {
     RefusalCode.SUPERSEDED: 409,
     RefusalCode.NOT_RESERVED: 409,
     RefusalCode.TOO_EARLY: 429,
+    RefusalCode.PENDING: 202,
     RefusalCode.OVERLOADED: 503,
     RefusalCode.UNAVAILABLE: 503,
 }

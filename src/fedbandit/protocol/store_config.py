@@ -9,6 +9,8 @@ from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, Identifier, Seconds
 
 ReplicaUrl = Annotated[str, Meta(pattern=r"\Ahttps://([\w.-]+|\[[0-9A-Fa-f:]+\])(:[0-9]{1,5})?/?\Z")]
+Token = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{16,128}\Z")]
+HexKey = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
 
 class PrivacyConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -17,12 +19,14 @@ class PrivacyConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkn
     epsilon: Annotated[float, Meta(ge=1e-3, le=1e6)]
     delta: Annotated[float, Meta(ge=1e-30, lt=1)]
     renew_every_days: Annotated[float, Meta(gt=0, le=1e5)] | None = None
+    aggregator_key: HexKey | None = None
+    """The aggregator's public key. It selects distributed privacy; without it, the store adds all noise itself."""
 
 
 class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     format_version: Literal[1]
     store_id: Identifier
-    token: Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{16,128}\Z")]
+    token: Token
     replica_urls: Annotated[tuple[ReplicaUrl, ...], Meta(min_length=1)]
     ca_certificate: str
     """The PEM certificates that may sign a replica's certificate."""

@@ -54,6 +54,10 @@ class GroupCommit(Generic[MachineT]):
     def has_state(self) -> bool:
         return self.replicated.position >= 0
 
+    @property
+    def is_leading(self) -> bool:
+        return self.is_available and self.log.get_status().is_leader
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_log())
@@ -177,7 +181,7 @@ class GroupCommit(Generic[MachineT]):
         """On the leader, replace the log by a snapshot whenever the log has outgrown the last one."""
         while True:
             await self._is_snapshot_due.wait()
-            if self.is_available and self.log.get_status().is_leader:
+            if self.is_leading:
                 covered_bytes = self._logged_bytes
                 snapshot = await self.encode_snapshot()
                 try:

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
+from fedbandit.protocol.aggregation import AggregatorConnection
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.limits import Seconds
@@ -35,6 +36,8 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     clock_scale: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
     clock_origin_s: Seconds = 0.0
     replication: ReplicationConfiguration
+    aggregator: AggregatorConnection | None = None
+    """Only in a coordinator's replica. Without it, masked increments stay pending."""
 
     def __post_init__(self) -> None:
         ipaddress.ip_address(self.listen_address)

@@ -23,7 +23,8 @@ from fedbandit.replication.processes import start_process
 from fedbandit.server.config import load_replica_config
 from fedbandit.server.routes import LEADER_READY_TEXT, READY_PATH
 
-SERVE_COMMAND = (sys.executable, "-m", "fedbandit", "serve")
+FEDBANDIT_COMMAND = (sys.executable, "-m", "fedbandit")
+SERVE_COMMAND = (*FEDBANDIT_COMMAND, "serve")
 LOG_FILE_NAME = "serve.log"
 READY_TIMEOUT_S = 120.0
 STOP_TIMEOUT_S = 10.0

@@ -39,6 +39,7 @@ from fedbandit.simulation.workload import DAY_S, Workload, load_workload
 @click.option("--real-time", "is_real_time", is_flag=True, help="Do not accelerate the clock.")
 @click.option("--time-scale", type=click.FloatRange(1, 10_000), help="Clock speed. [default: fits this machine]")
 @click.option("--workload", "workload_path", type=click.Path(path_type=Path), help="[default: peak traffic]")
+@click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local", show_default=True)
 @click.option("--seed", type=click.IntRange(0, 2**32), default=0, show_default=True, help="Of rates and checkouts.")
 @click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
 @click.option("--host", default="127.0.0.1", show_default=True, help="This machine's address for the stores.")
@@ -54,6 +55,7 @@ def command(
     is_real_time: bool,
     time_scale: float | None,
     workload_path: Path | None,
+    privacy: str,
     seed: int,
     machine_count: int | None,
     host: str,
@@ -80,6 +82,7 @@ def command(
     setup = Setup(
         replica_count=replica_count,
         privacy=DEFAULT_PRIVACY,
+        has_aggregator=privacy == "distributed",
         seed=seed,
         machine_count=machine_count,
         host=host,

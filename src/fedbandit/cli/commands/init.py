@@ -6,37 +6,26 @@ from pathlib import Path
 import click
 
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
+from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
 from fedbandit.coordinator.deployment import (
     DEFAULT_PRIVACY,
     DeploymentOptions,
     create_deployment,
 )
 from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME
+from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.spreadsheets.readers import CsvOptions, read_offers, read_stores
 
 DEFAULT_PORT = 8440
-DEFAULT_REPLICA_COUNT = 3
 
 
 @click.command(context_settings={"show_default": True})
 @click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
-@click.option("--replicas", "replica_count", type=int, help="1, 3 or 5.  [default: one for each --host, or 3]")
-@click.option(
-    "--host",
-    "hosts",
-    multiple=True,
-    default=["127.0.0.1"],
-    help="The name or IP address at which stores and the other replicas reach a replica. Repeat it for each replica.",
-)
-@click.option(
-    "--port",
-    type=click.IntRange(1, 65_535),
-    default=DEFAULT_PORT,
-    help="The first HTTPS port. Each replica on a host takes three consecutive ports.",
-)
+@add_replica_options(DEFAULT_PORT)
 @click.option("--stores", "stores_path", type=INPUT_FILE, help="CSV file of the stores to enrol.")
 @click.option("--offers", "offers_path", type=INPUT_FILE, help="CSV file of the offers.")
 @click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="Each store's privacy budget.")
@@ -49,6 +38,7 @@ DEFAULT_REPLICA_COUNT = 3
     metavar="SECONDS",
     help="The least time between two increments of one store.",
 )
+@click.option("--aggregator", "link_path", type=INPUT_FILE, help="An aggregator's link.toml, for distributed privacy.")
 @add_csv_options
 def command(
     directory: Path,
@@ -61,18 +51,18 @@ def command(
     delta: float,
     renew_every_days: float | None,
     upload_interval_s: float,
+    link_path: Path | None,
     csv_options: CsvOptions,
 ) -> None:
     """Create certificates, tokens and configuration files in DIRECTORY, which must be new or empty."""
-    if replica_count is None:
-        replica_count = len(hosts) if len(hosts) > 1 else DEFAULT_REPLICA_COUNT
     options = DeploymentOptions(
-        replica_count=replica_count,
+        replica_count=choose_replica_count(replica_count, hosts),
         hosts=hosts,
         base_port=port,
         catalogue=Catalogue(tuple(read_offers(offers_path, csv_options) if offers_path else ())),
         privacy=PrivacyConfig(epsilon, delta, renew_every_days),
         upload_interval_s=upload_interval_s,
+        aggregator=load_toml(link_path, AggregatorLink) if link_path else None,
     )
     deployment = create_deployment(directory, options, read_stores(stores_path, csv_options) if stores_path else {})
     for path, url in zip(deployment.replica_config_paths, deployment.admin_config.replica_urls, strict=True):

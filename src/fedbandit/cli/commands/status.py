@@ -58,7 +58,9 @@ def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
     lines = {
         "Logged time": f"{format_minute(chain.time_s)}, epoch {chain.epoch}",
         "Offers": f"{chain.active_offer_count:,} of {chain.offer_count:,} active",
-        "Increments": f"{chain.merged_count:,} merged",
+        "Increments": f"{chain.merged_count:,} merged"
+        + (f", {chain.pending_count:,} waiting for their cohort" if chain.pending_count else "")
+        + (f", {chain.spoiled_cohort_count:,} spoiled cohorts left out" if chain.spoiled_cohort_count else ""),
         "Estimates": f"{format_duration(chain.time_s - estimates_time_s)} old" if estimates_time_s else "none yet",
         "Stores": f"{stores.enrolled_count:,} enrolled, {stores.revoked_count:,} revoked, "
         f"{stores.excluded_count:,} excluded",

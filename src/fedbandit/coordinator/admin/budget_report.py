@@ -6,15 +6,12 @@ A store often spends much of its budget on one increment, so only the chain's sp
 import bisect
 import math
 
-import numpy as np
-
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.schema import BudgetSummary
-from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE, MAX_EVIDENCE_ROW_COUNT
 from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.uploads import HOUR_MS, SPENDING_HOUR_COUNT
 from fedbandit.protocol.limits import MAX_TIME_S
 
-SPENDING_WINDOW_MS = 86_400_000
 BUDGET_LEFT_LIMITS = {"under_1%": 0.01, "1%_to_25%": 0.25, "25%_to_50%": 0.5, "50%_to_75%": 0.75, "over_75%": math.inf}
 _LIMITS = list(BUDGET_LEFT_LIMITS.values())
 
@@ -50,13 +47,8 @@ class BudgetTally:
 
 
 def _compute_cost_per_ms(state: CoordinatorState) -> float:
-    """Return the chain's spending over the last day, or over as much of it as the evidence table covers."""
-    rows = np.frombuffer(state.evidence, EVIDENCE_ROW_DTYPE)
-    start_ms = max(state.time_ms - SPENDING_WINDOW_MS, state.created_ms)
-    if len(rows) == MAX_EVIDENCE_ROW_COUNT:
-        start_ms = max(start_ms, int(rows["time_ms"][0]))
-    is_first_row = np.ones(len(rows), dtype=bool)  # An increment has one row for each offer, and one cost.
-    is_first_row[1:] = (np.diff(rows["store_index"]) != 0) | (np.diff(rows["sequence"]) != 0)
-    is_counted = is_first_row & (rows["time_ms"] >= start_ms)
-    cost = sum(float(rows[name][is_counted].sum(dtype=float)) for name in ("count_cost", "sum_cost"))
-    return cost / max(1, state.time_ms - start_ms)
+    """Return the chain's spending over the last day, or since its creation."""
+    age_ms = state.time_ms - state.created_ms
+    first_hour = max(0, age_ms // HOUR_MS - SPENDING_HOUR_COUNT + 1)
+    cost = sum(cost for hour, cost in state.granted_cost_by_hour.items() if hour >= first_hour)
+    return cost / max(1, age_ms - first_hour * HOUR_MS)

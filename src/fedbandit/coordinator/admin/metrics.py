@@ -36,6 +36,7 @@ class Scrape(Collector):
             if value is not None:
                 yield GaugeMetricFamily(f"fedbandit_{name}", description, value)
         yield CounterMetricFamily("fedbandit_merged_increments", "Increments merged.", self.chain.merged_count)
+        yield CounterMetricFamily("fedbandit_spoiled_cohorts", "Cohorts left out.", self.chain.spoiled_cohort_count)
         yield CounterMetricFamily("fedbandit_commit_rounds", "Batches and quorum reads.", self.round_count)
         responses = CounterMetricFamily("fedbandit_responses", "Responses of this replica's core.", labels=["status"])
         for status, count in sorted({200: 0, 401: 0, 409: 0, 503: 0, **self.response_counts}.items()):
@@ -57,6 +58,8 @@ class Scrape(Collector):
             ("epoch", "Rises with a restore or a forced start.", chain.epoch),
             ("log_position", "The last log position that this replica applied.", chain.position),
             ("estimates_timestamp_seconds", "When the current estimates were computed.", chain.estimates_time_s),
+            ("pending_increments", "Masked increments that wait for their cohort.", chain.pending_count),
+            ("pending_age_seconds", "How long the oldest of them has waited.", chain.pending_age_s),
             ("offers_active", "Offers that can be shown now.", chain.active_offer_count),
             ("stores_enrolled", "Enrolled stores, revoked ones included.", stores.enrolled_count),
             ("stores_revoked", "Stores without a valid token.", stores.revoked_count),

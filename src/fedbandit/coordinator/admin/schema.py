@@ -59,6 +59,11 @@ class ChainStatus(Body, frozen=True):
     position: int
     time_s: float
     merged_count: int
+    pending_count: int
+    """Masked increments that wait for their cohort."""
+    pending_age_s: float
+    """Of the oldest of them, or 0."""
+    spoiled_cohort_count: int
     offer_count: int
     active_offer_count: int
     segment_count: int

@@ -6,8 +6,8 @@ Each check yields one message for each violation. All comparisons are between in
 import bisect
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from fedbandit.coordinator.admin.schema import ChainTotals, StoreRecord
@@ -15,6 +15,7 @@ from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.messages import Acknowledgement
 from fedbandit.protocol.view import ViewVersion
+from fedbandit.simulation.cohort_audit import CohortAudit
 from fedbandit.simulation.fleet.history import Checksum, StoreHistory
 
 MAX_EXAMPLE_COUNT = 5
@@ -25,6 +26,8 @@ TOTAL_COLUMNS = ("increment_count", "decision_count", "noised_count", "noised_su
 class StoreEvidence:
     history: StoreHistory
     ledger: StoreRecord
+    contributions: Mapping[bytes, Increment] = field(default_factory=dict)
+    """See `CohortAudit`."""
 
     @cached_property
     def sealed_increments(self) -> dict[bytes, Increment]:
@@ -40,7 +43,7 @@ class StoreEvidence:
         """The sealed increments that were acknowledged, or were sent without an answer and are in the ledger."""
         sent_digests = {compute_digest(upload.sealed_bytes) for upload in self.history.uploads}
         return {
-            digest: increment
+            digest: self.contributions.get(digest, increment)
             for digest, increment in self.sealed_increments.items()
             if digest in self.acknowledgements
             or (digest in sent_digests and increment.sequence == self.ledger.merged_sequence)
@@ -52,6 +55,7 @@ class Evidence:
     stores: list[StoreEvidence]
     totals: ChainTotals
     budget_limit: int
+    cohort_audit: CohortAudit | None = None
 
 
 def check_totals(evidence: Evidence) -> Iterator[str]:
@@ -178,8 +182,10 @@ class CheckResult:
 
 
 def audit_campaign(evidence: Evidence) -> list[CheckResult]:
-    results = []
-    for promise, description, check in CHECKS:
-        violations = list(check(evidence))
-        results.append(CheckResult(promise, description, len(violations), violations[:MAX_EXAMPLE_COUNT]))
-    return results
+    findings = [(promise, description, list(check(evidence))) for promise, description, check in CHECKS]
+    if evidence.cohort_audit is not None:
+        findings.append(("P3", "Cohorts are disjoint, and noised by both parties", evidence.cohort_audit.violations))
+    return [
+        CheckResult(promise, description, len(violations), violations[:MAX_EXAMPLE_COUNT])
+        for promise, description, violations in findings
+    ]

@@ -1,6 +1,7 @@
 """Runs a campaign on a cluster and a fleet, injects the leader's failure, and collects the evidence."""
 
 import contextlib
+import dataclasses
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -10,12 +11,16 @@ import msgspec
 import psutil
 
 from fedbandit.admin.client import AdminClient
+from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.coordinator.changes import SetCampaign, UpsertOffers
 from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.server.deployment import ClusterOptions
 from fedbandit.server.local_cluster import LocalCluster
+from fedbandit.simulation.cohort_audit import audit_cohorts, read_cohorts
 from fedbandit.simulation.demo.audit import Evidence, StoreEvidence
 from fedbandit.simulation.demo.campaign import Campaign, build_catalogue, build_store_plans
 from fedbandit.simulation.demo.charts import format_duration
@@ -29,6 +34,7 @@ SAMPLE_INTERVAL_S = 0.5
 MAX_SAMPLE_COUNT = 400
 PROGRESS_LINE_COUNT = 18
 START_DELAY_S = 2.0
+MAX_COHORT_WAIT_S = 660.0
 OPEN_CORE_S = 0.05
 """The core time allowed for a store to create its database and fetch a first view before the campaign starts."""
 
@@ -37,6 +43,7 @@ OPEN_CORE_S = 0.05
 class Setup:
     replica_count: int
     privacy: PrivacyConfig
+    has_aggregator: bool
     seed: int
     machine_count: int | None
     """How many launchers join from other machines. None starts one launcher here."""
@@ -58,8 +65,13 @@ class CampaignRun:
 
     def collect_evidence(self, directory: Path) -> Evidence:
         """Run the campaign with the replicas' files in `directory`. No process is left on return or on any error."""
-        deployment = self._create_deployment(directory)
+        aggregator = None
+        if self._setup.has_aggregator:
+            options = ClusterOptions(replica_count=self._setup.replica_count, worker_count=1)
+            aggregator = create_aggregator_deployment(directory / "aggregator", options)
+        deployment = self._create_deployment(directory, aggregator.link if aggregator else None)
         with (
+            LocalCluster(aggregator.replica_config_paths if aggregator else [], AGGREGATOR_COMMAND),
             LocalCluster(deployment.replica_config_paths) as self._cluster,
             FleetController(self._setup.host, self._setup.port, directory) as self._fleet,
         ):
@@ -68,15 +80,27 @@ class CampaignRun:
             self._start_campaign(admin)
             self._monitor_campaign()
             histories = self._fleet.get_histories()
+            deadline_s = time.monotonic() + MAX_COHORT_WAIT_S
+            while admin.get_status().pending_count and time.monotonic() < deadline_s:
+                time.sleep(SAMPLE_INTERVAL_S)
             ledgers = {record.store_id: record for record in admin.get_stores()}
             stores = [StoreEvidence(histories[store_id], ledgers[store_id]) for store_id in deployment.store_configs]
             budget_limit = convert_to_nanorho(self._setup.privacy.epsilon, self._setup.privacy.delta)
-            return Evidence(stores, admin.get_totals(), budget_limit)
+            cohort_audit = None
+            if aggregator and (connection := self._cluster.configs[0].aggregator):
+                sealed = {digest: item for store in stores for digest, item in store.sealed_increments.items()}
+                cohort_audit = audit_cohorts(list(read_cohorts(connection)), sealed, aggregator.private_key)
+                stores = [dataclasses.replace(store, contributions=cohort_audit.contributions) for store in stores]
+            return Evidence(stores, admin.get_totals(), budget_limit, cohort_audit)
 
-    def _create_deployment(self, directory: Path) -> Deployment:
+    def _create_deployment(self, directory: Path, link: AggregatorLink | None) -> Deployment:
         setup = self._setup
         options = DeploymentOptions(
-            replica_count=setup.replica_count, hosts=(setup.host,), privacy=setup.privacy, clock=self._clock
+            replica_count=setup.replica_count,
+            hosts=(setup.host,),
+            privacy=setup.privacy,
+            clock=self._clock,
+            aggregator=link,
         )
         segments = self._campaign.workload.segment.tolist()
         stores = {f"store-{index}": f"segment-{segment}" for index, segment in enumerate(segments)}

@@ -1,0 +1,61 @@
+"""`fedbandit aggregator`: the second party of distributed privacy."""
+
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.session import AdminSession
+from fedbandit.aggregator.deployment import LINK_FILE_NAME, create_aggregator_deployment
+from fedbandit.aggregator.service import create_aggregator
+from fedbandit.cli.admin_options import session_option
+from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
+from fedbandit.coordinator.aggregation.connection import write_connection
+from fedbandit.protocol.aggregation import AggregatorLink
+from fedbandit.protocol.codec import load_toml
+from fedbandit.server.core import run_replica
+from fedbandit.server.deployment import ClusterOptions
+from fedbandit.server.json_logs import configure_json_logs
+
+DEFAULT_PORT = 8460
+
+
+@click.group(context_settings={"show_default": True})
+def command() -> None:
+    """Run the second party of distributed privacy, or connect a chain to it."""
+
+
+@command.command("init")
+@click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+@add_replica_options(DEFAULT_PORT)
+def create_deployment(directory: Path, replica_count: int | None, hosts: tuple[str, ...], port: int) -> None:
+    """Create the aggregator's keys, certificates and configuration files in DIRECTORY, which must be new or empty."""
+    options = ClusterOptions(
+        replica_count=choose_replica_count(replica_count, hosts), hosts=hosts, base_port=port, worker_count=1
+    )
+    deployment = create_aggregator_deployment(directory, options)
+    for path, url in zip(deployment.replica_config_paths, deployment.link.replica_urls, strict=True):
+        click.echo(f"Replica at {url}: fedbandit aggregator serve {path}")
+    click.echo(f"Public key, for each store's aggregator_key: {deployment.link.public_key}")
+    click.echo(f"Give only this file to the coordinator's operator: {directory / LINK_FILE_NAME}")
+
+
+@command.command("serve")
+@click.argument("config_path", metavar="REPLICA.toml", type=click.Path(path_type=Path))
+def serve_replica(config_path: Path) -> None:
+    """Run one replica of the aggregator, until SIGTERM or Ctrl-C."""
+    configure_json_logs()
+    run_replica(config_path, create_aggregator)
+
+
+@command.command("connect")
+@click.argument("link_path", metavar="LINK.toml", type=click.Path(path_type=Path))
+@session_option
+def connect_chain(link_path: Path, session: AdminSession) -> None:
+    """Connect an existing chain to an aggregator. Stores that are enrolled from now on use distributed privacy."""
+    link, directory = load_toml(link_path, AggregatorLink), DeploymentDirectory(session.config_path)
+    write_connection(directory.read_replica_configs(), link)
+    directory.update_admin_config(privacy=replace(session.client.config.privacy, aggregator_key=link.public_key))
+    click.echo("Copy each replica.toml to its host, and restart the replicas one at a time.")
+    click.echo(f'An enrolled store switches when [privacy] in its store.toml has: aggregator_key = "{link.public_key}"')

@@ -1,0 +1,143 @@
+"""Builds a request to the aggregator, and turns its reply into a command.
+
+Invariant: the coordinator's noise is added before the aggregator is asked, and travels in the encrypted memo that the
+aggregator stores with the batch. Whichever leader or epoch merges a batch therefore merges the same noise, and every
+decision about a cohort reads only noised sums.
+"""
+
+import math
+import secrets
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec.structs import replace
+
+from fedbandit.coordinator.accounts import Account
+from fedbandit.coordinator.commands import Cohort, CohortRow, DropIncrements, MergeCohorts
+from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
+from fedbandit.learning.cohorts import pool_cohort_rows
+from fedbandit.learning.evidence import create_evidence_table
+from fedbandit.privacy.budget import compute_noise_variance
+from fedbandit.privacy.masking import list_cohort_offers, subtract_values, sum_with_noise
+from fedbandit.privacy.noise import Sampler
+from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.increment import unpack_values
+
+NONCE_BYTES = 12
+MAX_NOISE_SD_COUNT = 10
+"""A sum that is further than this many standard deviations outside its possible range is garbage."""
+MAX_COHORT_DECISION_COUNT = 2**30
+
+
+@dataclass(frozen=True)
+class ClosedBatch:
+    """An immutable copy of the closed cohorts, which another thread can read."""
+
+    number: int
+    cohorts: Sequence[Sequence[tuple[Account, PendingIncrement]]] = ()
+
+    @classmethod
+    def from_state(cls, state: CoordinatorState) -> "ClosedBatch":
+        aggregation = state.aggregation
+        cohorts = [[aggregation.pending[digest] for digest in digests] for digests in aggregation.closed_cohorts]
+        return cls(
+            aggregation.batch_count + 1,
+            [[(state.accounts[pending.merge.store_id], pending) for pending in cohort] for cohort in cohorts],
+        )
+
+
+def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler) -> BatchRequest:
+    members = [tuple(_build_member(pending) for _, pending in cohort) for cohort in batch.cohorts]
+    memo = [
+        _sum_cohort(cohort, [member.terms for member in cohort_members], sampler)
+        for cohort, cohort_members in zip(batch.cohorts, members, strict=True)
+    ]
+    nonce = secrets.token_bytes(NONCE_BYTES)
+    ciphertext = AESGCM(bytes.fromhex(memo_key)).encrypt(nonce, encode_message(memo), _label_memo(batch.number))
+    return BatchRequest(batch.number, tuple(members), nonce + ciphertext)
+
+
+def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> MergeCohorts | DropIncrements:
+    """Raises `ProtocolError` if the reply is not one that the aggregator could give."""
+    try:
+        if not reply.mask_sums:
+            digests = [pending.merge.digest for cohort in batch.cohorts for _, pending in cohort]
+            return DropIncrements(
+                batch.number,
+                tuple(digests[index] for index in reply.used_indexes),
+                tuple(digests[index] for index in reply.invalid_indexes),
+            )
+        nonce, ciphertext = reply.memo[:NONCE_BYTES], reply.memo[NONCE_BYTES:]
+        memo = AESGCM(bytes.fromhex(memo_key)).decrypt(nonce, ciphertext, _label_memo(batch.number))
+        cohorts = zip(decode_message(memo, list[Cohort]), reply.mask_sums, strict=True)
+        return MergeCohorts(batch.number, tuple(_unmask_cohort(cohort, mask_sum) for cohort, mask_sum in cohorts))
+    except InvalidTag:
+        raise ProtocolError(f"the memo of batch {batch.number} was not encrypted with this memo_key") from None
+    except (IndexError, ValueError) as error:
+        raise ProtocolError(f"the aggregator's reply does not fit batch {batch.number}: {error}") from error
+
+
+def _label_memo(batch_number: int) -> bytes:
+    return b"fedbandit memo 1" + batch_number.to_bytes(8)
+
+
+def _build_member(pending: PendingIncrement) -> CohortMember:
+    merge = pending.merge
+    terms = MaskTerms(merge.store_id, merge.sequence, merge.count_cost, merge.sum_cost, merge.offer_ids)
+    return CohortMember(terms, merge.envelope)
+
+
+def _sum_cohort(cohort: Sequence[tuple[Account, PendingIncrement]], terms: list[MaskTerms], sampler: Sampler) -> Cohort:
+    offer_ids = list_cohort_offers(terms)
+    index_by_offer = {offer_id: index for index, offer_id in enumerate(offer_ids)}
+    count_cost, sum_cost = min(item.count_cost for item in terms), min(item.sum_cost for item in terms)
+    member_rows = [
+        (index_by_offer[offer_id], count, account.index, merge.sequence, pending.evidence_ms, merge.checkouts_per_day)
+        for account, pending in cohort
+        for merge in [pending.merge]
+        for offer_id, count in zip(merge.offer_ids, merge.decision_counts, strict=True)
+    ]
+    names = ("offer_number", "decision_count", "store_index", "sequence", "time_s", "checkouts_per_day")
+    table = create_evidence_table(**dict(zip(names, zip(*member_rows, strict=True), strict=True)))
+    table["time_s"] /= 1000
+    pooled = pool_cohort_rows(table)
+    increment_counts = Counter(offer_id for item in terms for offer_id in item.offer_ids)
+    rows = map(
+        CohortRow,
+        offer_ids,
+        map(increment_counts.__getitem__, offer_ids),
+        *(map(round, pooled[name].tolist()) for name in ("decision_count", "store_index", "sequence")),
+        map(round, (1000 * pooled["time_s"]).tolist()),
+        map(round, pooled["checkouts_per_day"].tolist()),
+        pooled["effective_store_count"].tolist(),
+        pooled["noise_dose_count"].tolist(),
+    )
+    account = cohort[0][0]
+    return Cohort(
+        account.segment,
+        account.is_excluded,
+        tuple(pending.merge.digest for _, pending in cohort),
+        count_cost,
+        sum_cost,
+        tuple(rows),
+        sum_with_noise(terms, [pending.merge.noised_values for _, pending in cohort], sampler),
+    )
+
+
+def _unmask_cohort(cohort: Cohort, mask_sum: bytes) -> Cohort:
+    if len(mask_sum) != len(cohort.values):
+        raise ValueError(f"a sum of masks has {len(mask_sum)} bytes; expected {len(cohort.values)}")
+    values = subtract_values(cohort.values, mask_sum)
+    variances = compute_noise_variance(cohort.count_cost), compute_noise_variance(cohort.sum_cost)
+    is_plausible = all(
+        -margin <= value <= row.decision_count + margin < MAX_COHORT_DECISION_COUNT
+        for row, pair in zip(cohort.rows, unpack_values(values), strict=True)
+        for value, variance in zip(pair, variances, strict=True)
+        for margin in [MAX_NOISE_SD_COUNT * math.sqrt(row.noise_dose_count * variance)]
+    )
+    return replace(cohort, values=values, is_spoiled=not is_plausible)

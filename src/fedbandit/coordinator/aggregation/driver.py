@@ -1,0 +1,95 @@
+"""On the leader, closes cohorts, asks the aggregator for their sums of masks and logs the result.
+
+Invariant: every step can be repeated by any replica, so a failure only delays a merge.
+"""
+
+import asyncio
+import logging
+import random
+import threading
+import time
+from http import HTTPStatus
+
+from fedbandit.client.failover import Failover
+from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
+from fedbandit.coordinator.aggregation.closing import choose_cohorts
+from fedbandit.coordinator.commands import CloseCohorts, DropIncrements, MergeCohorts
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.privacy.noise import add_noise
+from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.log import LogUnavailableError
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.05
+MIN_TIMEOUT_S = 3.0
+MAX_RETRY_DELAY_S = 5.0
+MAX_LOGGED_REPLY_BYTES = 300
+
+
+class CohortDriver:
+    def __init__(self, group_commit: GroupCommit[CoordinatorMachine], connection: AggregatorConnection) -> None:
+        self._group_commit = group_commit
+        self._machine = group_commit.replicated.machine
+        self._memo_key = connection.memo_key
+        self._transport = HttpsTransport(connection.link)
+        self._failover = Failover(connection.link.replica_urls, random.Random(), clock_scale=1.0)
+        self._is_stopped = threading.Event()
+        self._has_all_batches = False
+        """After a restore, the aggregator holds batches that the backup lacked."""
+
+    async def run(self) -> None:
+        try:
+            while True:
+                start_s = time.monotonic()
+                try:
+                    if not (self._group_commit.is_leading and await self._advance()):
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                except (TransportError, ProtocolError, LogUnavailableError) as error:
+                    logger.warning("cannot merge cohorts with %s: %s", self._failover.replica_url, error)
+                    delay_s = self._failover.record_failure(time.monotonic() - start_s, 0.0)
+                    await asyncio.sleep(min(delay_s, MAX_RETRY_DELAY_S))
+        finally:
+            self._is_stopped.set()
+
+    async def _advance(self) -> bool:
+        """Take the next step, and return whether there was one."""
+        state = self._machine.state
+        batch = ClosedBatch(state.aggregation.batch_count + 1)
+        if self._has_all_batches:
+            if not state.aggregation.closed_cohorts:
+                if cohorts := choose_cohorts(state):
+                    await self._group_commit.commit(CloseCohorts(batch.number, cohorts))
+                return bool(cohorts)
+            batch = ClosedBatch.from_state(state)
+        command = await asyncio.to_thread(self._request_batch, batch)
+        if command == DropIncrements(batch.number, (), ()):
+            if batch.cohorts:
+                raise ProtocolError(f"the aggregator refused batch {batch.number} without naming an increment")
+            self._has_all_batches = True
+        else:
+            await self._group_commit.commit(command)
+        return True
+
+    def _request_batch(self, batch: ClosedBatch) -> MergeCohorts | DropIncrements:
+        request, failover = encode_message(build_request(batch, self._memo_key, add_noise)), self._failover
+        start_s, timeout_s = time.monotonic(), max(MIN_TIMEOUT_S, failover.timeout_s)
+        try:
+            status, body = self._transport.post(
+                failover.replica_url, BATCH_PATH, request, timeout_s, self._check_running
+            )
+        finally:
+            self._transport.close()
+        if status != HTTPStatus.OK:
+            raise TransportError(f"status {status}: {body[:MAX_LOGGED_REPLY_BYTES]!r}")
+        command = interpret_reply(batch, decode_message(body, BatchReply), self._memo_key)
+        failover.record_success(time.monotonic() - start_s)
+        return command
+
+    def _check_running(self) -> None:
+        if self._is_stopped.is_set():
+            raise TransportError("the replica is stopping")

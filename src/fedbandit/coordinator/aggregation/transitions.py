@@ -1,0 +1,76 @@
+"""How a masked increment goes from pending to merged.
+
+Invariant: batches are merged in the order of the aggregator's numbers, each once. An increment is acknowledged only
+when a merged batch contains it. So an increment that the aggregator reports as used is already in the totals.
+"""
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.commands import CloseCohorts, Cohort, DropIncrements, MergeCohorts
+from fedbandit.coordinator.evidence import EVIDENCE_ROW, trim_evidence
+from fedbandit.coordinator.state import CoordinatorState, Segment
+from fedbandit.coordinator.uploads import record_merge
+from fedbandit.protocol.increment import unpack_values
+
+
+def apply_cohort_command(state: CoordinatorState, command: CloseCohorts | MergeCohorts | DropIncrements) -> None:
+    aggregation = state.aggregation
+    if command.batch_number != aggregation.batch_count + 1:
+        return
+    if isinstance(command, CloseCohorts):
+        is_pending = all(digest in aggregation.pending for cohort in command.cohorts for digest in cohort)
+        if is_pending and not aggregation.closed_cohorts:
+            aggregation.closed_cohorts = command.cohorts
+        return
+    aggregation.closed_cohorts = ()  # Members that stay pending join a later cohort.
+    if isinstance(command, MergeCohorts):
+        aggregation.batch_count += 1
+        for cohort in command.cohorts:
+            _add_cohort(state, cohort)
+            _acknowledge_increments(state, cohort.digests)
+        trim_evidence(state.evidence)
+    else:
+        _acknowledge_increments(state, command.used_digests)
+        _reject_increments(state, command.invalid_digests)
+
+
+def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
+    """After a restore, the cohort may name a segment or an offer that the backup lacked."""
+    segment = state.segments.setdefault(cohort.segment, Segment(len(state.segments)))
+    state.aggregation.spoiled_cohort_count += cohort.is_spoiled
+    for row, values in zip(cohort.rows, unpack_values(cohort.values), strict=True):
+        number = state.offer_numbers.setdefault(row.offer_id, len(state.offer_numbers))
+        if cohort.is_spoiled:
+            segment.recent.add_row(number, row.increment_count, 0, 0, 0)
+            continue
+        segment.recent.add_row(number, row.increment_count, row.decision_count, *values)
+        if not cohort.is_excluded:
+            state.evidence += EVIDENCE_ROW.pack(
+                row.store_index,
+                row.sequence,
+                segment.index,
+                cohort.count_cost,
+                cohort.sum_cost,
+                row.time_ms,
+                row.checkouts_per_day,
+                row.effective_store_count,
+                row.noise_dose_count,
+                number,
+                row.decision_count,
+                *values,
+            )
+            state.merged_row_count += 1
+
+
+def _acknowledge_increments(state: CoordinatorState, digests: tuple[bytes, ...]) -> None:
+    for digest in digests:
+        if pending := state.aggregation.pending.pop(digest, None):
+            record_merge(state, state.accounts[pending.merge.store_id], pending.merge.sequence)
+
+
+def _reject_increments(state: CoordinatorState, digests: tuple[bytes, ...]) -> None:
+    for digest in digests:
+        if pending := state.aggregation.pending.pop(digest, None):
+            account = state.accounts[pending.merge.store_id]
+            grants = [replace(grant, is_rejected=True) if grant.digest == digest else grant for grant in account.grants]
+            state.accounts[account.store_id] = replace(account, grants=tuple(grants))

@@ -1,0 +1,59 @@
+"""The coordinator's and the aggregator's real logic, joined without I/O."""
+
+import asyncio
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from fedbandit.aggregator.machine import AggregatorMachine, Credentials
+from fedbandit.aggregator.service import Aggregator
+from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
+from fedbandit.coordinator.aggregation.closing import choose_cohorts
+from fedbandit.coordinator.commands import CloseCohorts
+from fedbandit.privacy.masking import create_mask
+from fedbandit.protocol.aggregation import BatchReply
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.replication.log import Snapshot
+from fedbandit.replication.state_machine import ReplicatedState, encode_genesis
+
+PRIVATE_KEY = X25519PrivateKey.generate()
+PUBLIC_KEY = PRIVATE_KEY.public_key().public_bytes_raw().hex()
+MASK = create_mask(PUBLIC_KEY)
+MEMO_KEY = "ab" * 32
+
+
+def add_no_noise(values, cost):
+    return list(values)
+
+
+class InMemoryAggregator:
+    """Also stands in for the aggregator's group commit."""
+
+    def __init__(self, sampler=add_no_noise):
+        self.sampler = sampler
+        self.replicated = ReplicatedState(AggregatorMachine(Credentials(1, PRIVATE_KEY.private_bytes_raw(), b"")))
+
+    async def commit(self, command):
+        self.replicated.machine.apply_batch(0, encode_message([command]))
+
+    def restart(self):
+        snapshot = Snapshot(0, encode_genesis(self.replicated.machine))
+        self.replicated = ReplicatedState(AggregatorMachine())
+        self.replicated.restore_snapshot(snapshot)
+
+    def ask(self, request):
+        return decode_message(asyncio.run(Aggregator(self, self.sampler).answer_request(request)), BatchReply)
+
+
+def close_batch(state, apply):
+    apply(CloseCohorts(state.aggregation.batch_count + 1, choose_cohorts(state)))
+    return ClosedBatch.from_state(state)
+
+
+def request_batch(batch, aggregator, sampler=add_no_noise):
+    return interpret_reply(batch, aggregator.ask(build_request(batch, MEMO_KEY, sampler)), MEMO_KEY)
+
+
+def merge_pending(coordinator, aggregator, sampler=add_no_noise):
+    coordinator.advance_time()
+    while coordinator.state.aggregation.pending:
+        coordinator.apply(request_batch(close_batch(coordinator.state, coordinator.apply), aggregator, sampler))

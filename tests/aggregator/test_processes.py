@@ -1,0 +1,65 @@
+"""Both parties as real processes, set up with the commands that operators use."""
+
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.admin.client import AdminClient
+from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND
+from fedbandit.client.transport import HttpsTransport
+from fedbandit.privacy.masking import create_mask
+from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorLink, BatchRequest
+from fedbandit.protocol.codec import encode_message, load_toml
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.server.deployment import find_free_ports, find_replica_configs
+from fedbandit.server.local_cluster import FEDBANDIT_COMMAND, LocalCluster
+from tests.coordinator.harness import seal_increment
+from tests.coordinator.live import ReplicaClient, create_test_deployment, wait_until
+
+
+def run_command(*arguments):
+    return subprocess.run([*FEDBANDIT_COMMAND, *map(str, arguments)], capture_output=True, text=True)
+
+
+def create_aggregator(directory):
+    result = run_command("aggregator", "init", directory, "--replicas", 1, "--port", find_free_ports(3))
+    assert result.returncode == 0, result.stderr
+    return load_toml(directory / "link.toml", AggregatorLink)
+
+
+def test_merges_wait_for_the_aggregator_and_then_complete(tmp_path):
+    link, deployment = create_aggregator(tmp_path / "aggregator"), create_test_deployment(tmp_path / "chain")
+    connect = ("aggregator", "connect", tmp_path / "aggregator/link.toml", "--config", deployment.admin_config_path)
+    assert run_command(*connect).returncode == 0
+    with LocalCluster(deployment.replica_config_paths):
+        client, admin = ReplicaClient(deployment), AdminClient(deployment.admin_config)
+        sealed = seal_increment("store-0", 1, cost=20_000_000, mask=create_mask(link.public_key))
+        assert client.exchange(sealed).code is RefusalCode.PENDING
+        assert client.download("store-0").ledger.merged_count == 0
+        assert admin.get_status().pending_count == 1
+        with LocalCluster(find_replica_configs(tmp_path / "aggregator"), AGGREGATOR_COMMAND):
+            wait_until(lambda: not isinstance(client.upload(sealed), Refusal))
+            store_transport = HttpsTransport(replace(link, token=deployment.store_configs["store-0"].token))
+            request = encode_message(BatchRequest(1))
+            assert store_transport.post(link.replica_urls[0], BATCH_PATH, request, 30, lambda: None)[0] == 401
+            assert HttpsTransport(link).post(link.replica_urls[0], BATCH_PATH, b"\xc1", 30, lambda: None)[0] == 400
+        (totals,) = admin.get_totals().totals
+    assert (totals.increment_count, totals.decision_count) == (1, 12)
+    assert totals.noised_sum == pytest.approx(3, abs=80)
+
+
+def test_init_pins_the_key_in_each_store_and_connect_refuses_another_aggregator(tmp_path):
+    link = create_aggregator(tmp_path / "first")
+    create_aggregator(tmp_path / "second")
+    (tmp_path / "stores.csv").write_text("store_id,segment\ns1,city\n")
+    chain = tmp_path / "chain"
+    run_command("init", chain, "--stores", tmp_path / "stores.csv", "--aggregator", tmp_path / "first/link.toml")
+    assert load_toml(chain / "stores/s1/store.toml", StoreConfig).privacy.aggregator_key == link.public_key
+    before = (chain / "replica-1/replica.toml").read_bytes()
+    for name, expected_code in (("first", 0), ("second", 1)):
+        result = run_command("aggregator", "connect", tmp_path / name / "link.toml", "--config", chain / "admin.toml")
+        assert result.returncode == expected_code
+        assert (chain / "replica-1/replica.toml").read_bytes() == before
+    assert "cannot change to another" in result.stderr

@@ -1,0 +1,41 @@
+"""The real client under distributed privacy."""
+
+from fedbandit.protocol.messages import UPLOAD_PATH
+from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.simulation.cohort_audit import unmask_increment
+from tests.aggregator.harness import PRIVATE_KEY, PUBLIC_KEY, InMemoryAggregator, close_batch, request_batch
+from tests.client.harness import INCREMENT_COST, Coordinator, ManualClock, Store, create_config
+
+CONFIG = create_config(privacy=PrivacyConfig(1.0, 1e-6, aggregator_key=PUBLIC_KEY))
+
+
+def test_store_adds_its_share_masks_and_waits_for_its_cohort(tmp_path):
+    costs, coordinator = [], Coordinator(ManualClock())
+    store = Store(coordinator, tmp_path, config=CONFIG, sampler=lambda values, cost: costs.append(cost) or values)
+    store.release_increment()
+    store.restart_after_crash()
+    store.run_for(1_000)
+    assert costs == [100 * 1000, 100 * (INCREMENT_COST - 1000)]
+    assert (store.status.pending_sequence, store.status.last_error) == (1, None)
+    assert store.status.lifetime_cost == INCREMENT_COST
+    assert store.status.view_age_s < 61
+    assert sum(exchange.path == UPLOAD_PATH for exchange in store.link.exchanges) < 15
+    (increment,) = store.link.list_increments()
+    assert list(increment.unpack_values()) != [(4, 4)]
+    assert list(unmask_increment(increment, PRIVATE_KEY).unpack_values()) == [(4, 4)]
+
+    batch = close_batch(coordinator.machine.state, coordinator.apply_command)
+    coordinator.apply_command(request_batch(batch, InMemoryAggregator()))
+    store.run_for(601)
+    assert (store.status.pending_sequence, store.status.acknowledged_sequence) == (None, 1)
+
+
+def test_requests_do_not_depend_on_outcomes(tmp_path):
+    traces = []
+    for redeemed in (True, False):
+        store = Store(Coordinator(ManualClock()), tmp_path / str(redeemed), config=CONFIG)
+        store.serve_customers(4, redeemed=redeemed)
+        store.run_for(700)
+        traces.append([(exchange.time_s, exchange.path, len(exchange.body)) for exchange in store.link.exchanges])
+    assert traces[0] == traces[1]
+    assert UPLOAD_PATH in {path for _, path, _ in traces[0]}
