@@ -20,6 +20,7 @@ TRIGGER_STORE_COUNT = 800.0
 VALUE_SCALE = 0.6
 DRIFT_VALUE_SCALE = 1.0
 LOCAL_HORIZON = 15.0
+NEGLECT_EXPONENT = 0.7
 MAX_PRECISION_GROWTH = 6.0
 
 MIN_RELEVANT_VARIANCE = 0.01
@@ -163,6 +164,8 @@ def _compute_target_precisions(
     standing = situation.standing
     variance = standing.store_variance + standing.chain_variance + standing.own_variance
     local_horizon = LOCAL_HORIZON / standing.contender_rate / variance
+    # Stores explore an unlikely offer later or never, so an error in its mean lasts longer.
+    local_horizon /= (np.sqrt(2 * np.pi * variance) * standing.density + 1e-12) ** NEGLECT_EXPONENT
     horizon = 1 / (1 / local_horizon + 1 / (situation.checkouts_per_s * situation.remaining_s))
     stake_per_checkout = VALUE_SCALE * situation.store_count * standing.best_revenue * standing.density / 2
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
