@@ -150,8 +150,8 @@ def test_row_limit(read_text):
 
 def test_stores(read_text):
     assert read_text("Store ID;Segment\n007;city\n7;rural\n", read_stores) == {"007": "city", "7": "rural"}
-    with pytest.raises(InputError, match="line 3: segment 'City' differs from 'city' only in case"):
-        read_text("id,segment\n1,city\n2,City\n", read_stores)
+    with pytest.raises(InputError, match="line 3: segment 'City.' is another spelling of 'city'"):
+        read_text("id,segment\n1,city\n2,City.\n", read_stores)
     with pytest.raises(InputError, match="257 different segments"):
         read_text("id,segment\n" + "".join(f"{index},{index}\n" for index in range(257)), read_stores)
 

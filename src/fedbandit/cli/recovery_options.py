@@ -7,6 +7,7 @@ import click
 from fedbandit.admin.recovery import Recovery
 from fedbandit.cli.csv_options import INPUT_FILE
 from fedbandit.coordinator.admin.formatting import format_minute
+from fedbandit.server.http import generate_token
 
 replica_argument = click.argument("replica_path", metavar="REPLICA.toml", type=INPUT_FILE)
 changes_option = click.option(
@@ -16,9 +17,16 @@ changes_option = click.option(
     type=INPUT_FILE,
     help="The current changes.sqlite from beside admin.toml. Its later changes, such as revoked tokens, are repeated.",
 )
+admin_token_option = click.option(
+    "--new-admin-token",
+    "admin_token",
+    is_flag=True,
+    callback=lambda _context, _parameter, is_set: generate_token() if is_set else None,
+    help="Replace a lost admin token, and print the new one.",
+)
 
 
-def print_recovery(recovery: Recovery, replica_path: Path) -> None:
+def print_recovery(recovery: Recovery, replica_path: Path, admin_token: str | None) -> None:
     for error in recovery.change_errors:
         click.echo(f"Skipped a recorded change: {error}", err=True)
     click.echo(
@@ -26,3 +34,5 @@ def print_recovery(recovery: Recovery, replica_path: Path) -> None:
         f"{recovery.merged_count:,} increments and {recovery.repeated_change_count:,} repeated operator changes.\n"
         f"Start the replica of {replica_path}, then the others. Stores send the missing increments again by themselves."
     )
+    if admin_token is not None:
+        click.echo(f'Put this line into admin.toml:\ntoken = "{admin_token}"')

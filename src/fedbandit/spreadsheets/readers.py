@@ -1,6 +1,7 @@
 """Reads the stores and the offers of a chain."""
 
 import logging
+import unicodedata
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, tzinfo
@@ -53,11 +54,11 @@ def read_stores(path: Path, options: CsvOptions) -> dict[str, str]:
     segments = dict(table.parse_rows(lambda row: (keys.parse_key(row), row.parse_cell("segment", parse_identifier))))
     spellings: dict[str, str] = {}
     for row, segment in zip(table.rows, segments.values(), strict=True):
-        first_spelling = spellings.setdefault(segment.casefold(), segment)
+        first_spelling = spellings.setdefault(unicodedata.normalize("NFKC", segment).casefold().rstrip("."), segment)
         if first_spelling != segment:
             raise InputError(
-                f"{path}, line {row.line_number}: segment {segment!r} differs from {first_spelling!r} only in case; "
-                "use one spelling"
+                f"{path}, line {row.line_number}: segment {segment!r} is another spelling of {first_spelling!r}; "
+                "use one of them"
             )
     if len(spellings) > MAX_SEGMENT_COUNT:
         raise InputError(f"{path}: {len(spellings):,} different segments; the limit is {MAX_SEGMENT_COUNT}")

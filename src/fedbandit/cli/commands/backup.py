@@ -8,7 +8,7 @@ from fedbandit.admin import recovery
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.csv_options import INPUT_FILE
-from fedbandit.cli.recovery_options import changes_option, print_recovery, replica_argument
+from fedbandit.cli.recovery_options import admin_token_option, changes_option, print_recovery, replica_argument
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
 from fedbandit.coordinator.operator_records import ChangeRecords
@@ -41,10 +41,13 @@ def create_backup(path: Path, session: AdminSession) -> None:
 @click.argument("path", metavar="FILE", type=INPUT_FILE)
 @replica_argument
 @changes_option
-def restore_backup(path: Path, replica_path: Path, changes_path: Path) -> None:
+@admin_token_option
+def restore_backup(path: Path, replica_path: Path, changes_path: Path, admin_token: str | None) -> None:
     """Start a new epoch from a backup. Stop every replica, and run this on one replica's host.
 
     The replica's present log moves to a superseded-* directory inside its data directory.
     """
     config = load_replica_config(replica_path)
-    print_recovery(recovery.restore_backup(config, path, ChangeRecords(changes_path)), replica_path)
+    print_recovery(
+        recovery.restore_backup(config, path, ChangeRecords(changes_path), admin_token), replica_path, admin_token
+    )

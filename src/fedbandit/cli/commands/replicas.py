@@ -8,7 +8,7 @@ from fedbandit.admin import membership, recovery
 from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
-from fedbandit.cli.recovery_options import changes_option, print_recovery, replica_argument
+from fedbandit.cli.recovery_options import admin_token_option, changes_option, print_recovery, replica_argument
 from fedbandit.coordinator.operator_records import ChangeRecords
 from fedbandit.server.config import load_replica_config
 
@@ -51,12 +51,14 @@ def add_replicas(hosts: tuple[str, ...], port: int | None, session: AdminSession
 @command.command("force-start")
 @replica_argument
 @changes_option
-def force_start(replica_path: Path, changes_path: Path) -> None:
+@admin_token_option
+def force_start(replica_path: Path, changes_path: Path, admin_token: str | None) -> None:
     """Start a new epoch from this replica's log, when too many replicas are lost for a safe start.
 
     Stop every replica, and run this on the host of the one with the newest log. Stores send again what that log lacks.
     """
-    print_recovery(recovery.force_start(load_replica_config(replica_path), ChangeRecords(changes_path)), replica_path)
+    config = load_replica_config(replica_path)
+    print_recovery(recovery.force_start(config, ChangeRecords(changes_path), admin_token), replica_path, admin_token)
 
 
 def _print_steps(steps: list[str]) -> None:

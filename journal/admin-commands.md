@@ -1,0 +1,60 @@
+# Admin commands: crash safety, restores and the store path
+
+## An import must never strand a store without its token
+
+The cluster holds token hashes, and the store needs the token. Two systems change, and either can fail first.
+
+| Option | Why not, or why |
+|---|---|
+| Write `store.toml`, sync, then enrol | Needs a sync of 120,000 files and directories. A repeat must parse them all to find their tokens. |
+| Enrol, then write | A crash in between loses the tokens. A repeat cannot tell "lost" from "delivered and deleted". |
+| Derive each token from one secret | Stateless, but rotation needs a generation counter per store in the state machine. |
+| Record the tokens in one SQLite transaction, enrol, then write files from the hashes that the cluster reports (chosen) | One sync. Every file is a function of the cluster and the records, so a repeat or a lost file ends in the same state. |
+
+The choice also gave `stores write-configs`, which new replica addresses and a new authority need anyway.
+
+## A restore must not bring back a revoked token
+
+Stores recover the increments that a backup lacks, but nothing recovered the operator's own changes. A store enrolled
+after the backup was locked out, and a revoked token worked again. Comparing the restored state with the `store.toml`
+files would miss revocations, exclusions and offers. Repeating the changes through the API after the start leaves a
+window in which a revoked token works.
+
+Each command therefore records its change, with the cluster's epoch and change count, before it sends it. A restore
+applies the later records to the new genesis, offline. The option `--changes` is required, because forgetting it would
+be silent. The limit: changes made through the API or from another directory are not recorded.
+
+## Rotating the authority
+
+The first plan was the usual one: send every store a bundle of both authorities, then reissue. The coordinator cannot
+see which stores have the bundle, so the switch would cut off an unknown number. With a cross certificate the order no
+longer matters. It costs one more certificate in each handshake, and only after a rotation.
+
+## Keeping admin work off the store path
+
+`python -m benchmarks.admin_commands` downloads views without a pause while each command runs, and reports the longest
+wait. Reports over all stores copy two dictionaries and then yield after every 500 stores: `status` at 120,000 stores
+leaves the longest wait at 13-20 ms, against 11 ms for a command that reads no store.
+
+The one long wait is an import of 120,000 new stores, which is a single atomic command. It was 2.1 s (one replica). On a
+loaded machine its parts took: JSON decoding 0.27 s, a check that the command decodes 0.27 s, a plan before the proposal
+0.21 s, decoding from the log 0.25 s, and applying it 0.24 s. The plan was redundant, because applying validates again.
+Without it the wait is 1.1-1.4 s (three replicas; the two were not run alternately, and the plan explains only part of the
+difference). Staging the import over many commands would remove the rest, at the price of staged state in snapshots. For
+something that a chain does once, it was not built. A repeated import sends only the differences.
+
+The slowest commands are those that write one directory and one 6 KB file per store. Per store, two runs of 30,000:
+
+| Writer | 1 thread | 4 threads |
+|---|---|---|
+| pathlib and `open` (kept) | 102, 125 µs | 244, 293 µs |
+| bare `os.mkdir`, `os.open`, `os.write` | 100, 118 µs | 71, 86 µs |
+
+The guess that pathlib was the cost was wrong: the time is the kernel's. Threads gain 30% at best and lose with
+pathlib. An import instead skips the files that exist, which makes a repeat about five times faster than the first run.
+
+## When the budget runs out
+
+The first forecast extrapolated each store's spending, and showed the first and the median store. On a running cluster
+of 600 stores it said "now" for both after four hours: 391 stores had spent everything on one increment and 209 nothing.
+A store has no spending rate. The forecast now divides the chain's remaining budget by the chain's spending in the last day.
