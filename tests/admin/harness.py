@@ -1,6 +1,7 @@
 """Real replicas, real store clients and the real command line."""
 
 import contextlib
+import math
 import threading
 import time
 
@@ -54,8 +55,9 @@ class Chain:
     def get_store_path(self, store_id):
         return get_store_config_path(self.directory / "stores", store_id)
 
-    def open_store(self, store_id):
-        return StoreClient.open(self.get_store_path(store_id), planner=FixedPlanner())
+    def open_store(self, store_id, *, is_sealing=True):
+        planner = FixedPlanner() if is_sealing else FixedPlanner(decision_count=math.inf)
+        return StoreClient.open(self.get_store_path(store_id), planner=planner)
 
     def reload_replica_list(self):
         self.cluster.config_paths = find_replica_configs(self.directory)

@@ -41,8 +41,10 @@ def test_restore_from_an_old_backup(tmp_path, replica_count):
         stores["004"] = stack.enter_context(chain.open_store("004"))
         for store in stores.values():
             upload_increments(store, 5)
-        for store in stores.values():
+        for store_id, store in stores.items():
             store.close()
+            with chain.open_store(store_id, is_sealing=False) as store:
+                wait_for_sync(store, lambda status: status.pending_sequence is None)
         ledgers, totals = list_ledgers(chain), get_totals(chain)
         epoch = chain.admin.get_status().epoch
         restore_backup(chain, backup_path, exit_code=1)  # The replicas are running.
@@ -60,7 +62,7 @@ def test_restore_from_an_old_backup(tmp_path, replica_count):
             assert chain.admin.get_store("003").token_hash is None
             assert [offer.is_paused for offer in chain.admin.get_catalogue().offers] == [False, True]
             for store_id in stores:
-                with chain.open_store(store_id) as store:
+                with chain.open_store(store_id, is_sealing=False) as store:
                     wait_for_sync(store, lambda _, key=store_id: list_ledgers(chain)[key][0] >= ledgers[key][0])
                     wait_for_sync(store, lambda status, expected=epoch: status.view_version.epoch == expected)
             assert list_ledgers(chain) == ledgers
