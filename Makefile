@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: install install-benchmarks demo test lint lock
+.PHONY: install install-benchmarks demo test lint model-check lock
 
 install: .venv/installed
 	@command -v etcd >/dev/null || $(BIN)/python tools/install_etcd.py
@@ -26,6 +26,10 @@ lint: install
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# Needs spin and gcc.
+model-check:
+	$(PYTHON) models/check.py
 
 # Needs uv.
 lock:

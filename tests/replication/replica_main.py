@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import msgspec
+import uvloop
 
 from fedbandit.replication.configuration import ReplicationConfiguration
 from fedbandit.replication.lifecycle import open_log
@@ -26,12 +27,17 @@ class Replica:
             assert item.position > self.position
             if isinstance(item, Snapshot):
                 self.entries = msgspec.json.decode(item.state)
-            else:
+            elif not item.record.startswith(b" "):
                 self.entries.append([item.position, item.record.decode()])
             self.position = item.position
 
     async def append(self, record):
         return await self.log.append(record.encode())
+
+    async def append_padding(self, count, record_bytes):
+        """Append records that do not enter the state."""
+        for _ in range(count):
+            await self.log.append(b" " * record_bytes)
 
     async def read(self):
         position = await self.log.read_commit_position()
@@ -40,9 +46,9 @@ class Replica:
                 await asyncio.sleep(0.005)
         return self.entries
 
-    async def save_snapshot(self):
+    async def save_snapshot(self, state_bytes=0):
         await self.read()
-        await self.log.save_snapshot(Snapshot(self.position, msgspec.json.encode(self.entries)))
+        await self.log.save_snapshot(Snapshot(self.position, msgspec.json.encode(self.entries).ljust(state_bytes)))
 
     async def get_status(self):
         return self.log.get_status()
@@ -75,4 +81,4 @@ async def serve(configuration_path, socket_name):
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     logging.getLogger("fedbandit.replication.etcd").setLevel(logging.DEBUG)
-    asyncio.run(serve(Path(sys.argv[1]), sys.argv[2]))
+    uvloop.run(serve(Path(sys.argv[1]), sys.argv[2]))

@@ -7,6 +7,7 @@ from fedbandit.replication.data_directory import BootstrapMarker
 from fedbandit.replication.etcd.wal import RaftState
 from fedbandit.replication.supervisor.messages import Report
 from fedbandit.replication.supervisor.start_rules import (
+    TERM_STRIDE,
     CoordinateColdStart,
     RequestAdmission,
     StartMembers,
@@ -65,7 +66,7 @@ def test_running_majority_gets_time_for_an_election():
 def test_majority_plus_one_needs_the_grace_period_and_four_logs():
     reports = [create_report(name, 5, "abcde") for name in "abcd"]
     assert "grace_period_s" in plan_first(*reports, has_grace_period_elapsed=False).reason
-    assert choose_members(*reports) == StartMembers(("a", "b", "c"), minimum_term=4)
+    assert choose_members(*reports) == StartMembers(("a", "b", "c"), (TERM_STRIDE, 2 * TERM_STRIDE))
     assert isinstance(choose_members(*reports[:3], create_report("d", None, "abcde")), Wait)
 
 

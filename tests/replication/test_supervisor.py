@@ -8,6 +8,7 @@ import pytest
 from fedbandit.replication.etcd.wal import read_raft_state
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor.start_rules import TERM_STRIDE
 from tests.replication.cluster import wait_until
 
 
@@ -72,14 +73,13 @@ def test_five_replicas_start_without_one_and_never_reuse_a_term(create_cluster):
     cluster.append("a", 5)
     cluster.kill("a", "b", "c")
     restore_disk()
-    highest_term = max(read_state(cluster, name).term for name in "bcde")
 
     cluster.start("b", "d", "e")
     cluster.wait_for_detail("b", "or 4 with a log")
     cluster.start("c")
     cluster.assert_acknowledged_records()
-    # A term that the absent replica may have won with a forgotten vote is skipped.
-    assert read_state(cluster, "c").term > highest_term + 1
+    # Every term that the absent replica may have won with a forgotten vote is skipped.
+    assert read_state(cluster, "c").term > 2 * TERM_STRIDE
     cluster.start("a")
     cluster.assert_acknowledged_records()
 

@@ -8,7 +8,8 @@ Invariant: the history is compacted only up to the position of a committed manif
 
 import asyncio
 import hashlib
-from collections.abc import AsyncGenerator
+import math
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
@@ -26,8 +27,9 @@ CHUNK_PREFIX = b"1/chunk/"
 BARRIER_PREFIX = b"1/barrier/"
 REMOVAL_KEY = b"1/removal"
 
-# Small enough not to delay the heartbeats and entries behind it.
-CHUNK_BYTES = 256 * 1024
+# etcd keeps its last 5,000 to 7,000 writes in memory, whatever their size.
+CHUNK_BYTES = 64 * 1024
+CONCURRENT_CHUNK_COUNT = 8
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -65,11 +67,12 @@ async def save_snapshot(client: EtcdClient, snapshot: Snapshot) -> None:
     previous = await client.read(MANIFEST_KEY)
     if previous and _decode_manifest(previous).position >= snapshot.position:
         return
-    offsets = range(0, len(snapshot.state), CHUNK_BYTES)
+    chunk_count = math.ceil(len(snapshot.state) / CHUNK_BYTES)
     entry_count = await _read_entry_count(client, snapshot.position)
-    manifest = Manifest(snapshot.position, entry_count, len(offsets), await _compute_digest(snapshot.state))
-    for index, offset in enumerate(offsets):
-        await client.put(manifest.get_chunk_key(index), snapshot.state[offset : offset + CHUNK_BYTES])
+    manifest = Manifest(snapshot.position, entry_count, chunk_count, await _compute_digest(snapshot.state))
+    await _map_chunks(
+        manifest, lambda index, key: client.put(key, snapshot.state[index * CHUNK_BYTES : (index + 1) * CHUNK_BYTES])
+    )
     value = add_checksum(msgspec.msgpack.encode(manifest))
     older_chunks = (CHUNK_PREFIX, _get_chunk_prefix(snapshot.position))
     if not await client.compare_and_put(MANIFEST_KEY, previous, value, [older_chunks]):
@@ -121,15 +124,20 @@ async def _load_snapshot(client: EtcdClient, cursor: Cursor) -> Snapshot:
     manifest = _decode_manifest(pair)
     if manifest.position <= cursor.position:
         raise DamagedDataError(f"the entries after the snapshot at position {manifest.position} were compacted")
-    chunks = [
-        await client.read_local(manifest.get_chunk_key(index), pair.mod_revision)
-        for index in range(manifest.chunk_count)
-    ]
+    chunks = await _map_chunks(manifest, lambda _, key: client.read_local(key, pair.mod_revision))
     state = b"".join(chunk.value for chunk in chunks if chunk)
     if await _compute_digest(state) != manifest.digest:
         raise DamagedDataError(f"the snapshot at position {manifest.position} fails its checksum")
     cursor.position, cursor.entry_count = manifest.position, manifest.entry_count
     return Snapshot(manifest.position, state)
+
+
+async def _map_chunks(manifest: Manifest, send_request: Callable[[int, bytes], Awaitable[Any]]) -> list[Any]:
+    results = []
+    for start in range(0, manifest.chunk_count, CONCURRENT_CHUNK_COUNT):
+        indexes = range(manifest.chunk_count)[start : start + CONCURRENT_CHUNK_COUNT]
+        results += await asyncio.gather(*(send_request(index, manifest.get_chunk_key(index)) for index in indexes))
+    return results
 
 
 async def _read_entry_count(client: EtcdClient, position: int) -> int:

@@ -142,7 +142,7 @@ def list_wal_files(etcd_directory: Path) -> list[Path]:
 
 def read_raft_state(etcd_directory: Path) -> RaftState | None:
     """Return None if the member has no committed entry. Raise DamagedDataError if its files are unusable."""
-    replay = _replay_wal(etcd_directory)
+    replay = _replay_wal(list_wal_files(etcd_directory))
     commit_index = replay.hard_state.commit
     if commit_index == 0:
         return None
@@ -163,7 +163,8 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
 
 def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int = 0) -> None:
     """Raise a stopped member's term and commit index to at least these values."""
-    replay = _replay_wal(etcd_directory)
+    path = list_wal_files(etcd_directory)[-1]
+    replay = _replay_wal([path])  # Every file begins with the CRC and the hard state.
     previous = replay.hard_state
     data = _HardState(
         term=max(term, previous.term),
@@ -173,7 +174,7 @@ def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int
     record = _Record(type=_RecordType.STATE, crc=google_crc32c.extend(replay.crc, data), data=data).SerializeToString()
     padding = -len(record) % 8
     header = len(record) | ((_PADDING_FLAG | padding) << _LENGTH_BITS if padding else 0)
-    with list_wal_files(etcd_directory)[-1].open("r+b") as file:
+    with path.open("r+b") as file:
         file.truncate(replay.end_offset)
         file.seek(replay.end_offset)
         file.write(_FRAME_HEADER.pack(header) + record + bytes(padding))
@@ -181,10 +182,10 @@ def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int
         os.fsync(file.fileno())
 
 
-def _replay_wal(etcd_directory: Path) -> _Replay:
+def _replay_wal(paths: list[Path]) -> _Replay:
     replay = _Replay()
     try:
-        for path in list_wal_files(etcd_directory):
+        for path in paths:
             replay.read_file(path)
     except DecodeError as error:
         raise DamagedDataError("a WAL record has the wrong type") from error

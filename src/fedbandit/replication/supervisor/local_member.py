@@ -11,6 +11,8 @@ import socket
 import time
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
@@ -133,16 +135,19 @@ class LocalMember:
         self._is_closed = True
         await self.stop()
 
-    async def start(
-        self, start_token: str, *, minimum_term: int = 0, joined_peer_urls: Mapping[str, str] | None = None
-    ) -> None:
+    async def raise_term(self, start_token: str, term: int) -> None:
         async with self._lock:
-            if self._process is None:
-                await asyncio.to_thread(self._inspect)
-            if start_token != self.start_token or self._process or self._host_problem or self._is_closed:
-                raise LogUnavailableError("the member's state changed after it was reported")
+            await self._require_token(start_token)
+            if self._raft_state and not self._marker:
+                await asyncio.to_thread(advance_hard_state, self.directory.etcd_directory, term=term)
+                self._raft_state = replace(self._raft_state, term=max(term, self._raft_state.term))
+                self._wal_signature = self._get_wal_signature()
+
+    async def start(self, start_token: str, joined_peer_urls: Mapping[str, str] | None = None) -> None:
+        async with self._lock:
+            await self._require_token(start_token)
             self.start_token = secrets.token_hex(8)
-            await asyncio.to_thread(self._prepare_disk, minimum_term, joined_peer_urls is not None)
+            await asyncio.to_thread(self._prepare_disk, joined_peer_urls is not None)
             settings = build_member_settings(self.configuration, self.epoch, self._listen_ip, joined_peer_urls)
             self._process = EtcdProcess(
                 self._executable, self.directory.etcd_directory, self.directory.socket_directory, settings
@@ -156,6 +161,12 @@ class LocalMember:
             await self._stop_process()
             await asyncio.to_thread(self._reset_directory, epoch)
             self.epoch = epoch
+
+    async def _require_token(self, start_token: str) -> None:
+        if self._process is None:
+            await asyncio.to_thread(self._inspect)
+        if start_token != self.start_token or self._process or self._host_problem or self._is_closed:
+            raise LogUnavailableError("the member's state changed after it was reported")
 
     async def _stop_process(self) -> None:
         self.start_token = secrets.token_hex(8)
@@ -172,14 +183,12 @@ class LocalMember:
         self.directory.archive_log()
         self.directory.write_identity(Identity(cluster_id=self.configuration.cluster_id, epoch=epoch))
 
-    def _prepare_disk(self, minimum_term: int, is_joining: bool) -> None:
+    def _prepare_disk(self, is_joining: bool) -> None:
         if is_joining:
             self.directory.remove_marker()
             self.failure_count = 0
         if is_joining or self._marker or self._raft_state is None:
             self.directory.remove_etcd_data()
-        elif minimum_term:
-            advance_hard_state(self.directory.etcd_directory, term=minimum_term)
 
     def _inspect(self) -> None:
         try:
@@ -197,8 +206,7 @@ class LocalMember:
         identity = self.directory.read_identity(self.configuration.cluster_id)
         if identity is None or identity.epoch != self.epoch:
             self._reset_directory(self.epoch)
-        statuses = [path.stat() for path in list_wal_files(self.directory.etcd_directory)]
-        signature = [(status.st_ino, status.st_size, status.st_ctime_ns) for status in statuses]
+        signature = self._get_wal_signature()
         if signature == self._wal_signature:
             return
         self.start_token = secrets.token_hex(8)
@@ -212,6 +220,10 @@ class LocalMember:
             self.directory.remove_marker()
         self._raft_state = self._get_founder_state() if marker else state
         self._marker, self._wal_signature = marker, signature
+
+    def _get_wal_signature(self) -> object:
+        statuses = [path.stat() for path in list_wal_files(self.directory.etcd_directory)]
+        return [(status.st_ino, status.st_size, status.st_ctime_ns) for status in statuses]
 
     def _get_founder_state(self) -> RaftState:
         """A member that has never started is equivalent to one whose disk was rolled back to the beginning."""

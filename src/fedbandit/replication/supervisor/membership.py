@@ -22,16 +22,17 @@ async def admit_member(
     """Let the member resume if its ID is still valid, and otherwise replace it with a learner."""
     if request.member not in members:
         raise LogUnavailableError(f"{request.member} is not among its members; update its configuration")
-    # This barrier also defeats any candidate that holds a vote which the stopped member has forgotten.
+    # Whoever is elected after this barrier began its campaign after the member stopped, without its forgotten votes.
     previous_term = await store.write_barrier(client, ADMISSION_BARRIER_NAME)
     etcd_members = await client.list_members()
     if not any(request.member_id == item.ID and request.member.peer_url in item.peerURLs for item in etcd_members):
         return await _replace_member(client, members, request.member)
     # A leader remembers how much of the log each follower had. A new one asks again.
     await transfer_leadership()
-    if await store.write_barrier(client, ADMISSION_BARRIER_NAME) <= previous_term:
+    term = await store.write_barrier(client, ADMISSION_BARRIER_NAME)
+    if term <= previous_term:
         raise LogUnavailableError(f"the barrier committed in term {previous_term}, not in a new term")
-    return Resume()
+    return Resume(term)
 
 
 async def _replace_member(client: EtcdClient, members: Sequence[Member], member: Member) -> Join:

@@ -43,9 +43,13 @@ class Stop(Message, frozen=True):
     """Stop the member unless it knows a leader. The reply is a `Report`."""
 
 
+class RaiseTerm(Message, frozen=True):
+    start_token: str
+    term: int
+
+
 class Start(Message, frozen=True):
     start_token: str
-    minimum_term: int
 
 
 class Admit(Message, frozen=True):
@@ -57,7 +61,10 @@ class Admit(Message, frozen=True):
 
 
 class Resume(Message, frozen=True):
-    """The other members have committed a barrier in a new term."""
+    """The other members have committed a barrier in the new `term`. The member stores it before it starts, so that
+    it cannot vote again in an earlier one."""
+
+    term: int
 
 
 class Join(Message, frozen=True):
@@ -86,7 +93,7 @@ class Refusal(Message, frozen=True):
     reason: str
 
 
-Request = GetReport | Stop | Start | Admit | Promote | GetFingerprint
+Request = GetReport | Stop | RaiseTerm | Start | Admit | Promote | GetFingerprint
 Reply = Report | Resume | Join | Fingerprint | Done | Refusal
 
 

@@ -3,7 +3,7 @@
 Invariant: even if one disk was rolled back, every quorum of running members includes one that holds every committed
 entry. A rolled-back disk looks like a lagging one, so no member starts on the evidence of its own disk.
 
-- A quorum is running: start after the others have committed a barrier in a new term (see `membership`).
+- A quorum is running: the others commit a barrier in a new term (see `membership`). Start in that term.
 - No quorum: stop the members and compare their logs. Start only a bare majority that includes the best logs, and
   admit the others by the first rule.
 """
@@ -15,6 +15,8 @@ from itertools import combinations
 from fedbandit.replication.etcd.wal import RaftState
 from fedbandit.replication.supervisor.messages import Report
 
+# More terms than elections can ever use up.
+TERM_STRIDE = 2**32
 FORCE_ADVICE = "If they are lost for good, force a start (`fedbandit replicas force-start`) or restore a backup"
 
 
@@ -36,7 +38,8 @@ class CoordinateColdStart:
 @dataclass(frozen=True, slots=True)
 class StartMembers:
     names: tuple[str, ...]
-    minimum_term: int = 0
+    raised_terms: tuple[int, ...] = ()
+    """Before any member starts, all that reported store each of these terms in turn."""
 
 
 def get_majority(count: int) -> int:
@@ -101,8 +104,11 @@ def plan_cold_start(local: Report, reports: Sequence[Report], *, has_grace_perio
     names = max(safe_choices, key=lambda choice: _count_links(reports, choice))
     if len(reports) == len(local.member_names):
         return StartMembers(names)
-    # The unreachable member may hold a vote or entries of a term that a rolled-back member has forgotten.
-    return StartMembers(names, minimum_term=max(state.term for state in states.values()) + 1)
+    # The unreachable member may be a candidate or leader by a vote that a rolled-back member has forgotten, in a term
+    # that nobody reported. It is less than two strides ahead: only a second step exceeds that, and every second step
+    # follows a first step that a majority plus one have stored.
+    stride_count = max(state.term for state in states.values()) // TERM_STRIDE
+    return StartMembers(names, ((stride_count + 1) * TERM_STRIDE, (stride_count + 2) * TERM_STRIDE))
 
 
 def _select_participants(local: Report, reports: Iterable[Report]) -> list[Report]:

@@ -14,7 +14,7 @@ from fedbandit.replication.log import LogUnavailableError, Snapshot, StorageErro
 from fedbandit.replication.supervisor import messages, start_rules
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.membership import admit_member
-from fedbandit.replication.supervisor.messages import Reply, Report, Request
+from fedbandit.replication.supervisor.messages import Done, Reply, Report, Request
 from fedbandit.replication.supervisor.peers import Peers, ReplyType
 
 logger = logging.getLogger(__name__)
@@ -70,8 +70,11 @@ class Supervisor:
         match request:
             case messages.Stop():
                 return await self._stop_for_cold_start()
+            case messages.RaiseTerm():
+                await local.raise_term(request.start_token, request.term)
+                self._cold_start_time = time.monotonic()
             case messages.Start():
-                await local.start(request.start_token, minimum_term=request.minimum_term)
+                await local.start(request.start_token)
                 self._cold_start_time = time.monotonic()
             case messages.Admit():
                 async with self._admission_lock:
@@ -83,7 +86,7 @@ class Supervisor:
                 if local.client is None or not local.client.leader_id:
                     raise LogUnavailableError("it knows no leader")
                 return messages.Fingerprint(await store.read_fingerprint(local.client, request.name))
-        return messages.Done()
+        return Done()
 
     async def transfer_leadership(self) -> None:
         client = self._get_leader_client()
@@ -162,7 +165,7 @@ class Supervisor:
             return NO_LEADER_REASON
         if client.is_learner:
             if leader_name:
-                await self._peers.send(leader_name, messages.Promote(client.member_id), messages.Done)
+                await self._peers.send(leader_name, messages.Promote(client.member_id), Done)
                 await client.refresh_status()
             return "catching up as a learner"
         if not self._local.is_verified:
@@ -181,6 +184,7 @@ class Supervisor:
             logger.warning("%s: joining as a new member, with an empty log", report.name)
             await self._local.start(report.start_token, joined_peer_urls=reply.peer_urls)
         elif isinstance(reply, messages.Resume):
+            await self._local.raise_term(report.start_token, reply.term)
             await self._local.start(report.start_token)
 
     async def _coordinate_cold_start(self, names: tuple[str, ...]) -> None:
@@ -197,9 +201,9 @@ class Supervisor:
         if isinstance(plan, start_rules.Wait):
             raise LogUnavailableError(plan.reason)
         logger.info("%s: no quorum is running; starting %s", self._local.configuration.name, ", ".join(plan.names))
-        await asyncio.gather(
-            *(self._send(name, messages.Start(tokens[name], plan.minimum_term), messages.Done) for name in plan.names)
-        )
+        for term in plan.raised_terms:
+            await asyncio.gather(*(self._send(name, messages.RaiseTerm(tokens[name], term), Done) for name in names))
+        await asyncio.gather(*(self._send(name, messages.Start(tokens[name]), Done) for name in plan.names))
         self._cold_start_time = time.monotonic()
 
     async def _send(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:

@@ -1,0 +1,70 @@
+"""Model-checks start_rules.pml with Spin. The rules must hold, and each weaker variant must violate an assertion."""
+
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+MODEL_PATH = Path(__file__).with_name("start_rules.pml")
+
+
+class Case(NamedTuple):
+    replica_count: int
+    max_term: int
+    weakening: str | None = None
+
+
+CASES = [
+    Case(5, 2),
+    Case(3, 4),
+    *(
+        Case(replica_count, 2, weakening)
+        for replica_count in (3, 5)
+        for weakening in ("UNGATED", "NO_BARRIER", "MAJORITY_OF_REPORTS", "START_ALL")
+    ),
+    *(
+        Case(5, 2, weakening)
+        for weakening in ("ADMISSION_KEEPS_TERM", "ONLY_BEST_LOG", "NO_TERM_SKIP", "SKIP_ONLY_REPORTED_TERMS")
+    ),
+]
+
+
+def run_verifier(case: Case) -> str:
+    macros = [f"-DREPLICA_COUNT={case.replica_count}", f"-DMAX_TERM={case.max_term}"]
+    if case.weakening:
+        macros.append(f"-DWEAK_{case.weakening}")
+    with tempfile.TemporaryDirectory() as directory:
+        subprocess.run(["spin", *macros, "-a", shutil.copy(MODEL_PATH, directory)], cwd=directory, check=True)
+        subprocess.run(["gcc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"], cwd=directory, check=True)
+        return subprocess.run(["./pan", "-m100000", "-w26"], cwd=directory, capture_output=True, text=True).stdout
+
+
+def check_case(case: Case) -> bool:
+    start_time = time.monotonic()
+    output = run_verifier(case)
+    if "assertion violated" in output:
+        result = "violated"
+    elif "errors: 0" in output and not re.search("too small|not completed|out of memory", output):
+        result = "holds"
+    else:
+        result = f"inconclusive\n{output}"
+    is_expected = result == ("violated" if case.weakening else "holds")
+    state_count = "".join(re.findall(r"(\S+) states, stored", output))
+    print(
+        f"{'ok  ' if is_expected else 'FAIL'} {case.replica_count} replicas, {case.max_term} terms, "
+        f"{case.weakening or 'all rules'}: {result} ({state_count} states, {time.monotonic() - start_time:.0f} s)",
+        flush=True,
+    )
+    return is_expected
+
+
+if __name__ == "__main__":
+    if not (shutil.which("spin") and shutil.which("gcc")):
+        sys.exit("the model check needs spin and gcc on PATH")
+    with ThreadPoolExecutor(max_workers=4) as executor:
+        sys.exit(not all(list(executor.map(check_case, CASES))))
