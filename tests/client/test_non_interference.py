@@ -47,7 +47,7 @@ secret_cycles = st.lists(secrets, min_size=1, max_size=7)
 rounds = st.builds(
     Round,
     st.lists(st.sampled_from([None, None, None, *CUSTOMER_KEYS]), min_size=1, max_size=5),
-    st.sampled_from(["none", "none", "crash", "restart", "cut_link", "pause_offer"]),
+    st.sampled_from(["none", "none", "crash", "restart", "reboot", "cut_link", "pause_offer"]),
     st.sampled_from([0.2, 1.0, 10.0, 33.0]),
 )
 UNDISTURBED_ROUNDS = [Round([None, *CUSTOMER_KEYS], "none", duration_s) for duration_s in (45, 5, 5, 5, 40)]
@@ -86,6 +86,9 @@ def observe_history(directory, script, get_secret, client_class=StoreClient):
                 store.client.record_outcome(decision_id, redeemed)
         store.run_for(duration_s)
         if event == "crash":
+            store.restart_after_crash()
+        elif event == "reboot":  # With a wall clock that restarts in the past.
+            store.clock.monotonic_s, store.clock.wall_error_s = 0.0, store.clock.wall_error_s - 1e6
             store.restart_after_crash()
         elif event == "restart":
             store.client.close()

@@ -20,7 +20,7 @@ from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
 from fedbandit.replication.certificates import create_authority
-from tests.client.harness import TOKEN, Coordinator, FixedPlanner, ManualClock, create_config, wait_until
+from tests.client.harness import TOKEN, Coordinator, FakeLink, FixedPlanner, ManualClock, create_config, wait_until
 
 
 class QuietServer(socketserver.ThreadingTCPServer):
@@ -176,6 +176,17 @@ def test_store_fails_over_and_uploads_on_one_connection(start_server, frozen_url
     with StoreClient(config, tmp_path, planner=FixedPlanner()) as client:
         wait_until(lambda: client.select_offer() and client.get_status().acknowledged_sequence)
     assert client_ports[RESERVE_PATH] == client_ports[UPLOAD_PATH]
+
+
+def test_background_thread_survives_an_unexpected_error(coordinator, tmp_path):
+    def raise_error(*reply):
+        raise RuntimeError("planted")
+
+    link = FakeLink(coordinator, rewrite_reply=raise_error)
+    with StoreClient(create_config(), tmp_path, transport=link) as client:
+        wait_until(lambda: "planted" in (client.get_status().last_error or ""))
+        link.rewrite_reply = None
+        wait_until(lambda: client.get_status().view_version)
 
 
 def test_state_is_saved_while_a_request_waits(tmp_path):

@@ -109,10 +109,12 @@ class Engine:
     def run_step(self, on_wait: Callable[[], None]) -> float:
         """Do the work that is due, and return the campaign seconds until the next step."""
         now_s = self._timeline.get_elapsed_s()
-        if self._get_next_request_s() <= now_s:
-            self._exchange_request(now_s, on_wait)
-        self._advance_plan()
-        self.persist_if_due()
+        try:
+            if self._get_next_request_s() <= now_s:
+                self._exchange_request(now_s, on_wait)
+            self._advance_plan()
+        finally:  # An error that repeats in the work above must not stop outcomes from being saved.
+            self.persist_if_due()
         now_s = self._timeline.get_elapsed_s()
         request_delay_s = self._get_next_request_s() - now_s
         if self._clock.to_real_s(now_s + request_delay_s - self._last_reply_s) > KEEP_ALIVE_REAL_S:
