@@ -97,7 +97,7 @@ class Coordinator:
         demand = Demand(
             1.0, INCREMENT_COST, np.ones(count), np.full(count, 8.0), np.full(count, 4.5), np.full(count, 1e6)
         )
-        prior = create_default_prior(count + 1, self.clock.true_s)
+        prior = create_default_prior(np.ones(count + 1), self.clock.true_s)
         model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), 30.0))
         update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())
         self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))

@@ -28,7 +28,7 @@ def create_demand(inclusion=(1, 1, 0), run_length=30, trigger_count=20, deadline
 
 
 def create_model(download_interval_s=600.0, **options):
-    prior = create_default_prior(4, 0.0)
+    prior = create_default_prior(np.ones(4), 0.0)
     return SegmentModel(np.arange(3), prior, create_demand(**options), np.zeros(3), download_interval_s)
 
 

@@ -20,7 +20,7 @@ OFFER_IDS = ["a", "b", "c", "d"]
 def create_prior(mean_rate, time_s=0.0, **changes):
     ones = np.ones(len(mean_rate))
     prior = replace(
-        create_default_prior(len(mean_rate), time_s),
+        create_default_prior(ones, time_s),
         mean_rate=np.array(mean_rate),
         mean_variance=0.001 * ones,
         store_variance=0.02 * ones,
@@ -165,7 +165,7 @@ def test_any_view_clock_and_outcomes_leave_a_consistent_ranking(operations):
         if operation == "view":
             values = np.array(numbers)
             prior = replace(
-                create_default_prior(4, now_s),
+                create_default_prior(np.ones(4), now_s),
                 mean_rate=values[:4],
                 mean_variance=values[1:5],
                 store_variance=values[2:6],

@@ -21,7 +21,7 @@ def create_changing_prior(campaign, time_s):
     """A prior with factors and drift that changes every five minutes."""
     rng = np.random.default_rng(int(time_s // 300))
     return replace(
-        create_default_prior(campaign.offer_count, time_s),
+        create_default_prior(campaign.offer_value, time_s),
         mean_rate=rng.uniform(0.02, 0.08, campaign.offer_count),
         drift_variance_per_day=np.full(campaign.offer_count, 0.5),
         loadings=rng.normal(0, 0.1, (2, campaign.offer_count)),

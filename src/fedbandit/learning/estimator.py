@@ -80,6 +80,7 @@ def _build_priors(fit: Fit, pending_variance: FloatArray) -> list[Prior]:
             loadings=np.pad(factors.loadings, ((0, 0), (0, 1))),
             level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
             store_drift_variance_per_day=STORE_DRIFT_SHARE * components.drift_variance_per_day,
+            outlier_probability=fit.outlier_probability,
             pending_variance=np.append(segment_pending, 0),
         )
         for segment_log_rate, segment_variance, segment_pending in zip(

@@ -16,7 +16,8 @@ from fedbandit.learning.components import MIN_LOG_RATE, Components, update_compo
 from fedbandit.learning.factors import Factors, estimate_factors
 from fedbandit.learning.jumps import compute_jump_factors, compute_jump_odds
 from fedbandit.learning.observations import IndexArray, Observations, find_indexes, sum_by_index
-from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.learning.outliers import estimate_row_outlier_probability
+from fedbandit.learning.prior import DAY_S, DEFAULT_OUTLIER_PROBABILITY, FloatArray
 from fedbandit.learning.smoother import smooth_paths
 from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spread
 
@@ -76,6 +77,7 @@ class Fit:
     components: Components
     spread: Spread
     factors: Factors
+    outlier_probability: float = DEFAULT_OUTLIER_PROBABILITY
 
     def compute_log_rates(self) -> FloatArray:
         """Return the log mean rates at every (offer, segment, knot)."""
@@ -185,6 +187,7 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     moments = (rows, residual / np.sqrt(1 - leverage), sampling_variance, trust * (1 - 2 * leverage))
     spread = estimate_spread(*moments, fit.spread)
     fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread))
+    fit = replace(fit, outlier_probability=estimate_row_outlier_probability(rows, rate, between_variance))
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)

@@ -142,6 +142,7 @@ class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
     time_s: Seconds
     level_variance: _Variance
     store_drift_variance_per_day: _Variance
+    outlier_probability: Annotated[float, Meta(ge=0, le=1)]
     download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
     start_probability: Annotated[float, Meta(ge=0, le=1)]
     increment_cost: Cost
@@ -178,6 +179,7 @@ def encode_model(model: SegmentModel) -> bytes:
             time_s=float(prior.time_s),
             level_variance=float(prior.level_variance),
             store_drift_variance_per_day=float(prior.store_drift_variance_per_day),
+            outlier_probability=float(prior.outlier_probability),
             download_interval_s=float(model.download_interval_s),
             start_probability=float(demand.start_probability),
             increment_cost=demand.increment_cost,
@@ -210,6 +212,7 @@ def decode_model(data: bytes) -> SegmentModel:
             loadings=(columns[_FIXED_COLUMN_COUNT:].astype(np.float64) - 128) * _LOADING_STEP,
             level_variance=encoded.level_variance,
             store_drift_variance_per_day=encoded.store_drift_variance_per_day,
+            outlier_probability=encoded.outlier_probability,
             pending_variance=_VARIANCE.decode_levels(mean_variance) * pending_share / _SHARE_LEVEL_COUNT,
         ),
         demand=Demand(

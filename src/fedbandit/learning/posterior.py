@@ -13,7 +13,9 @@ from fedbandit.learning.store_fit import MIN_DISPERSION, fit_log_rates
 
 REFRESH_GROWTH = 0.15
 MIN_REFRESH_DECISIONS = 8.0
-MAX_REFRESH_INTERVAL_S = 900.0
+BUSY_DECISIONS = 250.0
+BUSY_REFRESH_INTERVAL_S = 900.0
+MAX_REFRESH_INTERVAL_S = 7200.0
 CHECKOUT_RATE_MEMORY_S = 7 * DAY_S
 MAX_HORIZON_S = 28 * DAY_S
 PENDING_LIFETIME_S = 3600.0
@@ -27,8 +29,10 @@ def count_decisions_until_refresh(store: FloatArray) -> int:
 
 def is_refresh_due(store: FloatArray, now_s: float) -> bool:
     """Return whether enough decisions or time have passed since the last refresh."""
-    elapsed_s = now_s - store[layout.REFRESH_TIME_S]
-    return bool(count_decisions_until_refresh(store) <= 0 or elapsed_s >= MAX_REFRESH_INTERVAL_S)
+    interval_s = (
+        BUSY_REFRESH_INTERVAL_S if store[layout.NEW_DECISION_COUNT] >= BUSY_DECISIONS else MAX_REFRESH_INTERVAL_S
+    )
+    return bool(count_decisions_until_refresh(store) <= 0 or now_s - store[layout.REFRESH_TIME_S] >= interval_s)
 
 
 def get_checkouts_per_s(store: FloatArray) -> float:
@@ -52,7 +56,7 @@ def refresh_posterior(
 
     store_drift_per_s = prior[layout.PRIOR_STORE_DRIFT_PER_S] + get_excess_drift_per_s(store, prior, tuning)
     age_evidence(table, prior, store_drift_per_s, elapsed_s, now_s, tuning)
-    detect_sudden_change(table, tuning)
+    store[layout.ALARM_COUNT] += detect_sudden_change(table, tuning)
     measure_drift(table, store, elapsed_s)
     table[layout.REDEEMED] += table[layout.NEW_REDEEMED]
     table[layout.EXPOSURE] += table[layout.NEW_EXPOSURE]

@@ -24,6 +24,7 @@ DEFAULT_STORE_VARIANCE = 0.05
 DEFAULT_LEVEL_VARIANCE = 1.0
 DEFAULT_DRIFT_VARIANCE_PER_DAY = 1e-3
 DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY = 1e-4
+DEFAULT_VALUE_SLOPE_SD = 0.5
 DEFAULT_OUTLIER_PROBABILITY = 1e-5
 
 
@@ -40,7 +41,7 @@ class Prior:
         loadings: Shape (rank, offer count), rank <= MAX_RANK. Store factors are standard normal.
         level_variance: Variance of the store level, plus any error that is common to all of `mean_rate`.
         store_drift_variance_per_day: Random-walk variance of the store-offer effect.
-        outlier_probability: Probability that a store-offer effect comes from a much wider distribution.
+        outlier_probability: Probability that an offer does several times better in a store than predicted.
         pending_variance: The part of `mean_variance` that the chain is about to resolve, so that the store need not
             explore on account of it. None means 0.
     """
@@ -69,15 +70,17 @@ class Prior:
         )
 
 
-def create_default_prior(offer_count: int, time_s: float) -> Prior:
-    """Return the prior of a store without a view: offers are exchangeable and their common level is unknown."""
+def create_default_prior(offer_value: FloatArray, time_s: float) -> Prior:
+    """Return the prior of a store without a view: the offers' common level and its slope in log value are unknown."""
+    offer_count, log_value = len(offer_value), np.log(offer_value)
+    loadings = DEFAULT_VALUE_SLOPE_SD * (log_value - log_value.sum() / max(offer_count, 1))
     return Prior(
         time_s=time_s,
-        mean_rate=np.full(offer_count, DEFAULT_MEAN_RATE),
+        mean_rate=DEFAULT_MEAN_RATE * np.exp(0.5 * loadings**2),
         mean_variance=np.full(offer_count, DEFAULT_MEAN_VARIANCE),
         store_variance=np.full(offer_count, DEFAULT_STORE_VARIANCE),
         drift_variance_per_day=np.full(offer_count, DEFAULT_DRIFT_VARIANCE_PER_DAY),
-        loadings=np.zeros((0, offer_count)),
+        loadings=loadings[None],
         level_variance=DEFAULT_LEVEL_VARIANCE,
         store_drift_variance_per_day=DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY,
     )

@@ -9,7 +9,7 @@ from fedbandit.learning.prior import DAY_S, FloatArray
 VIEW_JUMP_SQUARED_Z = 9.0
 BLOCK_S = 0.5 * DAY_S
 REFERENCE_BLOCK_VARIANCE = 0.005
-MAX_BLOCK_VARIANCE = 0.2
+MAX_BLOCK_VARIANCE = 0.1
 BLOCK_RETENTION = 0.95
 PRIOR_BLOCK_WEIGHT = 1.0
 CUSUM_LOG_RATIO = 0.4
@@ -56,10 +56,10 @@ def age_evidence(
     table[layout.VIEW_VARIANCE] = view_variance
 
 
-def detect_sudden_change(table: FloatArray, tuning: Tuning) -> None:
-    """Run a two-sided CUSUM test on each offer's new outcomes. An alarm discounts all earlier evidence.
+def detect_sudden_change(table: FloatArray, tuning: Tuning) -> bool:
+    """Run a two-sided CUSUM test on each offer's new outcomes. Return whether there was an alarm.
 
-    The offer that raised it loses most. The others lose some, because offers seldom change alone.
+    An alarm discounts the offer's earlier evidence, and to a lesser degree the others': offers seldom change alone.
     """
     expected = table[layout.NEW_EXPOSURE] * table[layout.RATE]
     weight = 1.0 / (1.0 + expected * table[layout.LOG_VARIANCE])
@@ -70,13 +70,16 @@ def detect_sudden_change(table: FloatArray, tuning: Tuning) -> None:
     table[layout.RISE_CUSUM] = rise * is_quiet
     table[layout.FALL_CUSUM] = fall * is_quiet
     if is_quiet.all():
-        return
+        return False
     squared_change = np.log((table[layout.NEW_REDEEMED] + 3.0) / (expected + 3.0)) ** 2 * (1.0 - is_quiet)
     variance = np.maximum(tuning.shared_change_scale * min(squared_change.max(), 1.0), 0.2 * (1.0 - is_quiet))
     loss = 1.0 + table[layout.EXPOSURE] * table[layout.RATE] * variance
     table[layout.REDEEMED] /= loss
     table[layout.EXPOSURE] /= loss
     table[layout.CHAIN_DRIFT_SHARE] /= loss
+    for row in range(layout.BLOCK_REDEEMED, layout.LAST_BLOCK_EXPOSURE + 1):  # A large jump is no measure of drift.
+        table[row] *= squared_change < tuning.large_jump**2
+    return True
 
 
 def measure_drift(table: FloatArray, store: FloatArray, elapsed_s: float) -> None:

@@ -65,9 +65,9 @@ class StoreLearner:
     def __init__(self, now_s: float) -> None:
         self._store = layout.create_store_vector(now_s)
         self._table = layout.create_offer_table(0)
-        self._prior = layout.pack_prior(create_default_prior(0, now_s))
+        self._prior = layout.pack_prior(create_default_prior(np.zeros(0), now_s))
         self._values = self._start_s = self._end_s = self._learning_end_s = np.zeros(0)
-        self._next_change_s = math.inf
+        self._catalogue_span_s = (-math.inf, math.inf)  # The active offers stay the same within this span.
         self._new_decision_count = 0
         self._counters: dict[str, OfferCounters] = {}
         self._ranking = Ranking({}, [])
@@ -84,7 +84,8 @@ class StoreLearner:
 
         Exploration is planned up to `campaign_end_s`, unless that is before `now_s`.
         """
-        packed_prior = layout.pack_prior(prior or create_default_prior(len(offers), now_s))
+        values = np.array([offer.value for offer in offers], dtype=float)
+        packed_prior = layout.pack_prior(prior or create_default_prior(values, now_s))
         offer_ids = list(dict.fromkeys(offer.offer_id for offer in offers))
         if not len(offers) == len(offer_ids) == packed_prior.shape[1]:
             raise ValueError(
@@ -95,7 +96,7 @@ class StoreLearner:
         kept = {new: self._counters[each].column for new, each in enumerate(offer_ids) if each in self._counters}
         table[:, list(kept)] = self._table[:, list(kept.values())]
         self._table, self._prior = table, packed_prior
-        self._values = np.array([offer.value for offer in offers], dtype=float)
+        self._values = values
         self._start_s = np.array([offer.start_s for offer in offers], dtype=float)
         self._end_s = np.array([offer.end_s for offer in offers], dtype=float)
         planning_end_s = np.minimum(self._end_s, campaign_end_s if campaign_end_s > now_s else math.inf)
@@ -145,9 +146,8 @@ class StoreLearner:
     def advance(self, now_s: float) -> None:
         """Apply drift, the horizon and offer start and end times. Call it about once a second."""
         self._store[layout.NEW_DECISION_COUNT] = self._new_decision_count
-        is_same_catalogue = self._store[layout.REFRESH_TIME_S] <= now_s < self._next_change_s
-        has_offers = len(self._values) > 0  # After `load`, only `set_offers` makes this true.
-        if has_offers and (not is_same_catalogue or is_refresh_due(self._store, now_s)):
+        is_due = self._ranking.leader_id is not None and is_refresh_due(self._store, now_s)
+        if is_due or not self._catalogue_span_s[0] <= now_s < self._catalogue_span_s[1]:
             self._flush_counters()
             self._refresh(list(self._counters), now_s)
 
@@ -192,15 +192,20 @@ class StoreLearner:
         self._counters = dict(zip(offer_ids, all_counters, strict=True))
 
     def _refresh(self, offer_ids: list[str], now_s: float) -> None:
-        table = self._table
-        if offer_ids:
-            refresh_posterior(table, self._store, self._prior, self._learning_end_s, now_s, DEFAULT_TUNING)
-            self._new_decision_count = 0
         is_active = (self._start_s <= now_s) & (now_s < self._end_s)
+        indexes = np.full(len(offer_ids), INACTIVE)
+        if is_active.any():
+            table, prior = self._table.compress(is_active, axis=1), self._prior.compress(is_active, axis=1)
+            refresh_posterior(table, self._store, prior, self._learning_end_s[is_active], now_s, DEFAULT_TUNING)
+            self._table[:, is_active], self._new_decision_count = table, 0
+            indexes[is_active] = self._values[is_active] * compute_index(
+                table[layout.SUCCESSES],
+                table[layout.TRIALS],
+                table[layout.PENDING],
+                table[layout.HORIZON],
+                DEFAULT_TUNING,
+            )
         self._create_counters(offer_ids, self._values * is_active)
-        bounds = compute_index(
-            table[layout.SUCCESSES], table[layout.TRIALS], table[layout.PENDING], table[layout.HORIZON], DEFAULT_TUNING
-        )
-        self._ranking = Ranking(self._counters, np.where(is_active, self._values * bounds, INACTIVE).tolist())
+        self._ranking = Ranking(self._counters, indexes.tolist())
         changes_s = np.concatenate([self._start_s, self._end_s])
-        self._next_change_s = float(changes_s[changes_s > now_s].min(initial=math.inf))
+        self._catalogue_span_s = (now_s, float(changes_s[changes_s > now_s].min(initial=math.inf)))

@@ -40,7 +40,8 @@ OBSERVED_S = 3
 BLOCK_AGE_S = 4
 BLOCK_VARIATION_PER_S = 5  # With BLOCK_WEIGHT, a weighted mean of the drift variance between blocks.
 BLOCK_WEIGHT = 6
-STORE_ENTRY_COUNT = 7
+ALARM_COUNT = 7  # Sudden changes that the store has detected.
+STORE_ENTRY_COUNT = 8
 
 # Rows of a packed prior. The first loading is the store level's; the factors' follow.
 PRIOR_TIME_S = 0

@@ -91,3 +91,9 @@ def tie_rates_to_traffic(workload: Workload, random_source: Generator) -> Worklo
     log_size = np.log(workload.peak_decisions_per_s)
     slopes = random_source.normal(0, 0.35, workload.offer_count)
     return _replace_rates(workload, workload.redemption_rate * np.exp(np.outer(log_size - log_size.mean(), slopes)))
+
+
+def add_heavy_tails(workload: Workload, random_source: Generator) -> Workload:
+    """Store-offer effects follow Student's t distribution with 3 degrees of freedom."""
+    effects = 0.15 * random_source.standard_t(3, workload.redemption_rate.shape[1:])
+    return _replace_rates(workload, workload.redemption_rate * np.exp(np.minimum(effects, 10)))

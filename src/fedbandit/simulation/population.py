@@ -45,14 +45,15 @@ class StorePopulation:
             priors=np.zeros((1, layout.PRIOR_LOADINGS + 1 + MAX_RANK, offer_count)),
             prior_row_count=np.zeros(1, np.int64),
             prior_slot=np.zeros(store_count, np.int64),
-            needs_refresh=np.ones(store_count, bool),
+            has_new_prior=np.ones(store_count, bool),
+            has_new_offers=np.ones(store_count, bool),
             learning_end_s=campaign.offer_end_s - settings.outcome_delay_s,
             shown=np.zeros(shape, np.int64),
             redeemed=np.zeros(shape, np.int64),
         )
         self._active = np.zeros(offer_count, bool)
         self._delayed: deque[tuple[float, Outcomes]] = deque()
-        self.set_prior(np.arange(store_count), create_default_prior(offer_count, 0.0))
+        self.set_prior(np.arange(store_count), create_default_prior(campaign.offer_value, 0.0))
 
     def set_prior(self, stores: IntArray, prior: Prior) -> None:
         """Give `prior`, which covers all of the campaign's offers, to `stores`."""
@@ -67,7 +68,7 @@ class StorePopulation:
         self.state.priors[slot, : len(packed)] = packed
         self.state.prior_row_count[slot] = len(packed)
         self.state.prior_slot[stores] = slot
-        self.state.needs_refresh[stores] = True
+        self.state.has_new_prior[stores] = True
 
     def shift_evidence(self, log_shift: FloatArray, segment: IntArray) -> None:
         """Tell each store that its log rates have changed by `log_shift[segment[store]]`."""
@@ -96,12 +97,13 @@ class StorePopulation:
         state, customers, is_delayed = self.state, step.customers, self._is_delayed(step)
         if not np.array_equal(step.active, self._active):
             self._active = step.active
-            state.needs_refresh[:] = True
+            state.has_new_offers[:] = True
         arrays = StepArrays(
             start_s=step.start_s,
             end_s=step.end_s,
             is_delayed=is_delayed,
             batch_growth=self._batch_growth,
+            active_offers=np.flatnonzero(step.active),
             decision_count=step.decision_count,
             offer_value=self._campaign.offer_value,
             can_serve=customers.can_serve,

@@ -62,6 +62,7 @@ STRESS_SCENARIOS = {
     "faulty-stores": Scenario(7, 0.5, distort=distortions.add_faulty_stores),
     "long-outages": Scenario(14, 0.3, drift_sd=0.1, phase_count=14, distort=distortions.add_long_outages),
     "size-bias": Scenario(7, 0.5, distort=distortions.tie_rates_to_traffic),
+    "heavy-tails": Scenario(7, 0.5, store_offer_sd=0, distort=distortions.add_heavy_tails),
 }
 SCENARIOS = {
     **STANDARD_SCENARIOS,

@@ -31,7 +31,8 @@ class StoreArrays(NamedTuple):
     priors: FloatArray
     prior_row_count: IntArray
     prior_slot: IntArray
-    needs_refresh: NDArray[np.bool_]
+    has_new_prior: NDArray[np.bool_]
+    has_new_offers: NDArray[np.bool_]
     learning_end_s: FloatArray
     shown: IntArray
     redeemed: IntArray
@@ -44,6 +45,7 @@ class StepArrays(NamedTuple):
     end_s: float
     is_delayed: bool
     batch_growth: float
+    active_offers: IntArray
     decision_count: IntArray
     offer_value: FloatArray
     can_serve: NDArray[np.bool_]
@@ -71,16 +73,18 @@ def _serve_customers(
 ) -> None:
     """Serve `count` customers privately, in batches that each add at most `batch_growth` to a posterior's size."""
     table, value, can_serve = state.tables[store], step.offer_value, step.can_serve[customer_class]
-    indexes = np.empty(len(value))
-    for offer in range(len(value)):
-        indexes[offer] = (value[offer] * _compute_offer_index(table, offer, tuning) + 1.0) * can_serve[offer]
+    indexes = np.zeros(len(step.active_offers))
+    for position, offer in enumerate(step.active_offers):
+        if can_serve[offer]:
+            indexes[position] = value[offer] * _compute_offer_index(table, offer, tuning)
     while count > 0:
-        offer, best_index = 0, 0.0
-        for candidate in range(len(value)):
+        position, best_index = 0, 0.0
+        for candidate in range(len(indexes)):
             if indexes[candidate] > best_index:
-                offer, best_index = candidate, indexes[candidate]
+                position, best_index = candidate, indexes[candidate]
         if best_index == 0.0:
             return
+        offer = step.active_offers[position]
         size = table[layout.TRIALS, offer] + table[layout.NEW_EXPOSURE, offer] + table[layout.PENDING, offer]
         batch_size = min(count, max(1, int(step.batch_growth * size)))
         rate = step.rates[store, offer]
@@ -94,7 +98,41 @@ def _serve_customers(
         else:
             table[layout.NEW_EXPOSURE, offer] += batch_size
             table[layout.NEW_REDEEMED, offer] += redeemed
-        indexes[offer] = value[offer] * _compute_offer_index(table, offer, tuning) + 1.0
+        indexes[position] = value[offer] * _compute_offer_index(table, offer, tuning)
+
+
+@register_callee
+def _select_columns(array: FloatArray, columns: IntArray) -> FloatArray:
+    selected = np.empty((len(array), len(columns)))
+    for row in range(len(array)):
+        for position, column in enumerate(columns):
+            selected[row, position] = array[row, column]
+    return selected
+
+
+@register_callee
+def _refresh_store(state: StoreArrays, offers: IntArray, store: int, now_s: float, tuning: Tuning) -> None:
+    slot, table = state.prior_slot[store], state.tables[store]
+    prior = _select_columns(state.priors[slot, : state.prior_row_count[slot]], offers)
+    selected = _select_columns(table, offers)
+    refresh_posterior(selected, state.vectors[store], prior, state.learning_end_s[offers], now_s, tuning)
+    for row in range(len(table)):
+        for position, offer in enumerate(offers):
+            table[row, offer] = selected[row, position]
+    state.has_new_prior[store] = state.has_new_offers[store] = False
+
+
+@register_callee
+def _has_prior_changed(state: StoreArrays, step: StepArrays, store: int) -> bool:
+    """Return whether a new prior differs enough from the last one to be applied before the next regular refresh."""
+    table, prior = state.tables[store], state.priors[state.prior_slot[store]]
+    for offer in step.active_offers:
+        variance = prior[layout.PRIOR_MEAN_VARIANCE, offer]
+        change = (prior[layout.PRIOR_LOG_MEAN, offer] - table[layout.VIEW_LOG_MEAN, offer]) ** 2
+        change += 0.1 * abs(variance - table[layout.VIEW_VARIANCE, offer])
+        if change >= step.batch_growth * (variance + prior[layout.PRIOR_STORE_VARIANCE, offer]):
+            return True
+    return False
 
 
 @compile_kernel
@@ -120,14 +158,13 @@ def _compile_decision_loop(source_hash: str) -> Callable[[StoreArrays, StepArray
         class_count = len(step.can_serve)
         for store in range(first_store, end_store):
             total = step.decision_count[store]
-            vector, slot = state.vectors[store], state.prior_slot[store]
+            vector = state.vectors[store]
             served = 0
             while served < total:
                 now_s = step.start_s + (step.end_s - step.start_s) * served / total
-                if state.needs_refresh[store] or is_refresh_due(vector, now_s):
-                    prior = state.priors[slot, : state.prior_row_count[slot]]
-                    refresh_posterior(state.tables[store], vector, prior, state.learning_end_s, now_s, tuning)
-                    state.needs_refresh[store] = False
+                has_new_prior = state.has_new_prior[store] and _has_prior_changed(state, step, store)
+                if has_new_prior or state.has_new_offers[store] or is_refresh_due(vector, now_s):
+                    _refresh_store(state, step.active_offers, store, now_s, tuning)
                 count = min(total - served, posterior.count_decisions_until_refresh(vector))
                 rotation = int(vector[layout.DECISION_COUNT] + vector[layout.NEW_DECISION_COUNT])
                 for position in range(min(class_count, count)):

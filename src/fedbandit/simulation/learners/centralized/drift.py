@@ -3,9 +3,13 @@
 import numpy as np
 
 from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.simulation.engine import BoolArray
 
-JUMP_DEVIANCE = 20.0
-JUMP_WINDOW_REDEMPTIONS = 4.0
+JUMP_DEVIANCE = 16.0
+JUMP_WINDOW_REDEMPTIONS = (0.0, 1.5, 6.0, 24.0)
+LARGE_JUMP = 0.45
+VARIANCE_AFTER_LARGE_JUMP = 0.2
+PRECISE_JUMP_VARIANCE = 0.02
 INITIAL_DRIFT_VARIANCE_PER_DAY = 1e-4
 INITIAL_WEIGHT_DAYS = 0.5
 MEMORY_S = 14 * DAY_S
@@ -15,40 +19,48 @@ PRECISE_VARIANCE = 1e-3
 class DriftFilter:
     """Independent Kalman filters on log rates, with a jump test and one learned random-walk variance."""
 
-    def __init__(self, shape: tuple[int, ...]) -> None:
+    def __init__(self, shape: tuple[int, int]) -> None:
         self.variance = np.zeros(shape)
-        self._window_score, self._window_information = np.zeros(shape), np.zeros(shape)
+        self._window_size = np.array(JUMP_WINDOW_REDEMPTIONS)[:, None, None]
+        self._window_score, self._window_information = np.zeros((2, len(JUMP_WINDOW_REDEMPTIONS), *shape))
         self._variation = self._observed_days = 0.0
 
     @property
     def drift_variance_per_day(self) -> float:
         total = max(self._variation, 0.0) + INITIAL_WEIGHT_DAYS * INITIAL_DRIFT_VARIANCE_PER_DAY
-        return total / (self._observed_days + INITIAL_WEIGHT_DAYS)
+        return float(total / (self._observed_days + INITIAL_WEIGHT_DAYS))
 
     def estimate_shift(self, score: FloatArray, information: FloatArray, elapsed_s: float) -> FloatArray:
         """Return the change of each log rate, given its likelihood's `score` and `information` at no change."""
-        retention = np.minimum(
-            np.maximum(JUMP_WINDOW_REDEMPTIONS - information, 0) / (self._window_information + 1e-9), 1
-        )
-        self._window_score = retention * self._window_score + score
-        self._window_information = retention * self._window_information + information
-        previous = self.variance
-        predicted = previous + self.drift_variance_per_day * elapsed_s / DAY_S
-
-        ratio = np.maximum(1 + self._window_score / (self._window_information + 1e-9), 0.05)
-        deviance = 2 * self._window_information * (ratio * np.log(ratio) - ratio + 1)
-        is_jump = deviance > JUMP_DEVIANCE * (1 + predicted * self._window_information)
-        self.variance = np.where(
-            is_jump, 1 / (self._window_information * ratio + 1), predicted / (1 + predicted * information)
-        )
-        shift: FloatArray = np.log(np.where(is_jump, ratio, np.maximum(1 + self.variance * score, 0.05)))
-        self._window_score = np.where(is_jump, 0.0, self._window_score - self._window_information * shift)
+        step_variance = self.drift_variance_per_day * elapsed_s / DAY_S
+        predicted = self.variance + step_variance
+        is_jump, jump_ratio, jump_variance = self._test_windows(score, information, predicted)
+        self.variance = np.where(is_jump, jump_variance, predicted / (1 + predicted * information))
+        shift: FloatArray = np.log(np.where(is_jump, jump_ratio, np.maximum(1 + self.variance * score, 0.05)))
+        self._window_score = ~is_jump * (self._window_score - self._window_information * np.expm1(shift))
+        self._window_information *= ~is_jump * np.exp(shift)
 
         # Cells that are tracked precisely show their quadratic variation, which estimates the random walk's variance.
-        weight = (information > 0) / (1 + 1 / (PRECISE_VARIANCE * information + 1e-9))
+        is_large_jump = is_jump & (np.abs(shift) > LARGE_JUMP)
+        weight = ~is_large_jump * information / (information + 1 / PRECISE_VARIANCE)
+        variation = shift**2 + ~is_jump * (self.variance - predicted + step_variance)
         memory = np.exp(-elapsed_s / MEMORY_S)
-        expected = self.drift_variance_per_day * elapsed_s / DAY_S
-        variation = np.minimum(shift**2, 0.25) + np.where(is_jump, 0.0, self.variance - predicted + expected)
-        self._variation = memory * self._variation + float((weight * variation).sum())
-        self._observed_days = memory * self._observed_days + float(weight.sum()) * elapsed_s / DAY_S
+        self._variation = memory * self._variation + (weight * variation).sum()
+        self._observed_days = memory * self._observed_days + weight.sum() * elapsed_s / DAY_S
+        # Offers seldom change alone. A higher variance makes the chain probe the others in the same row.
+        has_large_jump = (is_large_jump & (predicted < PRECISE_JUMP_VARIANCE)).any(axis=1, keepdims=True)
+        self.variance = np.maximum(self.variance, VARIANCE_AFTER_LARGE_JUMP * (has_large_jump & ~is_jump))
         return shift
+
+    def _test_windows(
+        self, score: FloatArray, information: FloatArray, predicted_variance: FloatArray
+    ) -> tuple[BoolArray, FloatArray, FloatArray]:
+        """Return whether the most significant recent window shows a jump, its rate ratio and that ratio's variance."""
+        retention = np.minimum(np.maximum(self._window_size - information, 0) / (self._window_information + 1e-9), 1)
+        self._window_score = retention * self._window_score + score
+        self._window_information = expected = retention * self._window_information + information
+        ratio = np.maximum(1 + self._window_score / (expected + 1e-9), 0.05)
+        deviance = 2 * expected * (ratio * np.log(ratio) - ratio + 1) / (1 + predicted_variance * expected)
+        window = deviance.argmax(axis=0)
+        ratio, expected = window.choose(ratio), window.choose(expected)
+        return deviance.max(axis=0) > JUMP_DEVIANCE, np.minimum(ratio, 10), 1 / (expected * ratio + 1)

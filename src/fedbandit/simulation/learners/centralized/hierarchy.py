@@ -9,7 +9,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.prior import DEFAULT_MEAN_RATE, MAX_RANK, FloatArray
+from fedbandit.learning.outliers import (
+    NODE_WEIGHTS,
+    NODES,
+    OUTLIER_LOG_RATIO,
+    OUTLIER_LOG_VARIANCE,
+    estimate_outlier_probability,
+)
+from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_OUTLIER_PROBABILITY, MAX_RANK, FloatArray
 
 Columns = NDArray[np.intp]
 
@@ -23,6 +30,8 @@ OFFER_SPREAD_PRECISION = 20.0
 MIN_LOADING_PRECISION = 20.0
 MAX_LOADING_PRECISION = 1000.0
 RELEVANCE_PENALTY = 2.0
+MAX_OUTLIER_STORE_COUNT = 3000
+MIN_OUTLIER_TEST_VARIANCE = 0.02
 LOADING_STEP = 0.7
 LOADING_PERTURBATION = 0.003
 
@@ -30,12 +39,17 @@ LOADING_PERTURBATION = 0.003
 class Evidence(NamedTuple):
     """Shape (stores, offers): a Gaussian approximation of each likelihood, on the scale of the log rate.
 
-    `outlier_variance` is what the store has added to its prior variance because the prior does not fit it.
+    The variances are what the store has added to its prior's because one offer, or all of them, contradict it.
+    `had_alarm` marks the stores that have discounted their evidence after a sudden change.
     """
 
+    redeemed: FloatArray
+    exposure: FloatArray
     information: FloatArray
     weighted_log_rate: FloatArray
     outlier_variance: FloatArray
+    misfit_variance: FloatArray
+    had_alarm: NDArray[np.bool_]
 
 
 class _Residuals(NamedTuple):
@@ -62,6 +76,7 @@ class Hierarchy:
         self.loadings = np.zeros((1 + MAX_RANK, shape[1]))
         self.loadings[0] = INITIAL_LEVEL_VARIANCE**0.5
         self._loading_precision = np.full(MAX_RANK, MAX_LOADING_PRECISION)
+        self.outlier_probability = DEFAULT_OUTLIER_PROBABILITY
         self._offer_variance = INITIAL_OFFER_VARIANCE
         self._segment_variance = INITIAL_SEGMENT_VARIANCE
         self._common_store_variance = INITIAL_STORE_VARIANCE
@@ -71,7 +86,8 @@ class Hierarchy:
         residuals = self._compute_residuals(evidence, offers)
         self._fit_means(residuals, offers)
         residuals = self._compute_residuals(evidence, offers)
-        self._fit_store_variance(residuals, offers)
+        self._fit_outlier_probability(evidence, residuals, offers)
+        self._fit_store_variance(residuals, ~evidence.had_alarm, offers)
         self._fit_loadings(residuals, offers)
 
     def _compute_residuals(self, evidence: Evidence, offers: Columns) -> _Residuals:
@@ -80,7 +96,8 @@ class Hierarchy:
         log_mean = np.empty_like(evidence.information)
         for segment, stores in enumerate(self._members):
             log_mean[stores] = self.log_mean[segment, offers]
-        weight = 1 / (1 + evidence.information * (self.store_variance[offers] + evidence.outlier_variance))
+        variance = self.store_variance[offers] + evidence.outlier_variance + evidence.misfit_variance
+        weight = 1 / (1 + evidence.information * variance)
         precision = evidence.information * weight
         score = (evidence.weighted_log_rate - evidence.information * log_mean) * weight
         products = (loadings[:, None] * loadings).reshape(rank * rank, -1)
@@ -131,10 +148,37 @@ class Hierarchy:
             self._offer_variance**2 * pull @ pull, self._offer_variance * offer_degrees, INITIAL_OFFER_VARIANCE
         )
 
-    def _fit_store_variance(self, residuals: _Residuals, offers: Columns) -> None:
+    def _fit_outlier_probability(self, evidence: Evidence, residuals: _Residuals, offers: Columns) -> None:
+        """Compare each cell's Poisson likelihood under the rate that the store's other offers predict, and a higher one."""
+        cells = np.nonzero(evidence.exposure[:MAX_OUTLIER_STORE_COUNT] >= 1)
+        information, curvature = evidence.information[cells], np.maximum(residuals.curvature[cells], 1e-9)
+        mean = evidence.weighted_log_rate[cells] / information - residuals.score[cells] / curvature
+        variance = (
+            np.maximum(1 / curvature - 1 / information - evidence.outlier_variance[cells], 0)
+            + MIN_OUTLIER_TEST_VARIANCE
+        )
+        variance += self.mean_variance.max(axis=0)[offers[cells[1]]]
+        # Fewer counts widen the likelihood, so that it does not fall between two quadrature nodes.
+        scale = 1 / (1 + evidence.redeemed[cells] * variance)
+        redeemed, exposure = scale * evidence.redeemed[cells], scale * evidence.exposure[cells]
+
+        def compute_likelihood(log_mean: FloatArray, log_variance: FloatArray) -> FloatArray:
+            expected = exposure * np.exp(np.minimum(log_mean + np.sqrt(log_variance) * NODES[:, None], 0))
+            log_ratio = redeemed * np.log(expected / (redeemed + 1e-9) + 1e-99) + redeemed - expected
+            likelihood: FloatArray = NODE_WEIGHTS @ np.exp(log_ratio) + 1e-12
+            return likelihood
+
+        outlier_likelihood = compute_likelihood(mean + OUTLIER_LOG_RATIO, variance + OUTLIER_LOG_VARIANCE)
+        self.outlier_probability = estimate_outlier_probability(
+            cells[1], outlier_likelihood / compute_likelihood(mean, variance)
+        )
+
+    def _fit_store_variance(self, residuals: _Residuals, is_used: NDArray[np.bool_], offers: Columns) -> None:
         """Fisher scoring for each offer's variance, shrunk to the offers' common variance."""
-        information = 0.5 * (residuals.curvature**2).sum(axis=0)
-        weighted = information * self.store_variance[offers] + 0.5 * (residuals.score**2 - residuals.curvature).sum(0)
+        information = 0.5 * is_used @ residuals.curvature**2
+        weighted = information * self.store_variance[offers] + 0.5 * is_used @ (
+            residuals.score**2 - residuals.curvature
+        )
         common = self._common_store_variance
         spread_precision = OFFER_SPREAD_PRECISION / common**2
         weight = spread_precision / (spread_precision + information)
@@ -142,6 +186,7 @@ class Hierarchy:
         target = (weight @ weighted + prior_precision * INITIAL_STORE_VARIANCE) / (
             weight @ information + prior_precision
         )
+        target = common + is_used.mean() * (target - common)
         common = max(float(np.clip(target, common / 1.5, common * 1.5)), MIN_COMPONENT_VARIANCE)
         self.store_variance[:] = self._common_store_variance = common
         own = (weighted + spread_precision * common) / (information + spread_precision)

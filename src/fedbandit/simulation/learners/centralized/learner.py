@@ -18,7 +18,7 @@ CONTENDER_REACH = 0.5
 TARGET_ERROR_SHARE = 0.5
 MIN_TARGET_VARIANCE = 0.01
 PROBE_INFORMATION_GROWTH = 0.5
-MODEL_ERROR_VARIANCE = 1e-3
+MODEL_ERROR_VARIANCE = 2e-4
 COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01
 SETTLING_S = 1800.0
 MONITORING_SCALE = 0.02
@@ -68,6 +68,7 @@ class CentralizedLearner(Learner):
         hierarchy = self._hierarchy
         return {
             "store_variance": float(np.median(hierarchy.store_variance)),
+            "outlier_probability": hierarchy.outlier_probability,
             "level_variance": float(hierarchy.loadings[0, 0] ** 2),
             "factor_variance": float((hierarchy.loadings[1:] ** 2).sum(axis=0).mean()),
             "store_drift_variance_per_day": self._store_drift_per_day,
@@ -115,6 +116,7 @@ class CentralizedLearner(Learner):
                 loadings=hierarchy.loadings[1:],
                 level_variance=level_variance,
                 store_drift_variance_per_day=self._store_drift_per_day,
+                outlier_probability=hierarchy.outlier_probability,
                 pending_variance=variance[segment] * is_probed[segment],
             )
             self._population.set_prior(stores, prior)
@@ -177,8 +179,17 @@ class CentralizedLearner(Learner):
         redeemed = get_row(layout.REDEEMED) + get_row(layout.NEW_REDEEMED)
         exposure = get_row(layout.EXPOSURE) + get_row(layout.NEW_EXPOSURE)
         likelihood = linearize_likelihood(redeemed, exposure, get_row(layout.LOG_RATE), get_row(layout.RATE))
-        outlier_variance = get_row(layout.OUTLIER_VARIANCE) + get_row(layout.MISFIT_VARIANCE)
-        self._hierarchy.refit(Evidence(*likelihood, outlier_variance), offers)
+        self._hierarchy.refit(
+            Evidence(
+                redeemed,
+                exposure,
+                *likelihood,
+                get_row(layout.OUTLIER_VARIANCE),
+                get_row(layout.MISFIT_VARIANCE),
+                self._population.state.vectors[:, layout.ALARM_COUNT] > 0,
+            ),
+            offers,
+        )
         self._pending_probes = np.array([tables[stores, layout.PENDING].sum(axis=0) for stores in self._members])
         self._store_drift_per_day = DAY_S * measure_store_drift(self._population.state.vectors)
 
