@@ -11,6 +11,7 @@ import dataclasses
 import functools
 import itertools
 import multiprocessing
+import sys
 import time
 
 import numpy as np
@@ -38,6 +39,7 @@ def run_variant(job):
     factory = functools.partial(OraclePriorLearner, workload) if name == "oracle-prior" else load_learner_factory(name)
     start_s = time.process_time()
     result = run_learner(workload, factory, settings)
+    print(f"# {workload_name} {seed} {variant} {result.regret.mean():.4g}", file=sys.stderr, flush=True)
     return {
         **summarize_regret(result.regret, result.best_value),
         **result.statistics,

@@ -210,7 +210,8 @@ def test_store_leaves_a_favourite_that_collapses():
     learner = create_learner([0.15, 0.08, 0.03])
     serve_customers(learner, [0.15, 0.08, 0.03], 0.0, 20_000)
     shown = serve_customers(learner, [0.03, 0.08, 0.03], 100_000.0, 1200)
-    assert shown[1] > 0.6 * shown.sum()
+    assert shown[0] < 0.25 * shown.sum()
+    assert shown.argmax() == 1
 
 
 @pytest.mark.parametrize(("drift_per_day", "mean_variance", "expected"), [(0.05, 0.001, "1"), (0.0, 0.2, "0")])

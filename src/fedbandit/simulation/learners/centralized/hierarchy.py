@@ -149,7 +149,7 @@ class Hierarchy:
         )
 
     def _fit_outlier_probability(self, evidence: Evidence, residuals: _Residuals, offers: Columns) -> None:
-        """Compare each cell's Poisson likelihood under the rate that the store's other offers predict, and a higher one."""
+        """Compare each cell's Poisson likelihood at the rate that the other offers predict and at a higher one."""
         cells = np.nonzero(evidence.exposure[:MAX_OUTLIER_STORE_COUNT] >= 1)
         information, curvature = evidence.information[cells], np.maximum(residuals.curvature[cells], 1e-9)
         mean = evidence.weighted_log_rate[cells] / information - residuals.score[cells] / curvature
