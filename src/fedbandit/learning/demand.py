@@ -25,10 +25,10 @@ from fedbandit.privacy.budget import compute_noise_variance
 INCREMENT_BUDGET_SHARE = 1.0
 MAX_INCREMENT_COST = 10**8
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
-ROUND_BUDGET_SHARE = 0.4
-PACE_EXPONENT = 2.5
+ROUND_BUDGET_SHARE = 0.3
+PACE_EXPONENT = 3.0
 
-SPEED = 1.5
+SPEED = 1.25
 MIN_WASTE_GAP = 0.01
 LOCAL_LEARNING_COUNT = 1500.0
 MAX_OVERSHOOT = 6.0
@@ -36,10 +36,10 @@ OVERSHOOT_STORE_COUNT = 800.0
 DEADLINE_PER_AGE = 0.35
 MAX_PLAN_TIME_SHARE = 0.1
 
-CALM_SHARE = 0.1
+CALM_SHARE = 0.2
 SETTLED_OFFER_COUNT = 7.0
 DENSE_STORE_COUNT = 2500.0
-PENDING_STORE_COUNT = 100.0
+PENDING_STORE_COUNT = 250.0
 
 COHORT_BUDGET_SHARE = 0.5
 COHORT_FILL = 1.0
@@ -147,7 +147,7 @@ def _size_plans(situation: Situation, need: Need, supply: Supply) -> _Plans:
     # One offer per plan answers soonest. Several cancel the store level and share one budget charge.
     urgency = _compute_shared_fraction(situation, need, mix, row_count, (mix * need.trigger_count).sum(axis=0))
     offer_count = np.maximum(
-        np.clip(CALM_SHARE / (urgency + 1e-12), 1, SETTLED_OFFER_COUNT),
+        np.clip(CALM_SHARE / (urgency + 1e-12), need.min_offer_count, SETTLED_OFFER_COUNT),
         np.maximum(
             row_count / supply.increment_count,
             np.sqrt(DENSE_STORE_COUNT / situation.store_count.sum()) / situation.pace,

@@ -12,23 +12,26 @@ from fedbandit.learning.prior import DAY_S, FloatArray
 from fedbandit.learning.situation import Situation
 
 MIN_GAP = 0.1
-PACE_PRICE_EXPONENT = 2.5
+PACE_PRICE_EXPONENT = 2.0
 KEEP_FACTOR = 1.4
 
-RUN_SCALE = 1.3
+RUN_SCALE = 1.2
 TRIGGER_STORE_COUNT = 800.0
 VALUE_SCALE = 0.6
 DRIFT_VALUE_SCALE = 1.0
 LOCAL_HORIZON = 15.0
 NEGLECT_EXPONENT = 0.7
-MAX_PRECISION_GROWTH = 6.0
+HORIZON_PER_AGE = 5.0
+FIRST_ROUND_DECISION_COUNT = 400_000.0
+MAX_PRECISION_GROWTH = 7.0
 
-MIN_RELEVANT_VARIANCE = 0.01
-SPREAD_ERROR_SCALE = 0.8
+MIN_RELEVANT_VARIANCE = 0.005
+SPREAD_ERROR_SCALE = 1.0
 SPREAD_ROW_SHARE = 0.3
+SPREAD_OFFER_COUNT = 4.0
 SPREAD_LOSS = 0.002
 CONTENDER_DENSITY = 0.1
-SETTLED_VARIANCE = 0.01
+SETTLED_VARIANCE = 0.02
 
 JUMP_LOSS = 0.05
 CHECK_SCALE = 2.6
@@ -57,6 +60,7 @@ class Need:
     Attributes:
         is_useful: Whether a row that is already being gathered is worth finishing.
         relative_loss: By segment, the regret per checkout that the rows remove, as a fraction of the best revenue.
+        min_offer_count: The fewest offers per plan with which the rows serve their purpose.
     """
 
     row_count: FloatArray
@@ -64,6 +68,7 @@ class Need:
     relative_loss: FloatArray
     run_length: FloatArray
     trigger_count: FloatArray
+    min_offer_count: float = 1.0
 
 
 def compute_mean_need(situation: Situation, supply: Supply) -> Need:
@@ -114,12 +119,14 @@ def add_spread_need(need: Need, situation: Situation, supply: Supply) -> Need:
     share = standing.density * situation.store_count
     is_contender = standing.density > CONTENDER_DENSITY * standing.density.max(axis=0)
     row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / share.sum()
+    spread_share = row_count / (need.row_count + row_count + 1e-12)
     return Need(
         row_count=need.row_count + row_count,
         is_useful=need.is_useful | is_contender & (KEEP_FACTOR * _get_spread_ratio(situation) > 1),
         relative_loss=need.relative_loss + SPREAD_LOSS * growth,
         run_length=need.run_length,
-        trigger_count=need.trigger_count,
+        trigger_count=need.trigger_count + spread_share * (need.run_length - need.trigger_count),
+        min_offer_count=1 + SPREAD_OFFER_COUNT * float(row_count.sum() / ((need.row_count + row_count).sum() + 1e-12)),
     )
 
 
@@ -147,6 +154,7 @@ def add_check_need(need: Need, situation: Situation, supply: Supply) -> Need:
         relative_loss=need.relative_loss + JUMP_LOSS * (np.minimum(odds, 1) * is_due).sum(),
         run_length=np.where(need.is_useful, need.run_length, length),
         trigger_count=np.where(need.is_useful, need.trigger_count, length),
+        min_offer_count=need.min_offer_count,
     )
 
 
@@ -166,7 +174,10 @@ def _compute_target_precisions(
     local_horizon = LOCAL_HORIZON / standing.contender_rate / variance
     # Stores explore an unlikely offer later or never, so an error in its mean lasts longer.
     local_horizon /= (np.sqrt(2 * np.pi * variance) * standing.density + 1e-12) ** NEGLECT_EXPONENT
-    horizon = 1 / (1 / local_horizon + 1 / (situation.checkouts_per_s * situation.remaining_s))
+    # Evidence that pays off only much later can wait until the spread is known and plans are dense.
+    age = situation.checkouts_per_s * situation.age_s + FIRST_ROUND_DECISION_COUNT / situation.store_count.sum()
+    remaining = np.minimum(situation.checkouts_per_s * situation.remaining_s, HORIZON_PER_AGE * age)
+    horizon = 1 / (1 / local_horizon + 1 / remaining)
     stake_per_checkout = VALUE_SCALE * situation.store_count * standing.best_revenue * standing.density / 2
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.

@@ -14,8 +14,8 @@ from fedbandit.learning.prior import DAY_S, FloatArray
 
 DEFAULT_HORIZON_S = 28 * DAY_S
 TAIL_WIDTH = 1.1
-TAIL_SHRINKAGE = 0.7
-OPTIMISM_SD = 0.6
+TAIL_SHRINKAGE = 0.55
+OPTIMISM_SD = 0.8
 
 
 @dataclass(frozen=True, slots=True)
