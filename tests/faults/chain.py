@@ -1,0 +1,99 @@
+"""The offers, stores and budgets of a fault run."""
+
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedbandit.admin.client import AdminClient
+from fedbandit.coordinator.changes import Enrolment, UpsertStores
+from fedbandit.coordinator.deployment import (
+    ADMIN_FILE_NAME,
+    STORES_DIRECTORY_NAME,
+    Deployment,
+    DeploymentOptions,
+    create_deployment,
+)
+from fedbandit.coordinator.enrolment import get_store_config_path
+from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.server.config import load_replica_config
+from fedbandit.server.deployment import find_replica_configs
+from tests.faults import events
+
+CLOCK_SCALE = 200.0
+UPLOAD_INTERVAL_S = 20.0
+"""In campaign time. Only the coordinator enforces it: the stores' own interval is 0."""
+SNAPSHOT_INTERVAL_BYTES = 300_000
+OFFER_COUNT = 12
+SEGMENT_COUNT = 3
+DELTA = 1e-6
+LARGE_BUDGET = PrivacyConfig(epsilon=1e4, delta=DELTA)
+SMALL_BUDGET = PrivacyConfig(epsilon=1.0, delta=DELTA)
+"""Pays for about 12 increments."""
+BUDGET_CYCLE_LENGTH = 11
+"""Of each 11 stores, one has the small budget in its own configuration, and one in the coordinator's ledger."""
+
+
+def create_catalogue(start_s: float) -> Catalogue:
+    offers = (Offer(f"offer-{index:02}", value=1 + index / 10, outcome_window_s=0) for index in range(OFFER_COUNT))
+    return Catalogue(tuple(offers), campaign_start_s=start_s)
+
+
+def create_stores(store_count: int) -> list[events.StoreEnrolled]:
+    return [
+        events.StoreEnrolled(
+            0,
+            f"store-{index:05}",
+            f"segment-{index % SEGMENT_COUNT}",
+            (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH == 4 else LARGE_BUDGET).epsilon,
+            (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH == 5 else LARGE_BUDGET).epsilon,
+            DELTA,
+        )
+        for index in range(store_count)
+    ]
+
+
+def has_small_budget(store: events.StoreEnrolled) -> bool:
+    return SMALL_BUDGET.epsilon in (store.store_epsilon, store.coordinator_epsilon)
+
+
+def create_chain(directory: Path, store_count: int, **cluster_options) -> Deployment:
+    """Create a deployment whose clock runs fast and whose log is compacted every few seconds."""
+    clock = Clock(CLOCK_SCALE, time.time())
+    options = DeploymentOptions(
+        catalogue=create_catalogue(clock.origin_s),
+        privacy=LARGE_BUDGET,
+        upload_interval_s=UPLOAD_INTERVAL_S,
+        clock=clock,
+        min_snapshot_interval_bytes=SNAPSHOT_INTERVAL_BYTES,
+        **cluster_options,
+    )
+    return create_deployment(directory, options, {s.store_id: s.segment for s in create_stores(store_count)})
+
+
+def load_clock(directory: Path) -> Clock:
+    return load_replica_config(find_replica_configs(directory)[0]).clock
+
+
+def load_store_configs(directory: Path, stores: Sequence[events.StoreEnrolled]) -> list[StoreConfig]:
+    return [
+        replace(
+            load_toml(get_store_config_path(directory / STORES_DIRECTORY_NAME, store.store_id), StoreConfig),
+            privacy=PrivacyConfig(store.store_epsilon, store.delta),
+            upload_interval_s=0.0,
+        )
+        for store in stores
+    ]
+
+
+def lower_coordinator_limits(directory: Path, stores: Sequence[events.StoreEnrolled]) -> None:
+    enrolments = tuple(
+        Enrolment(store.store_id, store.segment, None, convert_to_nanorho(store.coordinator_epsilon, store.delta))
+        for store in stores
+    )
+    AdminClient.open(directory / ADMIN_FILE_NAME).submit_change(UpsertStores(enrolments))

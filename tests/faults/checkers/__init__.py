@@ -1,0 +1,56 @@
+"""One named checker per promise. A checker yields a description of each violation in a history."""
+
+from dataclasses import dataclass
+
+from tests.faults.checkers import decisions, delivery, privacy, totals, views
+from tests.faults.history import History
+
+CHECKERS = {
+    "P1": (
+        totals.check_totals,
+        delivery.check_acknowledgements_agree,
+        delivery.check_sequence_is_granted_once,
+        delivery.check_retries_are_not_refused,
+        delivery.check_granted_increments_are_delivered,
+    ),
+    "P2": (
+        views.check_view_versions_never_decrease,
+        views.check_views_include_acknowledged_increments,
+        views.check_replies_are_current,
+        views.check_one_version_has_one_view,
+        views.check_coordinator_time,
+    ),
+    "P3": (
+        privacy.check_increment_is_noised_once,
+        privacy.check_contribution_is_released_once,
+        privacy.check_release_follows_grant,
+        privacy.check_budget_is_never_exceeded,
+        privacy.check_budget_is_charged_before_release,
+        privacy.check_budget_is_never_regained,
+        privacy.check_exhaustion_is_reported,
+        privacy.check_noise_is_fresh,
+        privacy.check_upload_interval,
+    ),
+    "P4": (decisions.check_decisions_never_wait, decisions.check_decisions_never_fail, decisions.check_view_age),
+    "Recovery": (delivery.check_recovery,),
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Violation:
+    promise: str
+    checker: str
+    guarantee: str
+    evidence: str
+
+    def __str__(self) -> str:
+        return f"{self.promise} violated ({self.checker}): {self.guarantee}\n    {self.evidence}"
+
+
+def find_violations(history: History) -> list[Violation]:
+    return [
+        Violation(promise, checker.__name__, checker.__doc__, evidence)
+        for promise, checkers in CHECKERS.items()
+        for checker in checkers
+        for evidence in checker(history)
+    ]

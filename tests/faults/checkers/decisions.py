@@ -1,0 +1,52 @@
+"""P4: decisions go on, whatever happens to the network, and report how stale their view is."""
+
+import bisect
+from collections.abc import Iterator
+
+from tests.faults.history import History
+
+MIN_STALL_S = 2.0
+"""The load makes a decision every few milliseconds, so a transport call of this real duration spans many."""
+AGE_TOLERANCE_S = 1.0
+"""In real seconds. The client may date an answer by the time at which it has stored it."""
+
+
+def check_decisions_never_wait(history: History) -> Iterator[str]:
+    """No request is sent from the deciding thread, and decisions continue while a request is stalled."""
+    for exchange in history.exchanges:
+        sent, returned = exchange.sent, exchange.returned
+        if sent.is_decision_thread:
+            yield f"{exchange} was sent by the thread that decides"
+        if returned and returned.time_s - sent.time_s > MIN_STALL_S and returned.decision_count == sent.decision_count:
+            yield f"no decision was made during the {returned.time_s - sent.time_s:.1f} s of {exchange}"
+
+
+def check_decisions_never_fail(history: History) -> Iterator[str]:
+    """Opening a store, selecting an offer and recording an outcome succeed during every fault."""
+    for process in history.processes:
+        for error in process.errors:
+            yield f"{process.header.store_id} raised at {error.time_s:.3f}: {error.error}"
+
+
+def check_view_age(history: History) -> Iterator[str]:
+    """A decision's view age is at least the time since the last answer, and its view version is one that was served."""
+    served_versions = {exchange.version for exchange in history.exchanges}
+    for processes in history.lineages.values():
+        answer_times_s = []
+        for process in processes:
+            store_id = process.header.store_id
+            if store_id in history.clock_fault_store_ids:
+                answer_times_s = []  # Across a restart, only the wall clock measures the age.
+            answer_times_s += [e.returned.time_s for e in process.exchanges if e.returned and e.returned.is_answered]
+            for decision in process.decisions:
+                if decision.view_version is None:
+                    continue
+                if decision.view_version not in served_versions:
+                    yield f"{store_id} decided from {decision.view_version}, which no replica served"
+                if answer_count := bisect.bisect(answer_times_s, decision.time_s):
+                    silence_s = decision.start_s - answer_times_s[answer_count - 1]
+                    if decision.view_age_s < (silence_s - AGE_TOLERANCE_S) * history.run.clock_scale:
+                        yield (
+                            f"{store_id} reported a view age of {decision.view_age_s:.1f} s at {decision.time_s:.3f}, "
+                            f"{silence_s * history.run.clock_scale:.1f} s after its last answer"
+                        )

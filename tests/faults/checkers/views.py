@@ -1,0 +1,100 @@
+"""P2: what a view means, and the order in which a client sees views."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from fedbandit.protocol.messages import UploadReply, ViewReply
+from fedbandit.protocol.view import Totals, ViewVersion, compute_tag
+from tests.faults.history import Exchange, History, group_by
+
+MAX_TIME_LEAD_S = 5.0
+"""In real seconds: the clock error between machines plus the delay of a tick."""
+
+
+@dataclass(frozen=True, slots=True)
+class CompleteView:
+    """A view with the sections filled in that the reply omitted."""
+
+    time_s: float
+    catalogue: bytes | None
+    estimates: bytes | None
+    recent: Totals
+
+
+def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
+    exchanges = history.get_exchanges(ViewReply | UploadReply)
+    views = [exchange.reply.view for exchange in exchanges]
+    sections = {section for view in views for section in (view.catalogue, view.estimates) if section is not None}
+    sections_by_tag = {compute_tag(section): section for section in sections}
+    for exchange, view in zip(exchanges, views, strict=True):
+        known = exchange.request.known
+        catalogue = sections_by_tag.get(known.catalogue_tag) if view.catalogue is None else view.catalogue
+        estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
+        yield exchange, CompleteView(view.time_s, catalogue, estimates, view.recent)
+
+
+def check_view_versions_never_decrease(history: History) -> Iterator[str]:
+    """The view version of a store's decisions never decreases, also across restarts of the process."""
+    for processes in history.lineages.values():
+        decisions = [decision for process in processes for decision in process.decisions]
+        for earlier, later in itertools.pairwise(decisions):
+            if (later.view_version or ()) < (earlier.view_version or ()):
+                yield (
+                    f"{processes[0].header.store_id} decided from {later.view_version} at {later.time_s:.3f}, "
+                    f"after {earlier.view_version}"
+                )
+
+
+def check_views_include_acknowledged_increments(history: History) -> Iterator[str]:
+    """A store never decides from, or is acknowledged with, a view that lacks one of its acknowledged increments."""
+    merged_versions: dict[tuple[str, int], ViewVersion] = {}
+    for exchange in history.get_exchanges(UploadReply):
+        acknowledgement = exchange.reply.acknowledgement
+        merged_versions.setdefault((exchange.store_id, acknowledgement.sequence), acknowledgement.merged_version)
+        if exchange.version < acknowledgement.merged_version:
+            yield f"{exchange} returned view {exchange.version} for a merge at {acknowledgement.merged_version}"
+    for process in history.processes:
+        for decision in process.decisions:
+            merged_version = merged_versions.get((process.header.store_id, decision.acknowledged_sequence), ())
+            if (decision.view_version or ()) < merged_version:
+                yield (
+                    f"{process.header.store_id} decided from {decision.view_version} at {decision.time_s:.3f}, but "
+                    f"its increment {decision.acknowledged_sequence} was acknowledged at {merged_version}"
+                )
+
+
+def check_replies_are_current(history: History) -> Iterator[str]:
+    """No replica answers with a version older than one that any store had received before the request was sent."""
+    answered = (exchange for exchange in history.exchanges if exchange.version is not None)
+    for exchanges in group_by(answered, lambda exchange: exchange.header.host).values():
+        by_reply_time = sorted(exchanges, key=lambda exchange: exchange.received_s)
+        newest = list(itertools.accumulate(by_reply_time, lambda *pair: max(pair, key=lambda e: e.version)))
+        received_count = 0
+        for exchange in exchanges:
+            while by_reply_time[received_count].received_s < exchange.sent.time_s:
+                received_count += 1
+            if received_count and exchange.version < (earlier := newest[received_count - 1]).version:
+                yield f"{exchange} returned {exchange.version}, after {earlier} had returned {earlier.version}"
+
+
+def check_one_version_has_one_view(history: History) -> Iterator[str]:
+    """A version and a segment determine the bytes of the view on every replica."""
+    first_seen = {}
+    for exchange, view in complete_views(history):
+        key = (history.stores[exchange.store_id].segment, exchange.version)
+        first_exchange, first_view = first_seen.setdefault(key, (exchange, view))
+        if view != first_view:
+            yield f"{exchange} and {first_exchange} returned different views for {exchange.version}"
+
+
+def check_coordinator_time(history: History) -> Iterator[str]:
+    """Within an epoch the logged time never decreases, and one wrong replica clock never moves it ahead."""
+    exchanges = sorted(history.get_exchanges(ViewReply | UploadReply), key=lambda exchange: exchange.version)
+    for exchange in exchanges:
+        if exchange.reply.view.time_s > history.to_campaign_time_s(exchange.received_s + MAX_TIME_LEAD_S):
+            lead_s = exchange.reply.view.time_s - history.to_campaign_time_s(exchange.received_s)
+            yield f"{exchange} returned a time that is {lead_s:.0f} s ahead"
+    for earlier, later in itertools.pairwise(exchanges):
+        if earlier.version.epoch == later.version.epoch and later.reply.view.time_s < earlier.reply.view.time_s:
+            yield f"the time decreased between {earlier.version} and {later.version}"

@@ -1,0 +1,176 @@
+"""The history format: one append-only file of length-prefixed MessagePack events per process.
+
+Invariant: a request is written before it is sent, and a reply before the client sees it. Writes are unbuffered, so
+SIGKILL loses no event. A request without a reply may or may not have taken effect. Times are the recording machine's
+real Unix times.
+"""
+
+import os
+import socket
+import struct
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedbandit.protocol.view import ViewVersion
+
+FILE_SUFFIX = ".history"
+_LENGTH = struct.Struct("<I")
+
+
+class _Event(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
+    time_s: float
+
+
+class FileHeader(_Event):
+    format_version: Literal[1]
+    host: str
+    store_id: str
+    """Empty in the harness's own file."""
+    lineage: str
+    """Names one state directory for as long as it is not wiped or replaced. Empty unless a StoreClient writes."""
+
+
+class RequestSent(_Event):
+    exchange_id: int
+    replica_url: str
+    path: str
+    body: bytes
+    decision_count: int
+    charged_cost: int | None
+    """The lifetime cost that the store reported at this moment. None for a request that the link or a probe made."""
+    is_decision_thread: bool
+
+
+class ReplyReceived(_Event):
+    exchange_id: int
+    status: int
+    body: bytes
+
+
+class CallReturned(_Event):
+    """The end of the client's transport call, after all link faults."""
+
+    exchange_id: int
+    decision_count: int
+    is_answered: bool
+
+
+class DecisionMade(_Event):
+    """Recorded when the view version changes, and periodically. The status was read before the decision."""
+
+    start_s: float
+    view_version: ViewVersion | None
+    view_age_s: float | None
+    acknowledged_sequence: int
+    is_budget_exhausted: bool
+    has_finished_uploading: bool
+    """Less than the smallest cost is left of the budget, and no increment is pending."""
+
+
+class CallRaised(_Event):
+    """A public StoreClient method raised."""
+
+    error: str
+
+
+class RunStarted(_Event):
+    clock_scale: float
+    clock_origin_s: float
+    upload_interval_s: float
+
+
+class StoreEnrolled(_Event):
+    store_id: str
+    segment: str
+    store_epsilon: float
+    coordinator_epsilon: float
+    delta: float
+
+
+class StateCopied(_Event):
+    """A state directory of this store was wiped, restored from a backup or cloned."""
+
+    store_id: str
+
+
+class StoreClockJumped(_Event):
+    store_id: str
+
+
+class BackupRestored(_Event):
+    backup_version: ViewVersion
+    epoch: int
+    """The epoch that starts from the backup."""
+
+
+class FaultsHealed(_Event):
+    """One round of simultaneous faults, which lasted from `start_s` until `time_s`."""
+
+    start_s: float
+    fault_names: tuple[str, ...]
+    descriptions: tuple[str, ...]
+    recovered_s: float | None
+    """When every replica had answered again and a store had been acknowledged. None after a timeout."""
+    detail: str = ""
+
+
+class StormStarted(_Event):
+    pending_store_count: int
+
+
+class RunSettled(_Event):
+    """The stores that made no progress after the last fault was healed."""
+
+    stuck_store_ids: tuple[str, ...]
+
+
+Event = (
+    FileHeader
+    | RequestSent
+    | ReplyReceived
+    | CallReturned
+    | DecisionMade
+    | CallRaised
+    | RunStarted
+    | StoreEnrolled
+    | StateCopied
+    | StoreClockJumped
+    | BackupRestored
+    | FaultsHealed
+    | StormStarted
+    | RunSettled
+)
+
+_decode_event = msgspec.msgpack.Decoder(Event).decode
+
+
+class EventWriter:
+    """Thread-safe: each event is one `write` to a file in append mode."""
+
+    def __init__(self, directory: Path, time_s: float, store_id: str = "", lineage: str = "") -> None:
+        descriptor, path = tempfile.mkstemp(FILE_SUFFIX, f"{store_id or 'harness'}-", directory)
+        os.close(descriptor)
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+        self.write(FileHeader(time_s, 1, socket.gethostname(), store_id, lineage))
+
+    def write(self, event: Event) -> None:
+        data = msgspec.msgpack.encode(event)
+        os.write(self._descriptor, _LENGTH.pack(len(data)) + data)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def read_events(path: Path) -> Iterator[Event]:
+    """Yield the complete events of a file. SIGKILL can truncate the last one."""
+    data = memoryview(path.read_bytes())
+    offset = 0
+    while offset + _LENGTH.size <= len(data):
+        start = offset + _LENGTH.size
+        offset = start + _LENGTH.unpack_from(data, offset)[0]
+        if offset <= len(data):
+            yield _decode_event(data[start:offset])

@@ -1,0 +1,57 @@
+"""A fault is a context manager: entering it injects the fault and returns a description, and leaving it heals it."""
+
+import contextlib
+import enum
+import random
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from tests.faults.cluster import Cluster
+from tests.faults.events import EventWriter, StoreEnrolled
+from tests.faults.fleet import Fleet
+from tests.faults.probes import Probes
+from tests.faults.waiting import wait_until
+
+
+class Requirement(enum.Enum):
+    REPLICAS = "control of the replica processes"
+    PEERS = "at least 3 replicas"
+    NAMESPACES = "user namespaces or root, with unshare and ip"
+    STRACE = "strace"
+
+
+@dataclass(frozen=True)
+class System:
+    """What faults act on. `cluster` is None if the replicas run on other machines."""
+
+    cluster: Cluster | None
+    fleet: Fleet
+    probes: Probes
+    writer: EventWriter
+    enrolments: Sequence[StoreEnrolled]
+    deployment_directory: Path
+
+    def wait_for_acknowledgement(self, timeout_s: float) -> bool:
+        counts = self.fleet.controls["acknowledged_count"]
+        initial_count = counts.sum()
+        return wait_until(lambda: counts.sum() > initial_count, timeout_s)
+
+
+@dataclass(frozen=True)
+class Fault:
+    name: str
+    inject: Callable[[System, random.Random], contextlib.AbstractContextManager[str]]
+    requirements: frozenset[Requirement]
+    exclusion_group: str | None
+    """At most one fault of a group is active at a time. The promises cover one lost disk and one wrong clock."""
+
+
+def define_fault(registry: list[Fault], *requirements: Requirement, exclusion_group: str | None = None):
+    def register(generator):
+        registry.append(
+            Fault(generator.__name__, contextlib.contextmanager(generator), frozenset(requirements), exclusion_group)
+        )
+        return generator
+
+    return register

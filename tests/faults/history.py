@@ -1,0 +1,179 @@
+"""A recorded history, decoded and indexed for the checkers. It uses only the wire format of the product."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.increment import Increment, compute_digest
+from fedbandit.protocol.messages import (
+    RESERVE_PATH,
+    UPLOAD_PATH,
+    VIEW_PATH,
+    Grant,
+    ReserveRequest,
+    UploadReply,
+    UploadRequest,
+    ViewReply,
+    ViewRequest,
+)
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.view import ViewVersion
+from tests.faults import events
+
+MESSAGE_TYPES = {
+    VIEW_PATH: (ViewRequest, ViewReply),
+    RESERVE_PATH: (ReserveRequest, Grant),
+    UPLOAD_PATH: (UploadRequest, UploadReply),
+}
+
+
+@dataclass(slots=True)
+class Exchange:
+    header: events.FileHeader
+    sent: events.RequestSent
+    request: ViewRequest | ReserveRequest | UploadRequest
+    reply: ViewReply | Grant | UploadReply | Refusal | None = None
+    received_s: float = float("inf")
+    returned: events.CallReturned | None = None
+
+    @property
+    def store_id(self) -> str:
+        return self.request.store_id
+
+    @property
+    def version(self) -> ViewVersion | None:
+        """The version of the state that produced the reply, if the reply names it."""
+        if isinstance(self.reply, ViewReply | UploadReply):
+            return self.reply.view.version
+        return self.reply and self.reply.version
+
+    @property
+    def refusal_code(self) -> RefusalCode | None:
+        return self.reply.code if isinstance(self.reply, Refusal) else None
+
+    def __str__(self) -> str:
+        return f"{self.sent.path} of {self.store_id} to {self.sent.replica_url} at {self.sent.time_s:.3f}"
+
+
+@dataclass(slots=True)
+class Release:
+    """Sealed bytes that left a store, with every upload of them in the order of sending."""
+
+    digest: bytes
+    increment: Increment
+    uploads: list[Exchange] = field(default_factory=list)
+
+    @property
+    def acknowledged_uploads(self) -> list[Exchange]:
+        return [upload for upload in self.uploads if isinstance(upload.reply, UploadReply)]
+
+    def __str__(self) -> str:
+        return f"increment {self.increment.sequence} of {self.increment.store_id} ({self.digest[:4].hex()})"
+
+
+@dataclass(slots=True)
+class ProcessRecord:
+    header: events.FileHeader
+    exchanges: list[Exchange] = field(default_factory=list)
+    decisions: list[events.DecisionMade] = field(default_factory=list)
+    errors: list[events.CallRaised] = field(default_factory=list)
+
+
+class History:
+    def __init__(self, files: Iterable[Iterable[events.Event]]) -> None:
+        self.processes: list[ProcessRecord] = []
+        self._harness_events = defaultdict(list)
+        for file in files:
+            self._add_file(file)
+        self.processes.sort(key=lambda process: process.header.time_s)
+        self.exchanges = [exchange for process in self.processes for exchange in process.exchanges]
+        self.exchanges.sort(key=lambda exchange: exchange.sent.time_s)
+
+    def _add_file(self, file: Iterable[events.Event]) -> None:
+        exchanges = {}
+        for event in file:
+            match event:
+                case events.FileHeader():
+                    process = ProcessRecord(event)
+                    self.processes.append(process)
+                case events.RequestSent():
+                    request = decode_message(event.body, MESSAGE_TYPES[event.path][0])
+                    exchanges[event.exchange_id] = Exchange(process.header, event, request)
+                    process.exchanges.append(exchanges[event.exchange_id])
+                case events.ReplyReceived():
+                    exchange = exchanges[event.exchange_id]
+                    reply_type = MESSAGE_TYPES[exchange.sent.path][1] if event.status == 200 else Refusal
+                    exchange.reply, exchange.received_s = decode_message(event.body, reply_type), event.time_s
+                case events.CallReturned():
+                    exchanges[event.exchange_id].returned = event
+                case events.DecisionMade():
+                    process.decisions.append(event)
+                case events.CallRaised():
+                    process.errors.append(event)
+                case _:
+                    self.add_harness_event(event)
+
+    def add_harness_event(self, event: events.Event) -> None:
+        self._harness_events[type(event)].append(event)
+
+    def get_events(self, event_type: type) -> list:
+        return sorted(self._harness_events[event_type], key=lambda event: event.time_s)
+
+    def get_exchanges(self, reply_type) -> list[Exchange]:
+        return [exchange for exchange in self.exchanges if isinstance(exchange.reply, reply_type)]
+
+    @cached_property
+    def run(self) -> events.RunStarted:
+        return self.get_events(events.RunStarted)[0]
+
+    def to_campaign_time_s(self, time_s: float) -> float:
+        return self.run.clock_origin_s + (time_s - self.run.clock_origin_s) * self.run.clock_scale
+
+    @cached_property
+    def stores(self) -> dict[str, events.StoreEnrolled]:
+        return {store.store_id: store for store in self.get_events(events.StoreEnrolled)}
+
+    @cached_property
+    def releases(self) -> dict[bytes, Release]:
+        """By digest, in the order of first sending."""
+        releases = {}
+        for exchange in self.exchanges:
+            if isinstance(exchange.request, UploadRequest):
+                digest = compute_digest(exchange.request.sealed_bytes)
+                if digest not in releases:
+                    releases[digest] = Release(digest, decode_message(exchange.request.sealed_bytes, Increment))
+                releases[digest].uploads.append(exchange)
+        return releases
+
+    @cached_property
+    def releases_by_store(self) -> dict[str, list[Release]]:
+        return group_by(self.releases.values(), lambda release: release.increment.store_id)
+
+    @cached_property
+    def lineages(self) -> dict[str, list[ProcessRecord]]:
+        """The successive processes of each state directory."""
+        return group_by((process for process in self.processes if process.header.lineage), lambda p: p.header.lineage)
+
+    @cached_property
+    def copied_store_ids(self) -> set[str]:
+        """The stores that were wiped, restored or cloned at least once."""
+        return {event.store_id for event in self.get_events(events.StateCopied)}
+
+    @cached_property
+    def clock_fault_store_ids(self) -> set[str]:
+        return {event.store_id for event in self.get_events(events.StoreClockJumped)}
+
+
+def group_by(items, get_key) -> dict:
+    groups = defaultdict(list)
+    for item in items:
+        groups[get_key(item)].append(item)
+    return dict(groups)
+
+
+def load_history(*directories: Path) -> History:
+    paths = sorted(path for directory in directories for path in directory.rglob(f"*{events.FILE_SUFFIX}"))
+    return History(events.read_events(path) for path in paths)

@@ -1,0 +1,158 @@
+"""Deliberate bugs, which show that the checkers can fail. They subclass or substitute parts of the product."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fedbandit.client.store_client import StoreClient
+from fedbandit.client.uploader import Uploader
+from fedbandit.privacy.noise import add_noise
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.increment import Increment, pack_values
+from fedbandit.protocol.messages import UploadRequest
+
+
+class RedrawingUploader(Uploader):
+    """Draws noise again when it retries an upload."""
+
+    _last_sent_sequence = 0
+
+    def build_request(self, release, known):
+        request = super().build_request(release, known)
+        if not isinstance(request, UploadRequest):
+            return request
+        if release.sequence != self._last_sent_sequence:
+            self._last_sent_sequence = release.sequence
+            return request
+        increment = decode_message(release.sealed_bytes, Increment)
+        counts, sums = (
+            add_noise(increment.decision_counts, increment.count_cost),
+            [s for _, s in increment.unpack_values()],
+        )
+        increment = replace(increment, noised_values=pack_values(zip(counts, sums, strict=True)))
+        return replace(request, sealed_bytes=encode_message(increment))
+
+
+def _skip_deduplication() -> None:
+    """A merge that is in the log twice is applied twice."""
+    from fedbandit.coordinator import machine
+
+    apply_merge = machine.apply_merge
+
+    def apply_merge_again(state, command) -> None:
+        account = state.accounts[command.store_id]
+        grants = [replace(g, merged_version=None) if g.sequence == command.sequence else g for g in account.grants]
+        state.accounts[command.store_id] = replace(account, grants=tuple(grants))
+        apply_merge(state, command)
+
+    machine.apply_merge = apply_merge_again
+
+
+def _acknowledge_before_commit() -> None:
+    """A replica answers an upload from a speculative copy of its state, and proposes the merge afterwards."""
+    from fedbandit.coordinator import genesis, store_api
+    from fedbandit.coordinator.commands import Merge
+    from fedbandit.coordinator.machine import CoordinatorMachine
+    from fedbandit.coordinator.service import Coordinator
+
+    handle_request = Coordinator.handle_request
+
+    def answer_speculatively(self, request, respond) -> None:
+        if not (isinstance(request.command, Merge) and self.is_ready):
+            handle_request(self, request, respond)
+            return
+        speculative = CoordinatorMachine(genesis.decode_state(genesis.encode_state(self.state)))
+        speculative.apply_commands(self.state.version.position + 1, [request.command])
+        respond(store_api.answer_request(speculative.state, request))
+        asyncio.get_running_loop().call_later(0.02, self.group_commit.enqueue, request.command, lambda _: None)
+
+    Coordinator.handle_request = answer_speculatively
+
+
+def _serve_stale_views() -> None:
+    """A replica answers downloads from its own state, without a quorum read."""
+    from fedbandit.coordinator import store_api
+    from fedbandit.coordinator.service import Coordinator
+
+    handle_request = Coordinator.handle_request
+
+    def answer_locally(self, request, respond) -> None:
+        if request.command is None and self.group_commit.replicated.position > 0:
+            respond(store_api.answer_request(self.state, request))
+        else:
+            handle_request(self, request, respond)
+
+    Coordinator.handle_request = answer_locally
+
+
+def _charge_budget_late() -> None:
+    """The coordinator charges an increment when it is merged, not when it is granted."""
+    from fedbandit.coordinator import machine
+
+    def move_charge(apply_command: Callable, get_cost_change: Callable) -> Callable:
+        def apply_with_moved_charge(state, command) -> None:
+            before = state.accounts[command.store_id]
+            apply_command(state, command)
+            if (after := state.accounts[command.store_id]) != before:
+                change = get_cost_change(command)
+                costs = {"period_cost": after.period_cost + change, "lifetime_cost": after.lifetime_cost + change}
+                state.accounts[command.store_id] = replace(after, **costs)
+
+        return apply_with_moved_charge
+
+    machine.apply_reserve = move_charge(machine.apply_reserve, lambda command: -command.cost)
+    machine.apply_merge = move_charge(machine.apply_merge, lambda command: command.count_cost + command.sum_cost)
+
+
+def _start_without_gate() -> None:
+    """A member that has a log starts at once, as plain etcd does."""
+    from fedbandit.replication.supervisor.supervisor import Supervisor
+
+    advance_stopped_member = Supervisor._advance_stopped_member
+
+    async def start_at_once(self, peers) -> str:
+        report = self._get_report()
+        if report.raft_state is None or report.marker:
+            return await advance_stopped_member(self, peers)
+        await self._local.start(report.start_token)
+        return "starting"
+
+    Supervisor._advance_stopped_member = start_at_once
+
+
+@dataclass(frozen=True)
+class PlantedBug:
+    fault_name: str
+    """A fault that exposes the bug."""
+    checker_name: str
+    """The checker that must report it."""
+    substitute_in_replica: Callable[[], None] = lambda: None
+    uploader_class: type[Uploader] = Uploader
+
+
+PLANTED_BUGS = {
+    "no-deduplication": PlantedBug("link_two_replicas", "check_totals", _skip_deduplication),
+    "acknowledgement-before-commit": PlantedBug("kill_replica", "check_totals", _acknowledge_before_commit),
+    "stale-view": PlantedBug("pause_etcd", "check_replies_are_current", _serve_stale_views),
+    "noise-drawn-again": PlantedBug(
+        "link_lost_replies", "check_increment_is_noised_once", uploader_class=RedrawingUploader
+    ),
+    "budget-charged-late": PlantedBug(
+        "link_lost_requests", "check_budget_is_charged_before_release", _charge_budget_late
+    ),
+    "ungated-start": PlantedBug("start_majority_without_newest_log", "check_totals", _start_without_gate),
+}
+
+
+def plant_replica_bug(name: str) -> None:
+    if name:
+        PLANTED_BUGS[name].substitute_in_replica()
+
+
+def create_client_class(name: str | None) -> type[StoreClient]:
+    class Client(StoreClient):
+        uploader_class = PLANTED_BUGS[name].uploader_class if name else Uploader
+
+    return Client

@@ -1,0 +1,68 @@
+"""Records what one StoreClient sends, receives and decides."""
+
+import itertools
+import threading
+import traceback
+from collections.abc import Callable
+
+from tests.faults import events
+
+DECISION_RECORD_INTERVAL_S = 0.5
+
+
+class Recorder:
+    def __init__(self, write_event: Callable[[events.Event], None], get_time_s: Callable[[], float]) -> None:
+        self.client = None
+        self.decision_count = 0
+        self.decision_thread: threading.Thread | None = None
+        self._write_event = write_event
+        self._get_time_s = get_time_s
+        self._exchange_ids = itertools.count()
+        self._last_state = None
+        self._next_decision_record_s = 0.0
+
+    def record_request(self, replica_url: str, path: str, body: bytes, is_from_client: bool = False) -> int:
+        exchange_id = next(self._exchange_ids)
+        self._write_event(
+            events.RequestSent(
+                self._get_time_s(),
+                exchange_id,
+                replica_url,
+                path,
+                body,
+                self.decision_count,
+                self.client.get_status().lifetime_cost if is_from_client and self.client else None,
+                threading.current_thread() is self.decision_thread,
+            )
+        )
+        return exchange_id
+
+    def record_reply(self, exchange_id: int, status: int, body: bytes) -> tuple[int, bytes]:
+        self._write_event(events.ReplyReceived(self._get_time_s(), exchange_id, status, body))
+        return status, body
+
+    def record_return(self, exchange_id: int, status: int | None) -> None:
+        is_answered = status is not None and status < 500
+        self._write_event(events.CallReturned(self._get_time_s(), exchange_id, self.decision_count, is_answered))
+
+    def record_exception(self) -> None:
+        self._write_event(events.CallRaised(self._get_time_s(), traceback.format_exc()))
+
+    def serve_checkouts(self, checkout_count: int, is_redeemed: Callable[[str], bool]) -> events.DecisionMade:
+        """Make decisions with immediate outcomes, and return the last one."""
+        status = self.client.get_status()
+        has_finished_uploading = status.remaining_cost < 2 and status.pending_sequence is None
+        state = (status.acknowledged_sequence, status.is_budget_exhausted, has_finished_uploading)
+        for _ in range(checkout_count):
+            start_s = self._get_time_s()
+            decision = self.client.select_offer()
+            event = events.DecisionMade(self._get_time_s(), start_s, decision.view_version, decision.view_age_s, *state)
+            if decision.offer_id is None:
+                raise AssertionError("select_offer returned no offer although every offer is active")
+            self.client.record_outcome(decision.decision_id, is_redeemed(decision.offer_id))
+            self.decision_count += 1
+            if (decision.view_version, state) != self._last_state or start_s >= self._next_decision_record_s:
+                self._write_event(event)
+                self._last_state = (decision.view_version, state)
+                self._next_decision_record_s = start_s + DECISION_RECORD_INTERVAL_S
+        return event

@@ -1,0 +1,99 @@
+"""python -m tests.faults.remote: the load and the checkers, for replicas that run on other machines.
+
+Create a deployment with `init`, copy it to every machine and run `fedbandit serve` on the replicas' hosts. Run `load`
+on one or more other machines, and inject faults into the hosts by any means. Then collect the histories and run
+`check`. The machines' clocks must agree to within a second.
+"""
+
+import csv
+import logging
+import sys
+import time
+from pathlib import Path
+
+import click
+
+from tests.faults import chain, events, schedule
+from tests.faults.history import History, load_history
+from tests.faults.report import build_report, publish_report
+from tests.faults.run import inject_faults, select_faults, start_stores
+from tests.faults.store_process import Load
+
+DIRECTORY = click.Path(file_okay=False, path_type=Path)
+FILE = click.Path(dir_okay=False, path_type=Path)
+BASE_PORT = 7400
+
+
+@click.group(help=__doc__, context_settings={"show_default": True})
+def main() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+
+
+@main.command("init")
+@click.argument("deployment_directory", type=DIRECTORY)
+@click.option("--host", "hosts", multiple=True, required=True, help="Once for each replica.")
+@click.option("--stores", "store_count", default=48)
+@click.option("--workers", "worker_count", default=1, help="Ingress processes per replica.")
+def create_deployment(deployment_directory: Path, hosts: list[str], store_count: int, worker_count: int) -> None:
+    """Create a deployment with the offers, stores and clock that `load` expects."""
+    options = {"replica_count": len(hosts), "hosts": hosts, "worker_count": worker_count, "base_port": BASE_PORT}
+    chain.create_chain(deployment_directory, store_count, **options)
+
+
+@main.command("load")
+@click.argument("deployment_directory", type=DIRECTORY)
+@click.argument("output_directory", type=DIRECTORY)
+@click.option("--first-store", "first_index", default=0)
+@click.option("--stores", "store_count", default=48)
+@click.option("--seed", default=0, help="Determines the store and link faults.")
+@click.option("--duration", "duration_s", default=300.0)
+@click.option("--store-faults/--no-store-faults", "has_store_faults", default=True)
+@click.option("--storm-at", "storm_times_s", type=float, multiple=True, help="Unix time. Replaces the steady load.")
+def run_load(
+    deployment_directory, output_directory, first_index, store_count, seed, duration_s, has_store_faults, storm_times_s
+) -> None:
+    """Run stores against the deployment, and record their history under OUTPUT_DIRECTORY/history."""
+    stores = chain.create_stores(first_index + store_count)[first_index:]
+    load = (Load.for_storms if storm_times_s else Load)(chain.load_clock(deployment_directory))
+    with start_stores(deployment_directory, stores, load, output_directory, cluster=None) as system:
+        logging.info("%d stores are running", store_count)
+        for storm_s in sorted(storm_times_s):
+            schedule.run_storm(system, storm_s)
+        if storm_times_s:
+            return
+        if has_store_faults:
+            inject_faults(system, select_faults((), cluster=None)[0], seed, duration_s)
+        else:
+            time.sleep(duration_s)
+            schedule.settle_stores(system)
+
+
+@main.command("check")
+@click.argument("directories", type=DIRECTORY, nargs=-1, required=True)
+@click.option("--faults", "faults_path", type=FILE, help="CSV rows of name, start and end of each fault, in Unix time.")
+@click.option("--json", "json_path", type=FILE)
+def check_histories(directories: list[Path], faults_path: Path | None, json_path: Path | None) -> None:
+    """Check the histories under DIRECTORIES together. They must cover every store that has run."""
+    history = load_history(*directories)
+    for name, start_s, end_s in csv.reader(faults_path.read_text().splitlines() if faults_path else []):
+        recovered_s = find_recovery_time_s(history, float(end_s))
+        detail = "" if recovered_s else "not every replica answered again"
+        history.add_harness_event(
+            events.FaultsHealed(float(end_s), float(start_s), (name,), (name,), recovered_s, detail)
+        )
+    sys.exit(publish_report(build_report(history), json_path))
+
+
+def find_recovery_time_s(history: History, healed_s: float) -> float | None:
+    """Return when every replica had served a request that was sent after `healed_s`, if within the timeout."""
+    silent_urls = {exchange.sent.replica_url for exchange in history.exchanges}
+    for exchange in history.exchanges:
+        if healed_s < exchange.sent.time_s < healed_s + schedule.RECOVERY_TIMEOUT_S and exchange.version:
+            silent_urls.discard(exchange.sent.replica_url)
+            if not silent_urls:
+                return exchange.received_s
+    return None
+
+
+if __name__ == "__main__":
+    main()

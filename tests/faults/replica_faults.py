@@ -1,0 +1,251 @@
+"""Faults of replicas: their processes, disks, network and clocks."""
+
+import contextlib
+import functools
+import itertools
+import os
+import signal
+import time
+
+from tests.faults.cluster import Part
+from tests.faults.fault import Fault, Requirement, define_fault
+from tests.faults.syscalls import DATABASE_WRITE_CALLS, SYNC_CALLS, inject_into_syscalls
+
+REPLICA_FAULTS: list[Fault] = []
+CLOCK_JUMPS_S = (-3e7, -86_400, -60, 60, 86_400, 3e7)
+DIVERGENCE_S = 2.0
+"""Long enough for an election and for acknowledgements after it."""
+
+define_replica_fault = functools.partial(define_fault, REPLICA_FAULTS, Requirement.REPLICAS)
+define_disk_loss = define_replica_fault(Requirement.PEERS, exclusion_group="disk loss")
+define_partition = define_replica_fault(Requirement.PEERS, Requirement.NAMESPACES)
+
+
+def _shuffle_replicas(system, random_source):
+    """Return the replicas in random order. The leader comes first at least half of the time."""
+    replicas = random_source.sample(system.cluster.replicas, len(system.cluster.replicas))
+    if random_source.random() < 0.5:
+        replicas.sort(key=lambda replica: not replica.is_leader)
+    return replicas
+
+
+def _choose_replica(system, random_source):
+    return _shuffle_replicas(system, random_source)[0]
+
+
+@contextlib.contextmanager
+def _enter_all(contexts):
+    with contextlib.ExitStack() as stack:
+        for context in contexts:
+            stack.enter_context(context)
+        yield
+
+
+@define_replica_fault()
+def kill_replica(system, random_source):
+    replica = _choose_replica(system, random_source)
+    with replica.stop():
+        yield str(replica)
+
+
+@define_replica_fault()
+def terminate_replica(system, random_source):
+    replica = _choose_replica(system, random_source)
+    replica.send_signal(Part.CORE, signal.SIGTERM)
+    yield str(replica)
+
+
+@define_replica_fault(Requirement.PEERS)
+def kill_several_replicas(system, random_source):
+    replicas = _shuffle_replicas(system, random_source)
+    replicas = replicas[: random_source.randint(2, len(replicas) - 1)]
+    with _enter_all(replica.stop() for replica in replicas):
+        yield ", ".join(map(str, replicas))
+
+
+@define_replica_fault()
+def restart_all_replicas(system, random_source):
+    with _enter_all(replica.stop() for replica in _shuffle_replicas(system, random_source)):
+        yield ""
+
+
+def _define_part_faults(part: Part, *requirements: Requirement) -> None:
+    def kill_part(system, random_source):
+        replica = _choose_replica(system, random_source)
+        replica.send_signal(part, signal.SIGKILL)
+        yield str(replica)
+
+    def pause_part(system, random_source):
+        replica = _choose_replica(system, random_source)
+        with replica.pause(part):
+            yield str(replica)
+
+    for generator in (kill_part, pause_part):
+        generator.__name__ = generator.__name__.replace("part", part.name.lower())
+        define_replica_fault(*requirements)(generator)
+
+
+_define_part_faults(Part.CORE)
+_define_part_faults(Part.WORKERS)
+_define_part_faults(Part.ETCD, Requirement.PEERS)
+
+
+@define_replica_fault()
+def pause_replica(system, random_source):
+    replica = _choose_replica(system, random_source)
+    with replica.pause(Part.ALL):
+        yield str(replica)
+
+
+@define_disk_loss
+def roll_back_disk(system, random_source):
+    """Restore a disk from before the first start, an early one that may hold a removed member's ID, or a recent one."""
+    replica = _choose_replica(system, random_source)
+    replica.back_up_disk()
+    backup_index = random_source.choice([0, 1, -1, -1])
+    yield f"{replica} to backup {backup_index}"
+    with replica.stop():
+        replica.restore_disk(backup_index)
+
+
+@define_disk_loss
+def start_majority_without_newest_log(system, random_source):
+    """Commit on a bare majority, roll one of it back, and start that one with the minority that missed the commits."""
+    replicas = _shuffle_replicas(system, random_source)
+    minority_size = len(replicas) // 2
+    rolled_back, lagging, current = replicas[0], replicas[1 : 1 + minority_size], replicas[1 + minority_size :]
+    with contextlib.ExitStack() as current_stack:
+        with _enter_all(replica.stop() for replica in lagging):
+            rolled_back.back_up_disk()
+            time.sleep(DIVERGENCE_S)
+            system.wait_for_acknowledgement(timeout_s=5)
+            current_stack.enter_context(_enter_all(replica.stop() for replica in current))
+            with rolled_back.stop():
+                rolled_back.restore_disk(-1)
+        system.wait_for_acknowledgement(timeout_s=8)
+        yield f"{rolled_back} rolled back, {', '.join(map(str, lagging))} lagging"
+
+
+@define_disk_loss
+def wipe_disk(system, random_source):
+    replica = _choose_replica(system, random_source)
+    with replica.stop():
+        replica.wipe_disk()
+    yield str(replica)
+
+
+@define_disk_loss
+def interrupt_replacement(system, random_source):
+    """Kill the wiped replica again, alone or with all others, at a random step of its replacement."""
+    replicas = _shuffle_replicas(system, random_source)
+    with replicas[0].stop():
+        replicas[0].wipe_disk()
+    time.sleep(delay_s := random_source.uniform(0.5, 6))
+    killed = random_source.choice([replicas[:1], replicas])
+    with _enter_all(replica.stop() for replica in killed):
+        yield f"{replicas[0]} wiped, {len(killed)} killed after {delay_s:.1f} s"
+
+
+def _flip_bytes(path, random_source) -> None:
+    data = path.read_bytes().rstrip(b"\0")  # The write-ahead log is preallocated with zeros.
+    with open(path, "r+b") as file:
+        for offset in random_source.sample(range(len(data)), min(len(data), random_source.choice([1, 10, 300]))):
+            os.pwrite(file.fileno(), bytes([data[offset] ^ random_source.randrange(1, 256)]), offset)
+
+
+def _truncate_file(path, random_source) -> None:
+    os.truncate(path, int(len(path.read_bytes().rstrip(b"\0")) * random_source.random()))
+
+
+def _delete_file(path, _) -> None:
+    path.unlink()
+
+
+@define_disk_loss
+def corrupt_disk(system, random_source):
+    replica = _choose_replica(system, random_source)
+    damage_file = random_source.choice([_flip_bytes, _flip_bytes, _truncate_file, _delete_file])
+    pattern = random_source.choice(["*.wal", "db", "db", "*"])
+    with replica.stop():
+        paths = sorted(path for path in replica.data_directory.rglob(pattern) if path.is_file())
+        for path in (damaged_paths := random_source.sample(paths, min(1, len(paths)))):
+            damage_file(path, random_source)
+    yield f"{replica}: {damage_file.__name__.strip('_')} {[path.name for path in damaged_paths]}"
+
+
+@define_replica_fault(Requirement.STRACE, exclusion_group="strace")
+def slow_down_disk(system, random_source):
+    replica, delay_ms = _choose_replica(system, random_source), random_source.choice([50, 400, 2_000])
+    with inject_into_syscalls(replica.get_pids(Part.ALL), SYNC_CALLS, f"delay_enter={delay_ms}ms"):
+        yield f"{replica}: {delay_ms} ms per fsync"
+
+
+@define_replica_fault(Requirement.STRACE, exclusion_group="strace")
+def fail_disk_writes(system, random_source):
+    replica, error = _choose_replica(system, random_source), random_source.choice(["ENOSPC", "EIO"])
+    with inject_into_syscalls(replica.get_pids(Part.ALL), DATABASE_WRITE_CALLS, f"error={error}"):
+        yield f"{replica}: {error}"
+
+
+@define_replica_fault(Requirement.NAMESPACES, exclusion_group="disk loss")
+def fill_disk(system, random_source):
+    """Fill the file system. Preallocated files hide that from a running replica, so half of the time it restarts."""
+    replica, is_restarted = _choose_replica(system, random_source), random_source.random() < 0.5
+    with contextlib.ExitStack() as stack:
+        with replica.stop() if is_restarted else contextlib.nullcontext():
+            stack.enter_context(replica.fill_disk())
+        yield f"{replica}{', restarted' * is_restarted}"
+
+
+def _cut_links(system, side, other_side):
+    pairs = [(a.index, b.index) for a, b in itertools.product(side, other_side)]
+    return _enter_all(system.cluster.network.drop_packets(*link) for pair in pairs for link in (pair, pair[::-1]))
+
+
+@define_partition
+def partition_minority(system, random_source):
+    """Stores still reach both sides."""
+    replicas = _shuffle_replicas(system, random_source)
+    size = random_source.randint(1, len(replicas) // 2)
+    with _cut_links(system, replicas[:size], replicas[size:]):
+        yield ", ".join(map(str, replicas[:size]))
+
+
+@define_partition
+def partition_all_replicas(system, random_source):
+    pairs = itertools.combinations(system.cluster.replicas, 2)
+    with _enter_all(_cut_links(system, [a], [b]) for a, b in pairs):
+        yield ""
+
+
+@define_partition
+def partition_one_way(system, random_source):
+    replica, *others = _shuffle_replicas(system, random_source)
+    network = system.cluster.network
+    drop = random_source.choice([network.drop_packets, network.drop_connections])
+    direction = random_source.choice([1, -1])
+    with _enter_all(drop(*(replica.index, other.index)[::direction]) for other in others):
+        yield f"{drop.__name__} {'from' if direction == 1 else 'to'} {replica}"
+
+
+@define_partition
+def partition_partially(system, random_source):
+    """Split the replicas into two sides, except for one that still reaches both."""
+    *replicas, bridge = _shuffle_replicas(system, random_source)
+    size = random_source.randint(1, len(replicas) // 2)
+    with _cut_links(system, replicas[:size], replicas[size:]):
+        yield f"{', '.join(map(str, replicas[:size]))}, bridged by {bridge}"
+
+
+@define_replica_fault(Requirement.NAMESPACES)
+def partition_from_stores(system, random_source):
+    replica = _choose_replica(system, random_source)
+    with system.cluster.network.drop_packets_to_stores(replica.index):
+        yield str(replica)
+
+
+@define_replica_fault(Requirement.PEERS, exclusion_group="replica clock")
+def jump_replica_clock(system, random_source):
+    replica, offset_s = _choose_replica(system, random_source), random_source.choice(CLOCK_JUMPS_S)
+    with replica.shift_clock(offset_s):
+        yield f"{replica} by {offset_s:+.0f} s"

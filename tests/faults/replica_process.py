@@ -1,0 +1,27 @@
+"""`fedbandit` with a wall clock that the harness can shift, and optionally a planted bug.
+
+Usage: python -m tests.faults.replica_process CLOCK_OFFSET_FILE PLANTED_BUG ARGUMENT...
+"""
+
+import mmap
+import struct
+import sys
+import time
+
+from fedbandit.cli.main import main
+from tests.faults.planted_bugs import plant_replica_bug
+
+CLOCK_OFFSET = struct.Struct("d")
+
+
+def shift_wall_clock(offset_path: str) -> None:
+    with open(offset_path, "rb") as file:
+        memory = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    read_real_time_s = time.time
+    time.time = lambda: read_real_time_s() + CLOCK_OFFSET.unpack(memory)[0]
+
+
+if __name__ == "__main__":
+    shift_wall_clock(sys.argv.pop(1))
+    plant_replica_bug(sys.argv.pop(1))
+    main()

@@ -1,0 +1,127 @@
+"""Seeded rounds of faults. Each round injects one to four faults, heals them and waits for recovery."""
+
+import contextlib
+import itertools
+import logging
+import math
+import random
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from tests.faults import events
+from tests.faults.chain import has_small_budget
+from tests.faults.fault import Fault, System
+from tests.faults.waiting import wait_until
+
+logger = logging.getLogger(__name__)
+
+RECOVERY_TIMEOUT_S = 120.0
+OUTAGE_S = 5.0
+STORM_NOTICE_S = 1.5
+"""Longer than the checkout interval, so that every store has read the time of the storm."""
+STORM_HOLD_S = 0.6
+MAX_STORM_OFFSET_S = 0.05
+"""How long after the start of a storm its faults are injected, at most."""
+
+
+@dataclass(frozen=True)
+class Round:
+    faults: tuple[Fault, ...]
+    is_in_storm: bool
+    duration_s: float
+    seed: int
+
+
+def draw_rounds(faults: Sequence[Fault], seed: int) -> Iterator[Round]:
+    """Draw without replacement, so that every kind of fault occurs once before any occurs twice."""
+    random_source = random.Random(seed)
+    remaining: list[Fault] = []
+    while True:
+        remaining = remaining or random_source.sample(faults, len(faults))
+        chosen: list[Fault] = []
+        size = random_source.choice([1, 1, 2, 3, 4])
+        for fault in list(remaining):
+            groups = {other.exclusion_group for other in chosen} - {None}
+            if len(chosen) < size and fault.exclusion_group not in groups:
+                chosen.append(fault)
+                remaining.remove(fault)
+        duration_s = random_source.uniform(*((6, 15) if random_source.random() < 0.1 else (1, 4)))
+        yield Round(tuple(chosen), random_source.random() < 0.5, duration_s, random_source.getrandbits(64))
+
+
+def run_round(system: System, fault_round: Round) -> bool:
+    """Return whether the system recovered."""
+    random_source = random.Random(fault_round.seed)
+    if fault_round.is_in_storm:
+        system.fleet.hold_uploads(time.time() + STORM_HOLD_S)
+        time.sleep(STORM_HOLD_S + random_source.uniform(0, MAX_STORM_OFFSET_S))
+    start_s, descriptions = time.time(), []
+    with contextlib.ExitStack() as stack:
+        for fault in fault_round.faults:
+            descriptions.append(f"{fault.name} {stack.enter_context(fault.inject(system, random_source))}".strip())
+        logger.info("%s%s", "in a storm: " * fault_round.is_in_storm, "; ".join(descriptions))
+        time.sleep(fault_round.duration_s)
+    return wait_for_recovery(system, start_s, [fault.name for fault in fault_round.faults], descriptions)
+
+
+def wait_for_recovery(system: System, start_s: float, names: Sequence[str], descriptions: Sequence[str]) -> bool:
+    healed_s, problem, probes = time.time(), "", system.probes
+    # Without control of the replicas, the harness does not know when their faults end.
+    if system.cluster and not wait_until(lambda: not probes.find_silent_urls(healed_s), RECOVERY_TIMEOUT_S):
+        problem = "; ".join(f"{url}: {probes.read_readiness(url)}" for url in probes.find_silent_urls(healed_s))
+    elif not system.wait_for_acknowledgement(RECOVERY_TIMEOUT_S):
+        problem = "no increment is acknowledged"
+    recovered_s = None if problem else time.time()
+    system.writer.write(events.FaultsHealed(healed_s, start_s, tuple(names), tuple(descriptions), recovered_s, problem))
+    for replica in system.cluster.replicas if system.cluster else []:
+        replica.is_leader = probes.read_readiness(replica.config.url) == "ready: leader"
+    return not problem
+
+
+def run_storm(system: System, release_s: float) -> None:
+    """Let every store seal an increment, fail to send it until `release_s`, and then send it."""
+    controls = system.fleet.controls
+    initial_counts = controls["acknowledged_count"].copy()
+    system.fleet.hold_uploads(release_s)
+    time.sleep(release_s - time.time() - 0.1)
+    system.writer.write(events.StormStarted(release_s, int(controls["is_held"].sum())))
+    wait_until(lambda: (controls["acknowledged_count"] > initial_counts).all(), RECOVERY_TIMEOUT_S)
+    stuck_stores = itertools.compress(system.fleet.stores, controls["acknowledged_count"] == initial_counts)
+    system.writer.write(events.RunSettled(time.time(), tuple(store.store_id for store in stuck_stores)))
+
+
+def run_reconnect_storms(system: System) -> None:
+    """One storm after an outage of every link, and one as soon as every replica has restarted."""
+    for replicas in ([], system.cluster.replicas):
+        system.fleet.hold_uploads(math.inf)
+        wait_until(lambda: system.fleet.controls["is_held"].all(), RECOVERY_TIMEOUT_S)
+        with contextlib.ExitStack() as stack:
+            for replica in replicas:
+                stack.enter_context(replica.stop())
+            time.sleep(OUTAGE_S)
+        restart_s = time.time()
+        wait_until(lambda: not system.probes.find_silent_urls(restart_s), RECOVERY_TIMEOUT_S)  # noqa: B023
+        run_storm(system, time.time() + STORM_NOTICE_S)
+
+
+def settle_stores(system: System) -> None:
+    """Wait until every store is acknowledged again or has spent its budget, and record those that do neither."""
+    fleet = system.fleet
+    fleet.controls["crash_step"] = 0
+    # The second acknowledgement proves that the store has accepted the first.
+    target_counts = fleet.controls["acknowledged_count"] + 2
+
+    def find_stuck_stores() -> list[str]:
+        is_done = np.where(
+            list(map(has_small_budget, system.enrolments)),
+            fleet.controls["has_finished_uploading"]
+            & (fleet.controls["view_epoch"] == fleet.controls["view_epoch"].max()),
+            fleet.controls["acknowledged_count"] >= target_counts,
+        )
+        return [store.store_id for store in itertools.compress(fleet.stores, is_done == 0)]
+
+    wait_until(lambda: not find_stuck_stores(), RECOVERY_TIMEOUT_S)
+    system.writer.write(events.RunSettled(time.time(), tuple(find_stuck_stores())))

@@ -1,0 +1,124 @@
+"""One store process: a real StoreClient that serves checkouts until it is killed."""
+
+import itertools
+import logging
+import multiprocessing
+import os
+import random
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+import fedbandit.client.preload  # noqa: F401  The fork server imports it once for all stores.
+from fedbandit.privacy.noise import add_noise
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.store_config import StoreConfig
+from tests.faults.controls import CrashStep, open_control
+from tests.faults.events import EventWriter
+from tests.faults.links import FaultyTransport
+from tests.faults.planner import MAX_DECISIONS_PER_OFFER, MAX_PLAN_OFFER_COUNT, EagerPlanner
+from tests.faults.planted_bugs import create_client_class
+from tests.faults.recording import Recorder
+
+STORE_NICENESS = 10
+"""Real stores do not compete with the replicas for cores."""
+
+
+@dataclass(frozen=True)
+class Load:
+    """Intervals are in real seconds."""
+
+    clock: Clock
+    checkout_interval_s: float = 0.05
+    download_interval_s: float = 1.0
+    seals_only_for_storms: bool = False
+    planted_bug: str | None = None
+
+    @classmethod
+    def for_storms(cls, clock: Clock, planted_bug: str | None = None) -> "Load":
+        """Light enough for thousands of processes on one machine."""
+        return cls(clock, 1.0, 60.0, True, planted_bug)
+
+
+@dataclass(frozen=True)
+class StoreAssignment:
+    config: StoreConfig
+    load: Load
+    state_directory: Path
+    lineage: str
+    history_directory: Path
+    controls_path: Path
+    slot_index: int
+    is_clone: bool = False
+
+
+def create_shifted_clock(clock: Clock, control: np.void) -> Clock:
+    class ShiftedClock(Clock):
+        def get_time_s(self) -> float:
+            return super().get_time_s() + float(control["clock_offset_s"])
+
+    return ShiftedClock(clock.scale, clock.origin_s)
+
+
+def run_store(assignment: StoreAssignment) -> None:
+    os.nice(STORE_NICENESS)
+    logging.basicConfig(format=f"%(created).3f {assignment.config.store_id} %(message)s")
+    # Every store has the same global seeds, so noise from a global generator would repeat.
+    random.seed(0)
+    np.random.seed(0)
+    writer = EventWriter(assignment.history_directory, time.time(), assignment.config.store_id, assignment.lineage)
+    recorder = Recorder(writer.write, time.time)
+    recorder.decision_thread = threading.current_thread()
+    control = open_control(assignment.controls_path, assignment.slot_index)
+    try:
+        recorder.client = _open_client(assignment, control, recorder)
+        _serve_checkouts(assignment.load, control, recorder)
+    except Exception:
+        recorder.record_exception()
+        time.sleep(1)  # The fleet restarts the process.
+
+
+def _open_client(assignment: StoreAssignment, control: np.void, recorder: Recorder):
+    config, load, random_source = assignment.config, assignment.load, random.Random()
+    transport = FaultyTransport(config, control, recorder, random_source)
+
+    def draw_noise(values, cost):
+        transport.crash_soon_at(CrashStep.DURING_SEAL)
+        return add_noise(values, cost)
+
+    def create_plan_id() -> int:
+        control["plan_count"] += 1
+        return 2 * int(control["plan_count"]) + assignment.is_clone
+
+    planner = EagerPlanner(
+        [offer.offer_id for offer in config.catalogue.offers],
+        assignment.state_directory,
+        random_source,
+        create_plan_id=create_plan_id,
+        may_seal=lambda: not load.seals_only_for_storms or time.time() < control["hold_until_s"],
+        download_interval_s=load.download_interval_s * load.clock.scale,
+    )
+    clock = create_shifted_clock(load.clock, control)
+    return create_client_class(load.planted_bug)(
+        config, assignment.state_directory, clock=clock, transport=transport, sampler=draw_noise, planner=planner
+    )
+
+
+def _serve_checkouts(load: Load, control: np.void, recorder: Recorder) -> None:
+    random_source, parent = random.Random(), multiprocessing.parent_process()
+    for index in itertools.count():
+        if index % 20 == 0 and not parent.is_alive():
+            return
+        hold_s = control["hold_until_s"] - time.time()
+        if control["is_held"] and hold_s <= 0:
+            control["is_held"] = False
+            recorder.client.request_sync()
+        state = recorder.serve_checkouts(
+            MAX_PLAN_OFFER_COUNT * MAX_DECISIONS_PER_OFFER, lambda _: random_source.random() < 0.2
+        )
+        control["view_epoch"] = state.view_version.epoch if state.view_version else 0
+        control["has_finished_uploading"] = state.has_finished_uploading
+        time.sleep(min(load.checkout_interval_s, hold_s) if hold_s > 0 else load.checkout_interval_s)

@@ -1,0 +1,34 @@
+"""Disk faults by system call injection, which also reaches statically linked programs such as etcd."""
+
+import contextlib
+import subprocess
+from collections.abc import Iterable, Iterator
+
+SYNC_CALLS = "fsync,fdatasync"
+DATABASE_WRITE_CALLS = "pwrite64,fallocate,fsync,fdatasync"
+"""SQLite and etcd write their databases with these. The history is written with `write`."""
+
+
+@contextlib.contextmanager
+def inject_into_syscalls(pids: Iterable[int], syscalls: str, effect: str) -> Iterator[None]:
+    """Apply a strace `effect`, such as error=ENOSPC, to the processes and to the children that they start."""
+    command = ["strace", "--follow-forks", "--output=/dev/null", f"--trace={syscalls}", f"--inject={syscalls}:{effect}"]
+    tracer = subprocess.Popen([*command, *(f"--attach={pid}" for pid in pids)], stderr=subprocess.DEVNULL)
+    try:
+        yield
+    finally:
+        tracer.terminate()
+        try:
+            tracer.wait(timeout=2)
+        except subprocess.TimeoutExpired:  # strace cannot detach from a process that exits during an injected delay.
+            tracer.kill()
+            tracer.wait()
+
+
+def can_inject_into_syscalls() -> bool:
+    """Return whether strace is installed and may attach to a process that is not its child."""
+    with subprocess.Popen(["sleep", "0.5"]) as process:
+        try:
+            return subprocess.run(["strace", f"--attach={process.pid}"], capture_output=True).returncode == 0
+        except FileNotFoundError:
+            return False

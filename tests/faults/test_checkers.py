@@ -1,0 +1,220 @@
+"""Each checker reports a history that breaks its promise. `test_fault_runs` plants bugs in the running product."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.increment import pack_values
+from fedbandit.protocol.messages import Grant, UploadReply
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.view import ViewVersion
+from tests.faults import chain, events
+from tests.faults.checkers import CHECKERS, find_violations
+from tests.faults.checkers.privacy import compute_cost_limit
+from tests.faults.history import History
+from tests.faults.in_process import Delivery, Simulation
+
+CORRUPTIONS = []
+
+
+@pytest.fixture(scope="module")
+def recorded_files(tmp_path_factory):
+    """One store that retries some of its uploads."""
+    with Simulation(tmp_path_factory.mktemp("history"), chain.create_stores(1)) as simulation:
+        store = simulation.stores[0]
+        store.run_steps(random.Random(0).choices([Delivery.NORMAL, Delivery.LOST_REPLY], [4, 1], k=900))
+        return simulation.files
+
+
+def corrupt_for(checker_name):
+    def register(corrupt_history):
+        CORRUPTIONS.append(pytest.param(checker_name, corrupt_history, id=corrupt_history.__name__))
+        return corrupt_history
+
+    return register
+
+
+def replace_in_reply(exchange, field, **changes):
+    exchange.reply = replace(exchange.reply, **{field: replace(getattr(exchange.reply, field), **changes)})
+
+
+def get_retry(history):
+    return next(release for release in history.releases.values() if len(release.uploads) > 1).uploads[-1]
+
+
+def get_last_upload(history):
+    return history.get_exchanges(UploadReply)[-1]
+
+
+def replace_last_decision(history, **changes):
+    decisions = history.processes[-1].decisions
+    decisions[-1] = replace(decisions[-1], **changes)
+
+
+def replace_in_second_increment(history, field):
+    first, second, *_ = history.releases.values()
+    second.increment = replace(second.increment, **{field: getattr(first.increment, field)})
+
+
+@corrupt_for("check_totals")
+def change_one_sum_by_one(history):
+    upload = history.get_exchanges(UploadReply)[0]
+    recent = upload.reply.view.recent
+    sums = (recent.noised_sums[0] + 1, *recent.noised_sums[1:])
+    replace_in_reply(upload, "view", recent=replace(recent, noised_sums=sums))
+
+
+@corrupt_for("check_totals")
+def lose_an_acknowledged_increment(history):
+    uploads = history.get_exchanges(UploadReply)
+    replace_in_reply(uploads[-1], "view", recent=uploads[-3].reply.view.recent)
+
+
+@corrupt_for("check_acknowledgements_agree")
+def acknowledge_a_retry_at_another_version(history):
+    replace_in_reply(get_retry(history), "acknowledgement", merged_version=get_retry(history).version)
+
+
+@corrupt_for("check_sequence_is_granted_once")
+def grant_a_sequence_twice(history):
+    grant = history.get_exchanges(Grant)[-1]
+    grant.request, grant.reply = replace(grant.request, sequence=1), replace(grant.reply, sequence=1)
+
+
+@corrupt_for("check_retries_are_not_refused")
+def refuse_a_retry(history):
+    retry = get_retry(history)
+    retry.reply = Refusal(RefusalCode.CONFLICT, "", None, retry.version, retry.reply.ledger)
+
+
+@corrupt_for("check_granted_increments_are_delivered")
+def abandon_a_granted_increment(history):
+    del history.releases[history.get_exchanges(Grant)[0].reply.digest]
+
+
+@corrupt_for("check_view_versions_never_decrease")
+@corrupt_for("check_views_include_acknowledged_increments")
+def decide_from_an_old_view(history):
+    replace_last_decision(history, view_version=history.get_exchanges(UploadReply)[0].version)
+
+
+@corrupt_for("check_replies_are_current")
+@corrupt_for("check_one_version_has_one_view")
+def answer_with_an_old_version(history):
+    replace_in_reply(get_last_upload(history), "view", version=history.get_exchanges(UploadReply)[0].version)
+
+
+@corrupt_for("check_coordinator_time")
+def move_the_logged_time_ahead(history):
+    replace_in_reply(get_last_upload(history), "view", time_s=get_last_upload(history).received_s + 60)
+
+
+@corrupt_for("check_increment_is_noised_once")
+def release_two_payloads_for_one_sequence(history):
+    replace_in_second_increment(history, "sequence")
+
+
+@corrupt_for("check_contribution_is_released_once")
+def release_the_same_decisions_twice(history):
+    replace_in_second_increment(history, "count_cost")
+
+
+@corrupt_for("check_release_follows_grant")
+def upload_without_a_grant(history):
+    for grant in history.get_exchanges(Grant):
+        if grant.reply.sequence == 1:
+            grant.reply = None
+
+
+@corrupt_for("check_budget_is_never_exceeded")
+def lower_the_limit(history):
+    for store_id, store in history.stores.items():
+        history.stores[store_id] = replace(store, store_epsilon=1.0)
+
+
+@corrupt_for("check_budget_is_charged_before_release")
+def charge_the_store_after_sending(history):
+    upload = list(history.releases.values())[-1].uploads[0]
+    upload.sent = replace(upload.sent, charged_cost=upload.sent.charged_cost - 1)
+
+
+@corrupt_for("check_budget_is_never_regained")
+def reset_the_ledger(history):
+    for exchange in history.exchanges[-10:]:
+        replace_in_reply(exchange, "ledger", lifetime_cost=0)
+
+
+@corrupt_for("check_exhaustion_is_reported")
+def report_exhaustion_early(history):
+    replace_last_decision(history, is_budget_exhausted=True)
+
+
+@corrupt_for("check_noise_is_fresh")
+def omit_the_noise(history):
+    for release in history.releases.values():
+        values = pack_values((count, 0) for count in release.increment.decision_counts)
+        release.increment = replace(release.increment, noised_values=values)
+
+
+@corrupt_for("check_upload_interval")
+def grant_too_early(history):
+    first, *_, last = history.get_exchanges(Grant)
+    replace_in_reply(last, "ledger", next_grant_s=first.reply.ledger.next_grant_s)
+
+
+@corrupt_for("check_decisions_never_wait")
+def block_decisions_during_a_request(history):
+    exchange = next(exchange for exchange in history.exchanges if exchange.returned)
+    exchange.returned = replace(exchange.returned, time_s=exchange.sent.time_s + 3)
+
+
+@corrupt_for("check_decisions_never_fail")
+def raise_from_a_decision(history):
+    history.processes[-1].errors.append(events.CallRaised(0, "OSError"))
+
+
+@corrupt_for("check_view_age")
+def understate_the_view_age(history):
+    time_s = history.processes[-1].decisions[-1].time_s + 600
+    replace_last_decision(history, time_s=time_s, start_s=time_s, view_age_s=10)
+
+
+@corrupt_for("check_view_age")
+def invent_a_version(history):
+    replace_last_decision(history, view_version=ViewVersion(2, 0))
+
+
+@corrupt_for("check_recovery")
+def stay_unavailable(history):
+    history.add_harness_event(events.FaultsHealed(1, 0, ("kill_replica",), ("kill_replica",), None))
+
+
+@pytest.mark.parametrize(("checker_name", "corrupt_history"), CORRUPTIONS)
+def test_checker_reports_a_broken_promise(recorded_files, checker_name, corrupt_history):
+    history = History(recorded_files)
+    corrupt_history(history)
+    assert checker_name in {violation.checker for violation in find_violations(history)}
+
+
+def test_every_checker_has_a_corruption():
+    names = {checker.__name__ for checkers in CHECKERS.values() for checker in checkers}
+    assert {corruption.values[0] for corruption in CORRUPTIONS} == names
+
+
+def test_intact_history_passes(recorded_files):
+    assert find_violations(History(recorded_files)) == []
+
+
+def test_unacknowledged_increments_may_be_merged(recorded_files):
+    history = History(recorded_files)
+    for release in list(history.releases.values())[10:15]:
+        for upload in release.uploads:
+            upload.reply = None
+    assert "check_totals" not in {violation.checker for violation in find_violations(history)}
+
+
+@pytest.mark.parametrize("epsilon", [0.25, 1.0, 1e4])
+def test_independent_limit_agrees_with_the_accountant(epsilon):
+    assert 1 <= compute_cost_limit(epsilon, chain.DELTA) / convert_to_nanorho(epsilon, chain.DELTA) < 1 + 1e-5

@@ -1,0 +1,44 @@
+"""Short runs of the real harness: replica processes, store processes and the checkers."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from tests.faults.cluster import REPOSITORY_DIRECTORY
+from tests.faults.planted_bugs import PLANTED_BUGS
+
+
+def run_harness(tmp_path, *arguments):
+    report_path = tmp_path / "report.json"
+    command = [sys.executable, "-m", "tests.faults", "--stores", "8", "--directory", tmp_path, "--json", report_path]
+    process = subprocess.run([*command, *arguments], cwd=REPOSITORY_DIRECTORY, capture_output=True, text=True)
+    assert report_path.exists(), process.stderr
+    return process.returncode, json.loads(report_path.read_text())
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_promises_hold_under_faults(tmp_path, replica_count):
+    exit_code, report = run_harness(tmp_path, "--replicas", str(replica_count), "--duration", "25")
+    assert report["violations"] == []
+    assert exit_code == 0
+    assert report["fault_count"] > 0
+    assert report["request_count"] > report["acknowledged_count"] > 0
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_checker_catches_planted_bug(tmp_path, name):
+    bug = PLANTED_BUGS[name]
+    arguments = ["--planted-bug", name, "--fault", bug.fault_name, "--duration", "6"]
+    exit_code, report = run_harness(tmp_path, *arguments)
+    assert bug.checker_name in report["violation_counts"]
+    assert exit_code == 1
+
+
+def test_simultaneous_uploads_are_all_acknowledged(tmp_path):
+    _, report = run_harness(tmp_path, "--storms", "--stores", "60")
+    assert report["violations"] == []
+    assert [(storm["pending_store_count"], storm["acknowledged_store_count"]) for storm in report["storms"]] == [
+        (60, 60)
+    ] * 2

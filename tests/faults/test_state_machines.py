@@ -1,0 +1,153 @@
+"""Seeded state-machine tests of the client together with the coordinator. Every history passes every checker."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+from hypothesis import HealthCheck, Phase, settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, precondition, rule
+
+from tests.faults import chain, events
+from tests.faults.checkers import find_violations
+from tests.faults.in_process import Delivery, SimulatedStore, Simulation
+
+TINY_EPSILON = 0.6
+"""Pays for four increments."""
+STORES = [
+    events.StoreEnrolled(0, "large", "city", chain.LARGE_BUDGET.epsilon, chain.LARGE_BUDGET.epsilon, chain.DELTA),
+    events.StoreEnrolled(0, "own-limit", "city", TINY_EPSILON, chain.LARGE_BUDGET.epsilon, chain.DELTA),
+    events.StoreEnrolled(0, "coordinator-limit", "town", chain.LARGE_BUDGET.epsilon, TINY_EPSILON, chain.DELTA),
+]
+MAX_COPY_COUNT = 5
+MAX_SETTLE_STEP_COUNT = 400
+
+indices = st.integers(0, 59)
+deliveries = st.lists(st.one_of(st.just(Delivery.NORMAL), st.sampled_from(Delivery)), min_size=1, max_size=8)
+
+
+class UnreliableLinkMachine(RuleBasedStateMachine):
+    """Link faults, crashes, full disks and clock jumps."""
+
+    def __init__(self):
+        super().__init__()
+        self.simulation = Simulation(Path(tempfile.mkdtemp(prefix="fedbandit-state-machine-")), STORES)
+        self.stores = self.simulation.stores
+        for store in self.stores:
+            store.run_steps([Delivery.NORMAL] * 2)
+
+    def get_store(self, index):
+        return self.stores[index % len(self.stores)]
+
+    @rule(index=indices, deliveries=deliveries, step_s=st.sampled_from([5, 300, 700, 90_000]))
+    def run_store(self, index, deliveries, step_s):
+        self.get_store(index).run_steps(deliveries, step_s)
+
+    @rule(step_count=st.integers(1, 6))
+    def run_all_stores(self, step_count):
+        for store in self.stores * step_count:
+            store.run_steps([Delivery.NORMAL])
+
+    @precondition(lambda self: self.simulation.delayed_requests)
+    @rule(index=indices)
+    def deliver_delayed_request(self, index):
+        self.simulation.deliver_delayed_request(index % len(self.simulation.delayed_requests))
+
+    @rule(index=indices)
+    def crash_store(self, index):
+        self.get_store(index).crash_process()
+
+    @rule(index=indices, deliveries=deliveries, is_crashed=st.booleans())
+    def fill_store_disk(self, index, deliveries, is_crashed):
+        store = self.get_store(index)
+        store.is_disk_full = True
+        store.run_steps(deliveries)
+        store.is_disk_full = False
+        if is_crashed:
+            store.crash_process()
+
+    @rule(index=indices, offset_s=st.sampled_from([-3e8, -3_600, 0, 3_600, 3e8]))
+    def jump_store_clock(self, index, offset_s):
+        self.simulation.record_event(events.StoreClockJumped, self.get_store(index).enrolment.store_id)
+        self.get_store(index).clock_offset_s = offset_s
+
+    @rule()
+    def restart_coordinator_from_snapshot(self):
+        self.simulation.restart_coordinator()
+
+    def has_settled(self, store):
+        """Return whether the store, without faults, is acknowledged again or reports that its budget is spent."""
+        sequence = store.client.get_status().acknowledged_sequence
+        for _ in range(MAX_SETTLE_STEP_COUNT):
+            decision = store.run_steps([Delivery.NORMAL])
+            has_progressed = decision.acknowledged_sequence > sequence or decision.has_finished_uploading
+            if has_progressed and decision.view_version >= (self.simulation.machine.state.version.epoch, 0):
+                return True
+        return False
+
+    def teardown(self):
+        with self.simulation:
+            stuck_store_ids = tuple(store.enrolment.store_id for store in self.stores if not self.has_settled(store))
+        shutil.rmtree(self.simulation.directory)
+        self.simulation.record_event(events.RunSettled, stuck_store_ids)
+        violations = find_violations(self.simulation.build_history())
+        assert not violations, "\n".join(map(str, violations[:5]))
+
+
+class CopiedStoreMachine(UnreliableLinkMachine):
+    """Also wiped, restored and cloned stores. The coordinator's ledger stays intact."""
+
+    def __init__(self):
+        super().__init__()
+        self.backups = [(store.enrolment, None) for store in self.stores]
+
+    @rule(index=indices)
+    def back_up_store(self, index):
+        self.backups.append((self.get_store(index).enrolment, self.get_store(index).copy_state()))
+
+    @rule(age=st.sampled_from([1, 1, 2, 3]), is_clone=st.booleans())
+    def restore_store(self, age, is_clone):
+        """A backup of None wipes the store. A clone runs beside the original."""
+        self.start_copy(*self.backups[-age], is_clone)
+
+    @rule(index=indices, deliveries=deliveries, is_clone=st.booleans())
+    def copy_store_during_exchange(self, index, deliveries, is_clone):
+        store = self.get_store(index)
+        source = store.copy_state()
+        store.run_steps(deliveries)
+        self.start_copy(store.enrolment, source, is_clone)
+
+    def start_copy(self, enrolment, source, is_clone):
+        self.simulation.record_event(events.StateCopied, enrolment.store_id)
+        original = next(store for store in self.stores if store.enrolment == enrolment)
+        if not is_clone or len(self.stores) == MAX_COPY_COUNT:
+            original.stop_process()
+            self.stores.remove(original)
+        self.stores.append(SimulatedStore(self.simulation, enrolment, source))
+
+
+class RestoredCoordinatorMachine(UnreliableLinkMachine):
+    """Also restores of the coordinator from old backups. The stores' disks stay intact."""
+
+    def __init__(self):
+        super().__init__()
+        self.backups = [self.simulation.back_up_coordinator()]
+
+    @rule()
+    def back_up_coordinator(self):
+        self.backups.append(self.simulation.back_up_coordinator())
+
+    @rule(index=indices)
+    def restore_coordinator(self, index):
+        self.simulation.restore_coordinator(self.backups[index % len(self.backups)])
+
+
+# Shrinking takes minutes here, and the evidence names the store and the increment.
+SETTINGS = settings(
+    max_examples=30, stateful_step_count=30, phases=[Phase.generate], suppress_health_check=list(HealthCheck)
+)
+
+TestUnreliableLink = UnreliableLinkMachine.TestCase
+TestCopiedStore = CopiedStoreMachine.TestCase
+TestRestoredCoordinator = RestoredCoordinatorMachine.TestCase
+TestUnreliableLink.settings = TestCopiedStore.settings = TestRestoredCoordinator.settings = SETTINGS
