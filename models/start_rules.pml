@@ -55,6 +55,7 @@ Member members[REPLICA_COUNT];
 Member backup;
 bool has_backup, is_disk_lost, is_disk_empty;
 byte committed_log;
+byte commit_terms; /* The terms whose leader committed its entry. Every leader of a later term must have that entry. */
 
 /* Scratch variables, zero between steps. */
 Member spare;
@@ -143,7 +144,7 @@ inline request_vote() {
 
 inline become_leader() {
     EACH(i) { assert(!HAS(members[i].log, members[actor].term)) }
-    assert((committed_log & (BIT(members[actor].term) - 1) & ~members[actor].log) == 0);
+    assert((commit_terms & (BIT(members[actor].term) - 1) & ~members[actor].log) == 0);
     members[actor].role = LEADER;
     members[actor].log = members[actor].log | BIT(members[actor].term);
     members[actor].reply_count = 0;
@@ -157,7 +158,8 @@ inline replicate() {
     members[target].log = members[actor].log;
     count_reply(target);
     IF(REPLY_COUNT(actor) >= MAJORITY,
-        assert(committed_log < BIT(members[actor].term) || HAS(committed_log, members[actor].term));
+        assert(HAS(committed_log, members[actor].term) || (committed_log & ~members[actor].log) == 0);
+        commit_terms = commit_terms | BIT(members[actor].term);
         committed_log = committed_log | members[actor].log)
 }
 

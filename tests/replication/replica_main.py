@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import signal
+import socket
 import sys
 from pathlib import Path
 
@@ -71,10 +72,12 @@ async def serve(configuration_path, socket_name):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
     async with open_log(load_configuration(), lambda: load_configuration().members) as log:
         replica = Replica(log)
-        await asyncio.start_unix_server(replica.handle_connection, f"\0{socket_name}")
+        listener = socket.create_server(f"\0{socket_name}", family=socket.AF_UNIX)
+        server = await asyncio.start_unix_server(replica.handle_connection, sock=listener)
         follower = asyncio.create_task(replica.follow())
         follower.add_done_callback(lambda _: terminated.set())
         await terminated.wait()
+        server.close()
     await follower
 
 
