@@ -27,14 +27,16 @@ class Exchange:
     upload_request: bytes
 
 
-def build_exchange(config: StoreConfig, catalogue_tag: bytes, now_s: float, random_source: random.Random) -> Exchange:
+def build_exchange(
+    config: StoreConfig, catalogue_tag: bytes, now_s: float, random_source: random.Random, sequence: int = 1
+) -> Exchange:
     """The store holds the catalogue but not the current estimates, as after an outage."""
     offers = random_source.sample(config.catalogue.offers, random_source.randint(1, MAX_OFFERS_NAMED))
     decision_counts = tuple(random_source.randint(100, 1_000) for _ in offers)
     increment = Increment(
         format_version=1,
         store_id=config.store_id,
-        sequence=1,
+        sequence=sequence,
         salt=random_source.randbytes(16),
         count_cost=COUNT_COST,
         sum_cost=SUM_COST,

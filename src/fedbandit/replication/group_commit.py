@@ -19,16 +19,26 @@ from fedbandit.replication.state_machine import FORMAT_VERSION, MachineT, Record
 
 logger = logging.getLogger(__name__)
 
-ROUND_INTERVAL_S = 0.01
-"""The least time between two rounds. A round costs about the same CPU time whatever its size."""
+ROUND_INTERVAL_S = 0.02
+"""At most one round starts in each such interval, because a round costs milliseconds of CPU time whatever its size."""
 QUORUM_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.02
+TIMER_RESOLUTION_S = 0.001
 FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
 ENTRY_OVERHEAD_BYTES = 500
 """What an entry costs to store and replay, beyond its record."""
 SNAPSHOT_RETRY_DELAY_S = 1.0
 
 Callback = Callable[[bool], None]
+
+
+def get_next_interval_start_s(interval_s: float, lead_s: float = 0.0) -> float:
+    """Return the next monotonic time at which the wall clock is `lead_s` short of a multiple of `interval_s`.
+
+    Processes with synchronized clocks then act together, and share wake-ups and fsyncs. A skew loses only that gain.
+    """
+    # An event loop's timer can fire up to a millisecond early, which must not count as the previous interval.
+    return time.monotonic() + TIMER_RESOLUTION_S + -(time.time() + TIMER_RESOLUTION_S + lead_s) % interval_s
 
 
 class GroupCommit(Generic[MachineT]):
@@ -113,7 +123,7 @@ class GroupCommit(Generic[MachineT]):
         await self.wait_for_state()
         while True:
             await self._has_requests.wait()
-            next_round_s = time.monotonic() + ROUND_INTERVAL_S
+            next_round_s = get_next_interval_start_s(ROUND_INTERVAL_S)
             commands, callbacks = self._take_requests()
             try:
                 is_confirmed = await (self._commit_batch(encode_message(commands)) if commands else self._read_quorum())

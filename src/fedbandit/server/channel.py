@@ -12,14 +12,19 @@ _LENGTH_BYTES = 4
 
 
 class Channel(asyncio.Protocol):
-    """Each frame is a length and a MessagePack array. Messages are sent at most once in `flush_interval_s`."""
+    """Each frame is a length and a MessagePack array. After a frame, the next waits for `get_next_flush_s()`."""
 
-    def __init__(self, message_type: Any, on_message: Callable[[Any], None], flush_interval_s: float = 0.0) -> None:
+    def __init__(
+        self,
+        message_type: Any,
+        on_message: Callable[[Any], None],
+        get_next_flush_s: Callable[[], float] = time.monotonic,
+    ) -> None:
         self.closed = asyncio.Event()
         self._decode = msgspec.msgpack.Decoder(list[message_type]).decode
         self._encode = msgspec.msgpack.Encoder().encode
         self._on_message = on_message
-        self._flush_interval_s = flush_interval_s
+        self._get_next_flush_s = get_next_flush_s
         self._next_flush_s = 0.0
         self._loop = asyncio.get_running_loop()
         self._received = bytearray()
@@ -57,7 +62,7 @@ class Channel(asyncio.Protocol):
 
     def _flush(self) -> None:
         messages, self._unsent = self._unsent, []
-        self._next_flush_s = time.monotonic() + self._flush_interval_s
+        self._next_flush_s = self._get_next_flush_s()
         if not self._transport.is_closing():
             frame = self._encode(messages)
             self._transport.writelines([len(frame).to_bytes(_LENGTH_BYTES), frame])

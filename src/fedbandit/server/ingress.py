@@ -20,6 +20,7 @@ from fedbandit.protocol.codec import CONTENT_TYPE
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 from fedbandit.server.channel import Channel
 from fedbandit.server.http import (
     CONTINUE_STATUS,
@@ -39,7 +40,9 @@ FLOOD_DELAY_S = 1.0
 """A token above its limit waits this long for its refusal, which slows a client that ignores Retry-After."""
 MAX_AUTHORIZED_BODY_BYTES = 128 * 1024 * 1024
 BODY_TIMEOUT_S = 60.0
-FLUSH_INTERVAL_S = 0.005
+FLUSH_INTERVAL_S = ROUND_INTERVAL_S / 2
+FLUSH_LEAD_S = 0.002
+"""How long before a round of group commit the requests are sent to the core."""
 
 _MESSAGE_HEADERS = [("content-type", CONTENT_TYPE)]
 
@@ -52,7 +55,11 @@ class IngressSettings(msgspec.Struct, frozen=True):
 
 class Ingress:
     def __init__(self, parsers: Mapping[str, RequestParser]) -> None:
-        self.channel = Channel(tuple[int, Response], self._receive_response, FLUSH_INTERVAL_S)
+        self.channel = Channel(
+            tuple[int, Response],
+            self._receive_response,
+            lambda: get_next_interval_start_s(FLUSH_INTERVAL_S, FLUSH_LEAD_S),
+        )
         self._parsers = parsers
         self._loop = asyncio.get_running_loop()
         self._request_ids = itertools.count()
