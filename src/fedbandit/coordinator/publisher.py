@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 ESTIMATOR_NAME = "fedbandit.coordinator.estimator_process:run_estimator"
 ACTIVE_INTERVAL_MS = 1_000
 IDLE_INTERVAL_MS = 60_000
+IDLE_INTERVAL_PER_DISTANCE = 0.1
 POLL_INTERVAL_S = 0.05
 MAX_DUTY_CYCLE = 0.5
 MAX_REST_S = 10.0
@@ -34,8 +35,18 @@ def is_estimation_due(state: CoordinatorState) -> bool:
         return False
     if state.change_count != basis.change_count:
         return True
-    interval_ms = IDLE_INTERVAL_MS if state.merged_count == basis.merged_count else ACTIVE_INTERVAL_MS
-    return state.time_ms - basis.time_ms >= interval_ms
+    elapsed_ms = state.time_ms - basis.time_ms
+    if elapsed_ms < ACTIVE_INTERVAL_MS:
+        return False
+    return state.merged_count != basis.merged_count or elapsed_ms >= _get_idle_interval_ms(state)
+
+
+def _get_idle_interval_ms(state: CoordinatorState) -> float:
+    """Demand changes quickly around an offer's start, also without new evidence."""
+    catalogue = state.catalogue
+    starts_s = {max(offer.start_s, catalogue.campaign_start_s) for offer in catalogue.offers}
+    distance_ms = min(abs(state.time_ms - 1000 * start_s) for start_s in starts_s)
+    return min(IDLE_INTERVAL_MS, IDLE_INTERVAL_PER_DISTANCE * distance_ms)
 
 
 async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool) -> None:

@@ -65,12 +65,16 @@ class CheckoutCursor:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class StoreClock(Clock):
-    """Shows the client each checkout at its scheduled time, also when the process is behind the campaign's clock."""
+    """Shows the client each checkout at its scheduled time, also when the process is behind the campaign's clock.
 
+    It stands at `start_s` until then, or the client would count the wait as time without customers.
+    """
+
+    start_s: float
     cursor: CheckoutCursor
 
     def get_time_s(self) -> float:
-        return min(Clock.get_time_s(self), self.cursor.time_s)
+        return max(self.start_s, min(Clock.get_time_s(self), self.cursor.time_s))
 
     def get_monotonic_s(self) -> float:
         return self.get_time_s()

@@ -4,6 +4,7 @@ Invariant: a reply is delivered only after the store has served every checkout t
 A process that is behind the campaign's clock therefore never decides from later information.
 """
 
+import math
 import random
 import threading
 import time
@@ -19,6 +20,8 @@ from fedbandit.simulation.fleet.recorder import Recorder
 POLL_INTERVAL_S = 0.02
 ON_WAIT_INTERVAL_S = 0.2
 HANDSHAKE_ROUND_TRIP_COUNT = 2
+FIRST_VIEW_SPREAD_S = 4.0
+"""Links come up within this time before the campaign starts."""
 
 
 class SimulatedLink:
@@ -37,6 +40,7 @@ class SimulatedLink:
         self._end_s = start.start_s + start.duration_s
         self._outages = [(start.start_s + begin_s, start.start_s + end_s) for begin_s, end_s in plan.outages]
         self._random_source = random.Random(f"link {plan.seed}")
+        self._outages.append((-math.inf, start.start_s - self._random_source.uniform(0, FIRST_VIEW_SPREAD_S)))
         self._is_connected = False
 
     def get_outage_end_s(self, time_s: float) -> float | None:

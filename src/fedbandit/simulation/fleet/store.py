@@ -53,7 +53,7 @@ class SimulatedStore:
         self._next_housekeeping_s = 0.0
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
-        clock = StoreClock(self._clock.scale, self._clock.origin_s, cursor=self._cursor)
+        clock = StoreClock(self._clock.scale, self._clock.origin_s, start_s=self._start.start_s, cursor=self._cursor)
         with StoreClient(self._config, state_directory, clock=clock, transport=self._link) as self._client:
             for period in generate_periods(self._plan, self._start):
                 self._serve_period(period)
