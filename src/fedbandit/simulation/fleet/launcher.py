@@ -24,6 +24,7 @@ from fedbandit.protocol.errors import FedbanditError
 from fedbandit.simulation.fleet.channel import Channel, ChannelClosedError
 from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.history import StoreHistory
+from fedbandit.simulation.fleet.immortality import immortalize_objects
 from fedbandit.simulation.fleet.messages import (
     Accepted,
     Failure,
@@ -38,8 +39,11 @@ from fedbandit.simulation.fleet.messages import (
 from fedbandit.simulation.fleet.resources import check_capacity, count_available_cores, measure_resources
 from fedbandit.simulation.fleet.store import SimulatedStore
 
-STORE_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1"}
-"""Read when the process starts. A thread pool or a second heap in each store would multiply by the store count."""
+STORE_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "GLIBC_TUNABLES": "glibc.malloc.arena_max=1:glibc.malloc.mxfast=0:glibc.malloc.tcache_count=0",
+}
+"""Read when the process starts. A thread pool, a second heap or malloc's scattered caches cost memory in each store."""
 PROGRESS_INTERVAL_S = 0.5
 MEMORY_SAMPLES_PER_INTERVAL = 100
 MIN_BATCH_INTERVAL_S = 0.02
@@ -81,6 +85,7 @@ class Launcher:
             encoded_plan = self._channel.receive_frame()
             if index == 0:
                 preload(decode_message(encoded_plan, StorePlan).config)
+                immortalize_objects()
                 gc.freeze()  # A collection in a store would otherwise write to, and so copy, every inherited object.
             if pid := os.fork():
                 self._index_by_pid[pid] = index

@@ -8,9 +8,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedbandit.protocol.errors import FedbanditError
+from fedbandit.simulation.fleet import immortality
 
 MIB = 2**20
 GIB = 2**30
+STORE_MEMORY_MIB = 4.5 if immortality.IS_SUPPORTED else 7.5
 
 
 class CapacityError(FedbanditError):
@@ -91,7 +93,7 @@ def count_available_cores(root: Path = Path("/")) -> float:
 def measure_resources(work_directory: Path) -> list[Resource]:
     open_file_count, _, max_file_count = map(int, _read_fields(Path("/proc/sys/fs/file-nr")))
     return [
-        Resource("MiB of memory", measure_available_memory_bytes() / MIB, reserved=1200, per_store=6),
+        Resource("MiB of memory", measure_available_memory_bytes() / MIB, reserved=1200, per_store=STORE_MEMORY_MIB),
         Resource("processes and threads (pid_max, pids.max, ulimit -u)", count_available_tasks(), 300, per_store=2),
         Resource("open files (fs.file-max)", max_file_count - open_file_count, reserved=1000, per_store=8),
         Resource(f"MiB of disk in {work_directory}", shutil.disk_usage(work_directory).free / MIB, 600, per_store=1),
