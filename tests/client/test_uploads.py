@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedbandit.client.audit import read_releases
 from fedbandit.client.uploader import ReleaseState
-from fedbandit.coordinator.changes import SetStoreToken
+from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
 from fedbandit.privacy.noise import add_noise
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, Grant, UploadReply, ViewReply
@@ -180,6 +180,16 @@ def test_view_of_a_new_epoch_is_rejected_until_the_resends_finish(store, coordin
     store.link.lost_reply_paths = set()
     store.run_for(10)
     assert (store.status.view_version.epoch, coordinator.account.merged_count) == (2, 1)
+
+
+def test_refused_resend_is_reported(store, coordinator):
+    backup = coordinator.create_backup()
+    store.release_increment()
+    coordinator.restore_backup(backup)
+    coordinator.apply_change(UpsertStores((Enrolment(STORE_ID, "all", None, period_limit=1),)))
+    store.run_for(130)
+    assert store.status.view_version.epoch == 2
+    assert "lacks 1 acknowledged" in store.status.last_error
 
 
 def test_stale_view_is_rejected_and_the_next_replica_is_asked(store, coordinator):

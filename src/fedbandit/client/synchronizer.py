@@ -188,6 +188,8 @@ class Synchronizer:
         save_view(view, decoded_view.confirmed_s, self._unsaved)
         self._timeline.set_coordinator_time(view.time_s)
         self.view, self.is_online, self.last_error = decoded_view, True, None
+        if (lost_count := self._uploader.count_acknowledgements() - ledger.merged_count) > 0:
+            self.last_error = f"the coordinator lacks {lost_count} acknowledged increments, and refused them again"
 
     def _report_error(self, request: Request, reason: str) -> None:
         self.last_error = f"POST {request.replica_url.rstrip('/')}{request.path}: {reason[:MAX_ERROR_LENGTH]}"

@@ -112,6 +112,10 @@ class Uploader:
         """The release that the next request is about."""
         return self.resends[0] if self.resends else self.pending
 
+    def count_acknowledgements(self) -> int:
+        """Count the releases that any epoch acknowledged."""
+        return sum(release.acknowledgement is not None for release in self.releases.values())
+
     def seal_increment(self, increment: Increment, campaign_s: float) -> None:
         """Charge and record `increment`. The caller commits durably before it calls `build_request`."""
         self._accountant.charge_cost(increment.cost)
