@@ -3,7 +3,8 @@
     python experiments/sharing_variants.py --workloads week drift --seeds 0 1 \
         --variants default demand.VALUE_SCALE=2 demand.RUN_SCALE=0.5,epsilon=4 learner=centralized
 
-A name without a module is a field of `Settings`, or `learner`, or `stores`. Each run prints one line of JSON.
+A name without a module is a field of `Settings`, or `learner`, `stores` or `clock_s` (see `ClockPlanner`). Each run
+prints one line of JSON.
 """
 
 import argparse
@@ -14,9 +15,33 @@ import json
 import multiprocessing
 import time
 
+import numpy as np
+
+from fedbandit.learning.planner import Planner
 from fedbandit.simulation.engine import Settings, summarize_regret
-from fedbandit.simulation.learners import simulate_learner
+from fedbandit.simulation.learners import federated, simulate_learner
 from fedbandit.simulation.scenarios import STANDARD_SCENARIOS, generate_workload
+
+
+class ClockPlanner(Planner):
+    """The rejected design: seal whatever a plan holds once it is `clock_s` old (journal/sharing.md)."""
+
+    clock_s = 600.0
+
+    def __init__(self, store_count, random_source):
+        super().__init__(store_count, random_source)
+        self._plan_age_s = np.zeros(store_count)
+
+    def add_checkouts(self, checkout_counts, elapsed_s, *arguments):
+        self._plan_age_s *= self.has_plan
+        planned_counts = super().add_checkouts(checkout_counts, elapsed_s, *arguments)
+        self._plan_age_s += elapsed_s * self.has_plan
+        return planned_counts
+
+    def evaluate_triggers(self, is_mature, may_upload, **public_state):
+        _, discarding = super().evaluate_triggers(is_mature, np.zeros_like(may_upload), **public_state)
+        is_due = (self._plan_age_s >= self.clock_s) & self.shared_counts.any(axis=1) & is_mature & may_upload
+        return np.setdiff1d(np.flatnonzero(is_due), discarding), discarding
 
 
 def parse_value(text):
@@ -36,6 +61,8 @@ def run_variant(job):
             setattr(module, constant, type(getattr(module, constant))(parse_value(text)))
         else:
             options[name] = parse_value(text)
+    if "clock_s" in options:
+        federated.Planner, ClockPlanner.clock_s = ClockPlanner, options.pop("clock_s")
     start_s = time.process_time()
     workload = generate_workload(workload_name, options.pop("stores"), seed)
     result = simulate_learner(workload, options.pop("learner"), Settings(seed=seed, **options))

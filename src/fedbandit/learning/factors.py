@@ -77,10 +77,13 @@ def _estimate_loadings(
         return products
 
     precision, information = sum_products(weight), sum_products(weight * residual)
-    information -= precision * information.sum() / (precision.sum() + 1e-9)
+    level = information.sum() / (precision.sum() + 1e-9)
+    information -= precision * level
+    square_sum = sum_products((weight * residual) ** 2) - 2 * level * sum_products(weight**2 * residual)
+    square_sum += level**2 * sum_products(weight**2)
     # The sum of squared standard scores, weighted by how much each pair could show.
     gain = precision / (precision + 4 / store_variance**2)
-    excess = (gain * (information**2 / (sum_products((weight * residual) ** 2) + 1e-9) - 1)).sum() / 2
+    excess = (gain * (information**2 / (np.abs(square_sum) + 1e-6) - 1)).sum() / 2
     if excess <= MIN_SIGNIFICANCE_SD * np.sqrt((gain**2).sum()):
         return np.zeros((0, offer_count))
     loadings = np.zeros((MAX_RANK, offer_count))
