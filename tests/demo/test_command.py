@@ -1,5 +1,6 @@
 """`fedbandit demo` and `fedbandit fleet` as real processes."""
 
+import dataclasses
 import json
 import os
 import re
@@ -61,9 +62,17 @@ def wait_until_gone(processes):
         time.sleep(0.1)
 
 
+def generate_small_workload():
+    """With few offers and one segment, sharing pays even for 30 stores."""
+    workload = generate_workload("similar-stores", store_count=30)
+    offer_arrays = {name: getattr(workload, name)[..., :6] for name in vars(workload) if name.startswith("offer_")}
+    rates = workload.redemption_rate[..., :6]
+    return dataclasses.replace(workload, segment=0 * workload.segment, redemption_rate=rates, **offer_arrays)
+
+
 def test_demo_on_three_replicas_keeps_every_promise(start_command, tmp_path):
     workload_path = tmp_path / "<b>&.npz"
-    save_workload(generate_workload("launch-day", store_count=30), workload_path)
+    save_workload(generate_small_workload(), workload_path)
     options = ("--workload", workload_path, "--duration", 20, "--time-scale", 150, "--json", "result.json")
     exit_code, output = wait_for_exit(start_command("demo", "--replicas", 3, *options))
     assert exit_code == 0, output
@@ -104,7 +113,9 @@ def test_no_process_outlives_an_interrupted_demo(start_command, target, signal_n
     demo = start_command("demo", "--replicas", 1, "--stores", 4, "--real-time", "--duration", 40)
     read_until(demo, "lose their link")
     descendants = psutil.Process(demo.pid).children(recursive=True)
-    (launcher,) = [child for child in psutil.Process(demo.pid).children() if "fleet" in child.cmdline()]
+    (launcher,) = [
+        child for child in psutil.Process(demo.pid).children() if "fleet" in child.as_dict(["cmdline"], "")["cmdline"]
+    ]
     assert len(launcher.children()) == 4
     os.kill({"group": -demo.pid, "demo": demo.pid, "launcher": launcher.pid}[target], signal_number)
     exit_code, output = wait_for_exit(demo)

@@ -38,7 +38,7 @@ from fedbandit.simulation.workload import DAY_S, Workload, load_workload
 )
 @click.option("--real-time", "is_real_time", is_flag=True, help="Do not accelerate the clock.")
 @click.option("--time-scale", type=click.FloatRange(1, 10_000), help="Clock speed. [default: fits this machine]")
-@click.option("--workload", "workload_path", type=click.Path(path_type=Path), help="[default: peak traffic]")
+@click.option("--workload", "workload_path", type=click.Path(path_type=Path), help="[default: a launch day]")
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local", show_default=True)
 @click.option("--seed", type=click.IntRange(0, 2**32), default=0, show_default=True, help="Of rates and checkouts.")
 @click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
@@ -76,8 +76,14 @@ def command(
     replica_count = _choose_replica_count(replicas)
     workload = _prepare_workload(workload_path, store_count, machine_count, seed)
     core_count = count_available_cores() * (machine_count or 1)
-    time_scale = 1.0 if is_real_time else time_scale or planning.choose_time_scale(workload, duration_s, core_count)
-    name = workload_path.name if workload_path else "launch-day at peak traffic"
+    if workload_path:
+        name = workload_path.name
+        time_scale = 1.0 if is_real_time else time_scale or planning.choose_time_scale(workload, duration_s, core_count)
+    elif is_real_time:
+        name, time_scale = "a launch day at peak traffic", 1.0
+    else:
+        name, time_scale = "a launch day", time_scale or min(planning.MAX_TIME_SCALE, DAY_S / duration_s)
+        workload = planning.add_morning_ramp(workload, time_scale, core_count)
     campaign = planning.plan_campaign(name, workload, duration_s, time_scale)
     setup = Setup(
         replica_count=replica_count,

@@ -14,7 +14,9 @@ from fedbandit.simulation.workload import Workload
 
 DEFAULT_DURATION_S = 90.0
 MAX_TIME_SCALE = 240.0
-DECISION_CORE_S = 50e-6
+MORNING_TRAFFIC = (0.15, 0.3, 0.6)
+"""Relative to the peak, by hour."""
+DECISION_CORE_S = 40e-6
 """The core time allowed for each checkout of an accelerated store: about twice what it takes."""
 DOWNLOAD_CORE_S = 25e-3
 """The core time allowed for each download, on both sides: about four times what it takes."""
@@ -49,10 +51,14 @@ def choose_store_count(core_count: float) -> int:
     return int(np.clip(100 * core_count, 200, 600))
 
 
+def _compute_sustainable_scale(workload: Workload, core_count: float) -> float:
+    peak_decisions_per_s = float(workload.peak_decisions_per_s.sum() * workload.traffic_profile.max())
+    return core_count / DECISION_CORE_S / max(peak_decisions_per_s, 1)
+
+
 def choose_time_scale(workload: Workload, real_duration_s: float, core_count: float) -> float:
     """Return the highest speed that the cores sustain at the workload's peak and that does not end it early."""
-    peak_decisions_per_s = float(workload.peak_decisions_per_s.sum() * workload.traffic_profile.max())
-    sustainable_scale = core_count / DECISION_CORE_S / max(peak_decisions_per_s, 1)
+    sustainable_scale = _compute_sustainable_scale(workload, core_count)
     return max(1.0, min(MAX_TIME_SCALE, sustainable_scale, workload.duration_s / real_duration_s))
 
 
@@ -65,6 +71,17 @@ def generate_peak_workload(store_count: int, seed: int) -> Workload:
         outages=workload.outages[:0],
         coordinator_outages=workload.coordinator_outages[:0],
     )
+
+
+def add_morning_ramp(workload: Workload, time_scale: float, core_count: float) -> Workload:
+    """Let traffic rise from opening time to the peak, or to the most that the cores sustain at `time_scale`.
+
+    At peak traffic an accelerated chain would do most of its learning in two real seconds, between two downloads.
+    """
+    profile = np.ones_like(workload.traffic_profile)
+    profile[:, : len(MORNING_TRAFFIC)] = MORNING_TRAFFIC
+    max_traffic = _compute_sustainable_scale(workload, core_count) / time_scale
+    return dataclasses.replace(workload, traffic_profile=np.minimum(profile, max_traffic))
 
 
 def _find_regional_outage(workload: Workload, min_store_count: int) -> Interval | None:

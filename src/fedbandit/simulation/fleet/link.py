@@ -42,6 +42,7 @@ class SimulatedLink:
         self._random_source = random.Random(f"link {plan.seed}")
         self._outages.append((-math.inf, start.start_s - self._random_source.uniform(0, FIRST_VIEW_SPREAD_S)))
         self._is_connected = False
+        self._checkout_thread_id = threading.get_ident()
 
     def get_outage_end_s(self, time_s: float) -> float | None:
         """Return the end of an outage that contains `time_s`. Every outage ends with the campaign."""
@@ -53,7 +54,7 @@ class SimulatedLink:
     def post(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]
     ) -> tuple[int, bytes]:
-        if threading.current_thread() is threading.main_thread():
+        if threading.get_ident() == self._checkout_thread_id:
             self._recorder.history.decisions.blocking_request_count += 1
         start_s = self._clock.get_time_s()
         try:

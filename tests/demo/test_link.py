@@ -1,0 +1,76 @@
+"""The simulated link and the store's clock, against a transport that answers at once."""
+
+import threading
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.client.transport import TransportError
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.messages import VIEW_PATH
+from fedbandit.simulation.fleet.checkouts import CheckoutCursor, StoreClock
+from fedbandit.simulation.fleet.history import StoreHistory
+from fedbandit.simulation.fleet.link import SimulatedLink
+from fedbandit.simulation.fleet.messages import Start, StorePlan
+from fedbandit.simulation.fleet.recorder import Recorder
+
+PLAN = StorePlan(None, 0, (1.0,), (0.0,), b"", (), round_trip_s=0, bandwidth_bytes_per_s=1e9, reply_loss=0)
+REPLY = (503, b"reply")
+
+
+class CountingTransport:
+    request_count = 0
+
+    def post(self, replica_url, path, body, timeout_s, on_wait):
+        self.request_count += 1
+        return REPLY
+
+    def close(self):
+        pass
+
+
+def create_link(cursor, **changes):
+    start = Start(1, 0, time.time() - 100, 10_000, Catalogue())
+    transport, recorder = CountingTransport(), Recorder(StoreHistory("store"), start.start_s)
+    return SimulatedLink(transport, recorder, replace(PLAN, **changes), start, cursor), transport, recorder
+
+
+def post_request(link, on_wait=lambda: None):
+    return link.post("https://127.0.0.1:1", VIEW_PATH, b"", 0.05, on_wait)
+
+
+def test_reply_waits_until_the_store_has_served_the_earlier_checkouts():
+    cursor = CheckoutCursor(time.time() - 50)
+    link, _, _ = create_link(cursor)
+
+    def serve_checkouts():
+        cursor.time_s += 10
+
+    start_s = time.time()
+    assert post_request(link, serve_checkouts) == REPLY
+    assert cursor.time_s >= start_s
+
+
+def test_store_clock_stays_between_the_start_and_the_next_checkout():
+    now_s = time.time()
+    assert StoreClock(start_s=now_s - 90, cursor=CheckoutCursor(now_s - 50)).get_time_s() == now_s - 50
+    assert StoreClock(start_s=now_s + 9e3, cursor=CheckoutCursor(now_s + 9e3)).get_time_s() == now_s + 9e3
+
+
+@pytest.mark.parametrize(("changes", "expected_count"), [({"outages": ((50, 9_000),)}, 0), ({"reply_loss": 1}, 1)])
+def test_outage_drops_the_request_and_reply_loss_only_the_reply(changes, expected_count):
+    link, transport, _ = create_link(CheckoutCursor(float("inf")), **changes)
+    with pytest.raises(TransportError):
+        post_request(link)
+    assert transport.request_count == expected_count
+    assert link.failing_since_s is not None
+
+
+def test_only_a_request_on_the_checkout_thread_counts_as_blocking():
+    link, transport, recorder = create_link(CheckoutCursor(float("inf")))
+    thread = threading.Thread(target=post_request, args=(link,))
+    thread.start()
+    thread.join()
+    post_request(link)
+    assert (transport.request_count, recorder.history.decisions.blocking_request_count) == (2, 1)
