@@ -22,6 +22,7 @@ POSITIVE = click.IntRange(min=1)
 @click.option("--replicas", "replica_count", type=click.Choice([1, 3, 5]), default=3)
 @click.option("--cores", "cores_per_replica", type=POSITIVE, default=4, help="Per replica, databases included.")
 @click.option("--workers", "worker_count", type=POSITIVE, help="HTTPS workers per replica. Default: --cores.")
+@click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local")
 @click.option("--fault", type=click.Choice(typing.get_args(Fault)))
 @click.option("--kill-leader", "kills_leader", is_flag=True, help="The same as --fault kill-leader.")
 @click.option("--target", "target_names", type=click.Choice(TARGETS), multiple=True, default=["fedbandit"])
@@ -32,6 +33,8 @@ def main(target_names: list[str], repeat_count: int, kills_leader: bool, json_pa
     scenario = Scenario(**options | ({"fault": "kill-leader"} if kills_leader else {}))
     if scenario.fault not in (None, "abuse") and set(target_names) != {"fedbandit"}:
         raise click.UsageError(f"the fault {scenario.fault} needs --target fedbandit: the peers have no failover")
+    if scenario.privacy == "distributed" and set(target_names) != {"fedbandit"}:
+        raise click.UsageError("--privacy distributed needs --target fedbandit")
     if scenario.fault in ("kill-leader", "freeze-leader") and scenario.replica_count == 1:
         raise click.UsageError(f"the fault {scenario.fault} needs 3 or 5 replicas")
     raise_file_limit()

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from benchmarks.storm.connection import encode_request
+from fedbandit.client.sealing import load_mask
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values
@@ -50,6 +51,8 @@ def build_exchange(
             for count in decision_counts
         ),
     )
+    if mask := load_mask(config.privacy):
+        increment = mask(increment)
     sealed_bytes = encode_message(increment)
     digest = compute_digest(sealed_bytes)
     reserve = messages.ReserveRequest(config.store_id, increment.sequence, digest, increment.cost)

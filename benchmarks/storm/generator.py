@@ -23,7 +23,7 @@ from fedbandit.client.failover import Failover
 from fedbandit.client.transport import create_tls_context
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import UploadReply
-from fedbandit.protocol.refusals import Refusal, RefusedError
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.https import raise_file_limit
 
 DUPLICATE_PROBABILITY = 0.1
@@ -101,6 +101,9 @@ class _Generator:
         replies = []
         for _ in range(1 + (self._random_source.random() < DUPLICATE_PROBABILITY)):
             status, body = await connection.post(request)
+            while status == RefusalCode.PENDING.http_status:
+                await asyncio.sleep(decode_message(body, Refusal).retry_after_s)
+                status, body = await connection.post(request)
             if status != 200:
                 raise RefusedError(decode_message(body, Refusal))
             replies.append(body)

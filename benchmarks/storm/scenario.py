@@ -15,8 +15,10 @@ from benchmarks.storm.abuse import abuse_replicas
 from benchmarks.storm.chain import create_chain
 from benchmarks.storm.generator import Load, run_load
 from benchmarks.storm.monitor import ServerMonitor
-from benchmarks.storm.summary import check_totals, summarize_load
+from benchmarks.storm.summary import check_totals, summarize_load, unmask_exchanges
 from benchmarks.storm.targets import TARGETS
+from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
+from fedbandit.server.deployment import ClusterOptions
 from fedbandit.server.local_cluster import LocalCluster
 
 Fault = Literal["kill-leader", "freeze-leader", "restart-all", "abuse"]
@@ -36,6 +38,7 @@ class Scenario:
     cores_per_replica: int
     worker_count: int | None
     fault: Fault | None
+    privacy: Literal["local", "distributed"] = "local"
 
 
 def divide_cpus(scenario: Scenario) -> tuple[list[list[int]], list[int]]:
@@ -56,12 +59,18 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
     cpu_sets, generator_cpus = divide_cpus(scenario)
     active_count = WARM_UP_STORE_COUNT + scenario.store_count
     with contextlib.ExitStack() as stack:
+        directory, aggregator = Path(stack.enter_context(tempfile.TemporaryDirectory())), None
+        if scenario.privacy == "distributed":  # Its replicas share the coordinator's cores, and count as the server.
+            options = ClusterOptions(replica_count=scenario.replica_count, worker_count=1)
+            aggregator = create_aggregator_deployment(directory / "aggregator", options)
+            stack.enter_context(LocalCluster(aggregator.replica_config_paths, AGGREGATOR_COMMAND, cpu_sets))
         chain = create_chain(
-            Path(stack.enter_context(tempfile.TemporaryDirectory())),
+            directory / "chain",
             max(scenario.enrolled_count, active_count),
             scenario.offer_count,
             replica_count=scenario.replica_count,
             worker_count=scenario.worker_count or len(cpu_sets[0]),
+            aggregator=aggregator and aggregator.link,
         )
         target = stack.enter_context(TARGETS[target_name](chain, cpu_sets))
         warm_up = Load(
@@ -82,7 +91,10 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
         figures["merged_count"] = 0
         if target.read_totals is not None:
             merged_count, totals = target.read_totals()
-            check_totals(chain.exchanges[:active_count], merged_count, totals)
+            merged = chain.exchanges[:active_count]
+            if aggregator:
+                merged = unmask_exchanges(merged, target.cluster.configs[0].aggregator, aggregator.private_key)
+            check_totals(merged, merged_count, totals)
             figures["merged_count"] = merged_count - WARM_UP_STORE_COUNT
     return figures | {"cores_per_replica": len(cpu_sets[0]), "generator_core_count": len(generator_cpus)}
 

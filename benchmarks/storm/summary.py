@@ -1,11 +1,15 @@
 """The figures of one storm, and the check of the server's totals."""
 
+import dataclasses
 from collections.abc import Sequence
 
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from benchmarks.storm.exchanges import Exchange, OfferTotals, sum_increments
 from benchmarks.storm.generator import LoadResult
+from fedbandit.protocol.aggregation import AggregatorConnection
+from fedbandit.simulation.cohort_audit import audit_cohorts, read_cohorts
 
 
 def summarize_load(result: LoadResult, store_count: int) -> dict[str, object]:
@@ -32,3 +36,14 @@ def check_totals(exchanges: Sequence[Exchange], merged_count: int, totals: Offer
         raise AssertionError(f"{len(exchanges)} increments were acknowledged, but {merged_count} were merged")
     if totals != sum_increments(exchange.increment for exchange in exchanges):
         raise AssertionError("the server's totals differ from the sum of the acknowledged increments")
+
+
+def unmask_exchanges(
+    exchanges: Sequence[Exchange], connection: AggregatorConnection, private_key: X25519PrivateKey
+) -> list[Exchange]:
+    """Audit the cohorts, and replace each masked increment by what it contributes to the totals."""
+    sealed = {exchange.digest: exchange.increment for exchange in exchanges}
+    audit = audit_cohorts(list(read_cohorts(connection)), sealed, private_key)
+    if audit.violations:
+        raise AssertionError(f"the audit of the cohorts failed: {audit.violations[:5]}")
+    return [dataclasses.replace(exchange, increment=audit.contributions[exchange.digest]) for exchange in exchanges]

@@ -20,7 +20,7 @@ MAX_PENDING_PER_STORE = 2
 """On average over the chain."""
 MAX_RETRY_MS = 600_000
 COHORT_MERGE_MS = 1_500
-"""How long after its deadline a cohort is expected to be merged."""
+"""How long a closed cohort is expected to take."""
 HOUR_MS = 3_600_000
 SPENDING_HOUR_COUNT = 25
 
@@ -172,8 +172,9 @@ def _check_masked_increment(state: CoordinatorState, account: Account, grant: Re
         message = "the aggregator cannot open the increment's envelope; check aggregator_key in store.toml"
         return _refuse(state, account, RefusalCode.MALFORMED, message)
     if pending := state.aggregation.pending.get(grant.digest):
-        # Past the deadline, the wait grows with the delay so far: the aggregator is down.
-        wait_ms = min(abs(state.get_cohort_deadline_ms(pending) - state.time_ms) + COHORT_MERGE_MS, MAX_RETRY_MS)
+        # The cohort may fill early or the aggregator may be down, so the waits grow with the delay so far.
+        remaining_ms = state.get_cohort_deadline_ms(pending) - state.time_ms
+        wait_ms = min(2 * (state.time_ms - pending.received_ms), abs(remaining_ms), MAX_RETRY_MS) + COHORT_MERGE_MS
         return _refuse(state, account, RefusalCode.PENDING, "the increment waits for its cohort", wait_ms)
     if len(state.aggregation.pending) >= MAX_PENDING_PER_STORE * len(state.accounts):
         return _refuse(
