@@ -20,6 +20,7 @@ from fedbandit.replication.log import LogUnavailableError
 from tests.replication.cluster import Cluster
 
 DISK_FAULTS = ("intact", "old", "empty", "corrupt")
+SLOW_RECOVERY_S = 6
 
 
 class FaultInjector:
@@ -120,6 +121,8 @@ def main(members, seed, duration, etcd_path):
             cluster.assert_acknowledged_records()
             recovery_times[fault].append(time.monotonic() - healed_time)
             print(f"  every replica served after {recovery_times[fault][-1]:.1f} s", flush=True)
+            if recovery_times[fault][-1] > SLOW_RECOVERY_S:
+                print(cluster.describe())
             assert not conflicts, f"positions {conflicts} were acknowledged twice\n{cluster.describe()}"
             if generator.random() < 0.3:
                 cluster.save_snapshot(generator.choice(injector.names))

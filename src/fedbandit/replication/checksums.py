@@ -2,10 +2,12 @@
 
 import zlib
 
+from fedbandit.replication.log import StorageError
+
 CHECKSUM_BYTES = 9
 
 
-class DamagedDataError(Exception):
+class DamagedDataError(StorageError):
     """Stored data is missing or fails its checksum."""
 
 

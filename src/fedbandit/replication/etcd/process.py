@@ -20,6 +20,8 @@ SOCKET_NAME = "client:0"
 
 # Settings are passed in the environment, where etcd ignores those that its version does not know.
 _COMMON_SETTINGS = {
+    # More threads only spin between small writes (journal/etcd-log.md).
+    "GOMAXPROCS": "2",
     "ETCD_LISTEN_CLIENT_URLS": f"unix://{SOCKET_NAME}",
     "ETCD_ADVERTISE_CLIENT_URLS": f"unix://{SOCKET_NAME}",
     "ETCD_ENABLE_GRPC_GATEWAY": "false",

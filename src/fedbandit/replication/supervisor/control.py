@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.messages import PROTOCOL_VERSION, Envelope, Refusal, Reply, Request
@@ -46,7 +46,7 @@ class ControlTransport:
         return reply
 
     async def listen(self, handle_request: Callable[[int, Request], Awaitable[Reply]]) -> asyncio.Server:
-        """`handle_request` gets the sender's epoch, and refuses by raising LogUnavailableError."""
+        """`handle_request` gets the sender's epoch, and refuses by raising FedbanditError."""
         configuration = self._configuration
 
         async def handle_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -57,7 +57,7 @@ class ControlTransport:
                 try:
                     self._validate(envelope)
                     reply = await handle_request(envelope.epoch, envelope.request)
-                except LogUnavailableError as error:
+                except (FedbanditError, OSError) as error:
                     reply = Refusal(str(error))
                 if not writer.is_closing():
                     _write_message(writer, reply)

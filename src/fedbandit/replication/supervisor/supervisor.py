@@ -7,10 +7,10 @@ import time
 from collections.abc import Iterable
 from typing import cast
 
-from fedbandit.replication.checksums import DamagedDataError
+from fedbandit.protocol.errors import FedbanditError
 from fedbandit.replication.etcd import store
 from fedbandit.replication.etcd.client import EtcdClient
-from fedbandit.replication.log import LogUnavailableError, Snapshot, StorageError
+from fedbandit.replication.log import LogUnavailableError, Snapshot
 from fedbandit.replication.supervisor import messages, start_rules
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.membership import admit_member
@@ -23,7 +23,9 @@ STEP_INTERVAL_S = 0.05
 RETRY_INTERVAL_S = 0.3
 # Long enough for the reports that follow a cold start to arrive.
 COLD_START_INTERVAL_S = 1.0
-# These two double with each consecutive expiry, so that a slow disk or a large transfer eventually has enough time.
+# These double with each consecutive attempt. A slow disk or a large transfer eventually has enough time, and a member
+# that keeps failing does not keep moving the leadership.
+INITIAL_ADMISSION_INTERVAL_S = 0.2
 INITIAL_ELECTION_WAIT_S = 5.0
 INITIAL_STALL_TIMEOUT_S = 20.0
 MAX_DOUBLING_COUNT = 5
@@ -39,10 +41,12 @@ class Supervisor:
         self._quorum_time = time.monotonic()
         """When this replica or a peer last knew a leader."""
         self._progress_time = time.monotonic()
-        """When this member last could not be blamed for having no leader."""
+        """When this member last worked, or had no leader to follow."""
         self._cold_start_time = float("-inf")
         self._cold_start_count = 0
         self._stall_count = 0
+        self._admission_count = 0
+        self._next_admission_time = 0.0
 
     def get_wait_reason(self) -> str:
         details = [self._wait_reason or NO_LEADER_REASON, *self._peers.errors.values()]
@@ -56,7 +60,7 @@ class Supervisor:
             try:
                 await self._local.refresh()
                 self._set_wait_reason(await self._execute_step())
-            except (LogUnavailableError, StorageError, DamagedDataError, OSError) as error:
+            except (FedbanditError, OSError) as error:
                 self._set_wait_reason(str(error))
                 await asyncio.sleep(RETRY_INTERVAL_S * random.uniform(0.5, 1.5))
             await asyncio.sleep(STEP_INTERVAL_S)
@@ -131,7 +135,7 @@ class Supervisor:
         if (client and client.leader_id) or any(peer.voter_id for peer in peers):
             self._quorum_time, self._cold_start_count = now, 0
         leader_name = next((peer.name for peer in peers if peer.is_leader), None)
-        if client is None or client.leader_id or leader_name is None:
+        if client is None or local.is_available or not (client.leader_id or leader_name):
             self._progress_time = now
         if client is None:
             return await self._advance_stopped_member(peers)
@@ -139,7 +143,7 @@ class Supervisor:
 
     async def _advance_stopped_member(self, peers: list[Report]) -> str:
         now, report = time.monotonic(), self._get_report()
-        election_wait_s = INITIAL_ELECTION_WAIT_S * 2 ** min(max(self._cold_start_count - 1, 0), MAX_DOUBLING_COUNT)
+        election_wait_s = _compute_backoff_s(INITIAL_ELECTION_WAIT_S, max(self._cold_start_count - 1, 0))
         step = start_rules.plan_start(
             report,
             peers,
@@ -150,18 +154,25 @@ class Supervisor:
             case start_rules.Wait():
                 return step.reason
             case start_rules.RequestAdmission():
+                if now < self._next_admission_time:
+                    return self._wait_reason
+                self._next_admission_time = now + _compute_backoff_s(
+                    INITIAL_ADMISSION_INTERVAL_S, self._admission_count
+                )
+                self._admission_count += 1
                 await self._request_admission(report, step.leader_name)
             case start_rules.CoordinateColdStart() if now > self._cold_start_time + COLD_START_INTERVAL_S:
                 await self._coordinate_cold_start(step.names)
         return "starting"
 
     async def _advance_running_member(self, client: EtcdClient, leader_name: str | None) -> str:
+        stall_timeout_s = _compute_backoff_s(INITIAL_STALL_TIMEOUT_S, self._stall_count)
+        if time.monotonic() > self._progress_time + stall_timeout_s:
+            self._stall_count += 1
+            cause = f"etcd did not catch up with a running quorum in {stall_timeout_s:.0f} s"
+            self._local.record_failure(client, cause, is_damage=False)
+            return cause
         if not client.leader_id:
-            stall_timeout_s = INITIAL_STALL_TIMEOUT_S * 2 ** min(self._stall_count, MAX_DOUBLING_COUNT)
-            if time.monotonic() > self._progress_time + stall_timeout_s:
-                self._stall_count += 1
-                cause = f"etcd did not follow the leader {leader_name} for {stall_timeout_s:.0f} s"
-                self._local.record_failure(client, cause, is_damage=False)
             return NO_LEADER_REASON
         if client.is_learner:
             if leader_name:
@@ -170,7 +181,7 @@ class Supervisor:
             return "catching up as a learner"
         if not self._local.is_verified:
             await self._verify_member(client)
-            self._stall_count = 0
+            self._stall_count = self._admission_count = 0
         return ""
 
     def _has_grace_period_elapsed(self) -> bool:
@@ -228,6 +239,7 @@ class Supervisor:
         if genesis_state is not None and await store.read_commit_position(client) == 0:
             await store.save_snapshot(client, Snapshot(0, genesis_state))
         await store.write_barrier(client, name)
+        self._progress_time = time.monotonic()
         expected = messages.Fingerprint(await store.read_fingerprint(client, name))
         majority = start_rules.get_majority(sum(not member.isLearner for member in await client.list_members()))
         replies = await self._peers.collect_replies(
@@ -243,3 +255,7 @@ class Supervisor:
             raise LogUnavailableError("waiting for the replica that has the genesis to store it")
         await asyncio.to_thread(directory.remove_genesis)
         self._local.mark_verified(client)
+
+
+def _compute_backoff_s(initial_s: float, attempt_count: int) -> float:
+    return initial_s * (1 << min(attempt_count, MAX_DOUBLING_COUNT))
