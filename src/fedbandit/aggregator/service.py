@@ -12,7 +12,7 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.aggregator.machine import AggregatorMachine, StoreBatch
-from fedbandit.privacy.masking import expand_mask, open_envelope, sum_with_noise
+from fedbandit.privacy.masking import CohortLayout, expand_mask, open_envelope
 from fedbandit.privacy.noise import Sampler, add_noise
 from fedbandit.protocol.aggregation import BATCH_PATH, BatchReply, BatchRequest
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -90,12 +90,9 @@ class Aggregator:
         return BatchReply(used_indexes=tuple(used_indexes), invalid_indexes=tuple(invalid_indexes))
 
     def _sum_masks(self, request: BatchRequest, seeds: list[bytes | None]) -> bytes:
-        opened_seeds = (seed for seed in seeds if seed is not None)
-        mask_sums = []
-        for cohort in request.cohorts:
-            members = [member.terms for member in cohort]
-            masks = [expand_mask(next(opened_seeds), terms) for terms in members]
-            mask_sums.append(sum_with_noise(members, masks, self._sampler))
+        layout = CohortLayout([[member.terms for member in cohort] for cohort in request.cohorts])
+        members = zip((seed for seed in seeds if seed is not None), request.list_members(), strict=True)
+        mask_sums = layout.sum_with_noise((expand_mask(seed, member.terms) for seed, member in members), self._sampler)
         return encode_message(BatchReply(request.memo, tuple(mask_sums)))
 
 

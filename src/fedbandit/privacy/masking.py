@@ -7,7 +7,8 @@ and the terms that the store bound to it. Values are pairs of little-endian 32-b
 import functools
 import hashlib
 import secrets
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
@@ -61,24 +62,38 @@ def subtract_values(minuend: bytes, subtrahend: bytes) -> bytes:
     return bytes(_to_array(minuend) - _to_array(subtrahend))
 
 
-def list_cohort_offers(members: Sequence[MaskTerms]) -> list[str]:
-    """Return the offers that the members name, in the order of the cohort's sums."""
-    return sorted({offer_id for terms in members for offer_id in terms.offer_ids})
+class CohortLayout:
+    """The rows of a batch's sums: one for each offer of each cohort, by cohort and then by offer ID."""
 
+    def __init__(self, cohorts: Sequence[Sequence[MaskTerms]]) -> None:
+        self.offer_ids: list[str] = []
+        self.row_ranges: list[range] = []
+        self.costs: list[tuple[int, int]] = []
+        """Each cohort's lowest count cost and lowest sum cost."""
+        self.member_rows: list[int] = []
+        """The row of each offer of each member, in the order of `cohorts`."""
+        for members in cohorts:
+            offer_ids = sorted({offer_id for terms in members for offer_id in terms.offer_ids})
+            self.row_ranges.append(range(len(self.offer_ids), len(self.offer_ids) + len(offer_ids)))
+            self.offer_ids += offer_ids
+            self.costs.append((min(terms.count_cost for terms in members), min(terms.sum_cost for terms in members)))
+            row_by_offer = dict(zip(offer_ids, self.row_ranges[-1], strict=True))
+            self.member_rows += (row_by_offer[offer_id] for terms in members for offer_id in terms.offer_ids)
 
-def sum_with_noise(members: Sequence[MaskTerms], values: Sequence[bytes], sampler: Sampler) -> bytes:
-    """Sum the members' values by offer, and add the noise of the member that demands the most.
+    def sum_with_noise(self, member_values: Iterable[bytes], sampler: Sampler) -> list[bytes]:
+        """Return each cohort's sums, with the noise of the member that demands the most.
 
-    One outcome changes one count and one sum by at most 1, so no member pays more than its own costs.
-    """
-    index_by_offer = {offer_id: index for index, offer_id in enumerate(list_cohort_offers(members))}
-    zeros = [0] * len(index_by_offer)
-    count_noise = sampler(zeros, min(terms.count_cost for terms in members))
-    sum_noise = sampler(zeros, min(terms.sum_cost for terms in members))
-    sums = np.column_stack([count_noise, sum_noise]).astype(_VALUE_DTYPE)
-    indexes = [index_by_offer[offer_id] for terms in members for offer_id in terms.offer_ids]
-    np.add.at(sums, indexes, _to_array(b"".join(values)))
-    return sums.tobytes()
+        One outcome changes one count and one sum by at most 1, so no member pays more than its own costs.
+        """
+        sums = np.zeros((len(self.offer_ids), 2), _VALUE_DTYPE)
+        for column in range(2):
+            rows_by_cost: defaultdict[int, list[int]] = defaultdict(list)  # A call costs as much as eight values.
+            for rows, costs in zip(self.row_ranges, self.costs, strict=True):
+                rows_by_cost[costs[column]] += rows
+            for cost, indexes in rows_by_cost.items():
+                sums[indexes, column] = np.array(sampler([0] * len(indexes), cost)).astype(_VALUE_DTYPE)
+        np.add.at(sums, self.member_rows, _to_array(b"".join(member_values)))
+        return [sums[rows.start : rows.stop].tobytes() for rows in self.row_ranges]
 
 
 def _encode_info(terms: MaskTerms) -> bytes:

@@ -7,10 +7,10 @@ decision about a cohort reads only noised sums.
 
 import math
 import secrets
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.learning.cohorts import pool_cohort_rows
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.privacy.budget import compute_noise_variance
-from fedbandit.privacy.masking import list_cohort_offers, subtract_values, sum_with_noise
+from fedbandit.privacy.masking import CohortLayout, subtract_values
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -53,10 +53,7 @@ class ClosedBatch:
 
 def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler) -> BatchRequest:
     members = [tuple(_build_member(pending) for _, pending in cohort) for cohort in batch.cohorts]
-    memo = [
-        _sum_cohort(cohort, [member.terms for member in cohort_members], sampler)
-        for cohort, cohort_members in zip(batch.cohorts, members, strict=True)
-    ]
+    memo = _sum_cohorts(batch, CohortLayout([[member.terms for member in cohort] for cohort in members]), sampler)
     nonce = secrets.token_bytes(NONCE_BYTES)
     ciphertext = AESGCM(bytes.fromhex(memo_key)).encrypt(nonce, encode_message(memo), _label_memo(batch.number))
     return BatchRequest(batch.number, tuple(members), nonce + ciphertext)
@@ -92,40 +89,46 @@ def _build_member(pending: PendingIncrement) -> CohortMember:
     return CohortMember(terms, merge.envelope)
 
 
-def _sum_cohort(cohort: Sequence[tuple[Account, PendingIncrement]], terms: list[MaskTerms], sampler: Sampler) -> Cohort:
-    offer_ids = list_cohort_offers(terms)
-    index_by_offer = {offer_id: index for index, offer_id in enumerate(offer_ids)}
-    count_cost, sum_cost = min(item.count_cost for item in terms), min(item.sum_cost for item in terms)
+def _sum_cohorts(batch: ClosedBatch, layout: CohortLayout, sampler: Sampler) -> list[Cohort]:
+    if not batch.cohorts:
+        return []
+    members = [member for cohort in batch.cohorts for member in cohort]
+    rows = _describe_rows(members, layout)
+    sums = layout.sum_with_noise((pending.merge.noised_values for _, pending in members), sampler)
+    cohorts = []
+    for cohort, costs, row_range, values in zip(batch.cohorts, layout.costs, layout.row_ranges, sums, strict=True):
+        account, digests = cohort[0][0], tuple(pending.merge.digest for _, pending in cohort)
+        cohort_rows = rows[row_range.start : row_range.stop]
+        cohorts.append(Cohort(account.segment, account.is_excluded, digests, *costs, cohort_rows, values))
+    return cohorts
+
+
+def _describe_rows(members: Sequence[tuple[Account, PendingIncrement]], layout: CohortLayout) -> tuple[CohortRow, ...]:
     member_rows = [
-        (index_by_offer[offer_id], count, account.index, merge.sequence, pending.evidence_ms, merge.checkouts_per_day)
-        for account, pending in cohort
-        for merge in [pending.merge]
-        for offer_id, count in zip(merge.offer_ids, merge.decision_counts, strict=True)
+        (count, account.index, pending.merge.sequence, pending.evidence_ms / 1000, pending.merge.checkouts_per_day)
+        for account, pending in members
+        for count in pending.merge.decision_counts
     ]
-    names = ("offer_number", "decision_count", "store_index", "sequence", "time_s", "checkouts_per_day")
-    table = create_evidence_table(**dict(zip(names, zip(*member_rows, strict=True), strict=True)))
-    table["time_s"] /= 1000
-    pooled = pool_cohort_rows(table)
-    increment_counts = Counter(offer_id for item in terms for offer_id in item.offer_ids)
-    rows = map(
-        CohortRow,
-        offer_ids,
-        map(increment_counts.__getitem__, offer_ids),
-        *(map(round, pooled[name].tolist()) for name in ("decision_count", "store_index", "sequence")),
-        map(round, (1000 * pooled["time_s"]).tolist()),
-        map(round, pooled["checkouts_per_day"].tolist()),
-        pooled["effective_store_count"].tolist(),
-        pooled["noise_dose_count"].tolist(),
+    names = ("decision_count", "store_index", "sequence", "time_s", "checkouts_per_day")
+    columns = dict(zip(names, zip(*member_rows, strict=True), strict=True))
+    # With the layout's row as the offer number, one call pools every cohort of the batch.
+    pooled = pool_cohort_rows(create_evidence_table(offer_number=layout.member_rows, **columns))
+    integer_columns = (
+        np.bincount(layout.member_rows),
+        pooled["decision_count"],
+        pooled["store_index"],
+        pooled["sequence"],
+        1000 * pooled["time_s"],
+        pooled["checkouts_per_day"],
     )
-    account = cohort[0][0]
-    return Cohort(
-        account.segment,
-        account.is_excluded,
-        tuple(pending.merge.digest for _, pending in cohort),
-        count_cost,
-        sum_cost,
-        tuple(rows),
-        sum_with_noise(terms, [pending.merge.noised_values for _, pending in cohort], sampler),
+    return tuple(
+        map(
+            CohortRow,
+            layout.offer_ids,
+            *(np.rint(column).astype(np.int64).tolist() for column in integer_columns),
+            pooled["effective_store_count"].tolist(),
+            pooled["noise_dose_count"].tolist(),
+        )
     )
 
 
