@@ -3,7 +3,7 @@
 import functools
 import random
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -35,6 +35,8 @@ CATALOGUE = Catalogue(tuple(Offer(offer_id, number) for number, offer_id in enum
 PRIVACY = PrivacyConfig(1.0, 1e-6)
 BUDGET = convert_to_nanorho(1.0, 1e-6)
 INCREMENT_COST = BUDGET // 5
+SYNC_DURATION_S = 0.045
+"""Long enough for three requests, with the padding between them."""
 REPLICA_URLS = tuple(f"https://replica-{index}.test" for index in range(3))
 
 
@@ -91,14 +93,12 @@ class Coordinator:
         response = answer_request(self.machine.state, request)
         return response.status, response.body
 
-    def publish_demand(self):
+    def publish_demand(self, cost=INCREMENT_COST, download_interval_s=30.0, **prior_fields):
         """Ask every store for 4 to 8 shared decisions of every offer."""
         state, count = self.machine.state, len(OFFER_IDS)
-        demand = Demand(
-            1.0, INCREMENT_COST, np.ones(count), np.full(count, 8.0), np.full(count, 4.5), np.full(count, 1e6)
-        )
-        prior = create_default_prior(np.ones(count + 1), self.clock.true_s)
-        model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), 30.0))
+        demand = Demand(1.0, cost, np.ones(count), np.full(count, 8.0), np.full(count, 4.5), np.full(count, 1e6))
+        prior = replace(create_default_prior(np.ones(count + 1), self.clock.true_s), **prior_fields)
+        model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), download_interval_s))
         update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())
         self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))
 
@@ -127,8 +127,11 @@ class FakeLink:
     lost_reply_paths: set = field(default_factory=set)
     rewrite_reply: object = None
     exchanges: list = field(default_factory=list)
+    close_times_s: list = field(default_factory=list)
+    is_connected: bool = False
 
     def post(self, replica_url, path, body, timeout_s, on_wait):
+        self.is_connected = True
         self.exchanges.append(Exchange(self.coordinator.clock.true_s, replica_url, path, body))
         if self.is_down:
             raise TransportError("the link is down")
@@ -138,7 +141,9 @@ class FakeLink:
         return self.rewrite_reply(path, *reply) if self.rewrite_reply else reply
 
     def close(self):
-        pass
+        if self.is_connected:
+            self.close_times_s.append(self.coordinator.clock.true_s)
+        self.is_connected = False
 
     def list_sent_bytes(self):
         uploads = [exchange for exchange in self.exchanges if exchange.path == UPLOAD_PATH]
@@ -222,7 +227,7 @@ class Store:
 
     def start_client(self):
         self.client = self.create_client(planner=self.create_planner())
-        self.run_for(0)
+        self.run_for(SYNC_DURATION_S)
 
     def crash_client(self):
         """Release the files without the commit that `close` makes, as the death of the process would."""
@@ -234,7 +239,7 @@ class Store:
 
     def run_for(self, duration_s):
         end_s = self.clock.true_s + duration_s
-        while (delay_s := self.client.run_step()) < end_s - self.clock.true_s or delay_s == 0:
+        while (delay_s := self.client.run_step()) < end_s - self.clock.true_s:
             self.clock.advance_time(delay_s + 1e-6)
         self.clock.advance_time(max(0, end_s - self.clock.true_s))
 

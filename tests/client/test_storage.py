@@ -9,7 +9,7 @@ from fedbandit import OutcomeResult
 from fedbandit.client.database import FILE_NAME
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.messages import UPLOAD_PATH
-from tests.client.harness import INCREMENT_COST, Store, create_config
+from tests.client.harness import INCREMENT_COST, SYNC_DURATION_S, Store, create_config
 
 
 @contextmanager
@@ -70,7 +70,7 @@ def test_acknowledgement_is_not_reported_before_its_view_is_committed(store):
     store.link.lost_reply_paths = set()
     store.client.request_sync()
     with fail_writes():
-        store.run_for(0)
+        store.run_for(SYNC_DURATION_S)
     assert (store.status.pending_sequence, store.status.acknowledged_sequence) == (1, 0)
     store.run_for(1)
     assert (store.status.pending_sequence, store.status.acknowledged_sequence) == (None, 1)

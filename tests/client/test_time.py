@@ -5,7 +5,7 @@ import pytest
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.learning.prior import DAY_S
 from fedbandit.protocol.catalogue import Offer
-from tests.client.harness import START_S, Store
+from tests.client.harness import START_S, SYNC_DURATION_S, Store
 
 WALL_ERRORS_S = [0, 900 * DAY_S, -900 * DAY_S]
 
@@ -21,7 +21,7 @@ def test_view_age_across_a_clock_jump_and_a_crash(store, wall_error_s):
     assert store.client.select_offer().view_age_s == pytest.approx(1500, abs=0.1)
     store.link.is_down = False
     store.client.request_sync()
-    store.run_for(0)
+    store.run_for(SYNC_DURATION_S)
     assert store.status.view_age_s == pytest.approx(0, abs=0.1)
 
 

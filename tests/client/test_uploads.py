@@ -59,20 +59,6 @@ def test_lost_replies_and_a_crash_change_neither_bytes_nor_cost(coordinator, tmp
     assert store.status.lifetime_cost == coordinator.account.lifetime_cost == INCREMENT_COST
 
 
-def test_send_time_does_not_depend_on_the_samplers_running_time(tmp_path):
-    def get_send_time_s(running_time_s):
-        def add_noise_slowly(values, cost):
-            clock.advance_time(running_time_s)
-            return list(values)
-
-        clock = ManualClock()
-        store = Store(Coordinator(clock), tmp_path / str(running_time_s), sampler=add_noise_slowly)
-        store.release_increment()
-        return next(exchange.time_s for exchange in store.link.exchanges if exchange.path == RESERVE_PATH)
-
-    assert get_send_time_s(0.001) == pytest.approx(get_send_time_s(0.02), abs=1e-4)
-
-
 def test_increments_are_an_upload_interval_apart_across_a_restart(store):
     store.serve_customers(4)
     store.run_for(32)

@@ -170,12 +170,11 @@ class Decider:
             self._shared.take_decisions()
             self._planner.cancel_plan()
 
-    def save_state(self, unsaved: Records) -> None:
+    def save_state(self, now_s: float, unsaved: Records) -> None:
         """Close outcome windows, and add a consistent snapshot of what has changed to `unsaved`."""
         with self._lock:
-            now_s = self._timeline.get_elapsed_s()
             self._open.close_windows(now_s)
-            self._advance_learner(now_s + self._timeline.campaign_offset_s)
+            self._advance_learner(self._timeline.get_campaign_s())
             is_learner_due = now_s >= self._next_learner_save_s and self._open.has_unlearned_changes
             if self._open.evict_blocks(now_s, unsaved) or is_learner_due:
                 unsaved.put_section(Section.LEARNER, self._learner.dump())

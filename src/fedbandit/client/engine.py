@@ -5,6 +5,8 @@ Invariants:
 - Each commit holds a snapshot of the whole state, so a shared decision leaves the unreleased set in the transaction
   that seals it. Snapshots are taken on a fixed grid and after replies, so the set of decisions that survives a crash
   depends on no outcome.
+- The running time of the learner, the sampler and a commit depends on outcomes or on the noise. A step therefore uses
+  only the time at which it started or got its reply, and no step or network operation follows before `padding_end_s`.
 """
 
 import math
@@ -20,7 +22,7 @@ from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.failover import Failover
 from fedbandit.client.records import Records, Section
 from fedbandit.client.results import StoreStatus
-from fedbandit.client.sealing import build_increment, compute_send_delay_real_s, load_mask
+from fedbandit.client.sealing import build_increment, compute_seal_padding_real_s, load_mask
 from fedbandit.client.shared_decisions import SharedDecision, tally_evidence
 from fedbandit.client.synchronizer import Synchronizer
 from fedbandit.client.timeline import Timeline
@@ -31,6 +33,7 @@ from fedbandit.learning.planner import MIN_COST_FRACTION
 from fedbandit.learning.store_planner import Seal, StorePlanner
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
+from fedbandit.privacy.padding import find_next_slot_s, pad_running_time
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.store_config import StoreConfig
@@ -42,6 +45,9 @@ MIN_PLAN_INTERVAL_REAL_S = 0.1
 KEEP_ALIVE_REAL_S = 20.0
 """Below the 30 s after which a replica closes an idle connection."""
 MIN_INCREMENT_COST = 2
+STEP_PADDING_REAL_S = 0.02
+STEP_PADDING_PER_OFFER_REAL_S = 2e-5
+"""With `STEP_PADDING_REAL_S`, about eight times the slowest refresh of the learner that a view can cause."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -78,7 +84,8 @@ class Engine:
         self._unsaved = Records()
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
         self._is_durable_commit_due = False
-        self._last_reply_s = -math.inf
+        self._last_reply_s = self.padding_end_s = -math.inf
+        self._padding_real_s = 0.0
         self._timeline = Timeline(clock, saved)
         self._next_persist_s = self._next_time_save_s = self._timeline.get_elapsed_s()
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
@@ -109,63 +116,35 @@ class Engine:
     def run_step(self, on_wait: Callable[[], None]) -> float:
         """Do the work that is due, and return the campaign seconds until the next step."""
         now_s = self._timeline.get_elapsed_s()
+        if now_s < self.padding_end_s:
+            return self.padding_end_s - now_s
+        if self._clock.to_real_s(max(now_s, self._get_next_request_s()) - self._last_reply_s) > KEEP_ALIVE_REAL_S:
+            self._dependencies.transport.close()
+        self._padding_real_s = self._get_step_padding_real_s()
         try:
             if self._get_next_request_s() <= now_s:
-                self._exchange_request(now_s, on_wait)
-            self._advance_plan()
+                now_s = self._exchange_request(now_s, on_wait)
+            self._advance_plan(now_s)
         finally:  # An error that repeats in the work above must not stop outcomes from being saved.
-            self.persist_if_due()
-        now_s = self._timeline.get_elapsed_s()
-        request_delay_s = self._get_next_request_s() - now_s
-        if self._clock.to_real_s(now_s + request_delay_s - self._last_reply_s) > KEEP_ALIVE_REAL_S:
-            self._dependencies.transport.close()
-        delay_s = min(request_delay_s, self._next_persist_s - now_s)
+            self._persist_if_due(now_s)
+            end_s = self._timeline.get_elapsed_s()
+            self.padding_end_s = find_next_slot_s(now_s, self._padding_real_s * self._clock.scale, end_s)
+        next_step_s = min(self._get_next_request_s(), self._next_persist_s)
         if self.decider.unreleased_count and self._get_earliest_seal_s() <= now_s:
-            delay_s = min(delay_s, max(PLAN_INTERVAL_S, MIN_PLAN_INTERVAL_REAL_S * self._clock.scale))
-        return max(0.0, delay_s)
+            next_step_s = min(next_step_s, now_s + max(PLAN_INTERVAL_S, MIN_PLAN_INTERVAL_REAL_S * self._clock.scale))
+        return max(next_step_s, self.padding_end_s) - end_s
 
-    def persist_if_due(self) -> None:
+    def persist_during_request(self) -> None:
         now_s = self._timeline.get_elapsed_s()
-        if now_s < self._next_persist_s:
-            return
-        self._next_persist_s = _find_next_slot_s(
-            self._next_persist_s, PERSIST_INTERVAL_REAL_S * self._clock.scale, now_s
-        )
-        self._timeline.follow_wall_clock()
-        self._accountant.renew_budget(self._timeline.get_proven_s())
-        self._reload_blocklist()
-        self.commit_state(is_durable=False)
+        if now_s >= self._next_persist_s:
+            with pad_running_time(self._padding_real_s):
+                self._persist_if_due(now_s)
 
-    def commit_state(self, *, is_durable: bool) -> None:
-        self._is_durable_commit_due |= is_durable
-        self.decider.save_state(self._unsaved)
-        if self._dependencies.decision_log is not None:
-            self._dependencies.decision_log.write_events()
-        now_s = self._timeline.get_elapsed_s()
-        # Not with every commit: a late outcome causes one, and the saved time can shift the schedule after a reboot.
-        if self._is_durable_commit_due or now_s >= self._next_time_save_s:
-            self._timeline.save_state(self._unsaved)
-            self._next_time_save_s = now_s + TIME_SAVE_INTERVAL_REAL_S * self._clock.scale
-        if not self._unsaved.tables:
-            return
-        if self._database is not None:
-            try:
-                self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
-            except StorageError as error:
-                self._storage_error = f"{error}; no increment is released until a write succeeds"
-                return
-            self._storage_error = None
-        self._unsaved.tables.clear()
-        self._is_durable_commit_due = False
-        view = self.synchronizer.view
-        if view is not None and view is not self.decider.view:
-            self.decider.set_view(view)
-            self._acknowledged_sequence = self._uploader.acknowledged_sequence
-            delay_s = max(self.decider.draw_download_delay_s(), self._config.min_download_interval_s)
-            self.synchronizer.next_download_s = view.confirmed_s + delay_s
+    def commit_final_state(self) -> None:
+        self._commit_state(self._timeline.get_elapsed_s(), is_durable=True)
 
     def get_status(self) -> StoreStatus:
-        # Read before the view, which `commit_state` publishes first.
+        # Read before the view, which `_commit_state` publishes first.
         acknowledged_sequence = self._acknowledged_sequence
         pending = self._uploader.pending
         latest_sequence = self._uploader.acknowledged_sequence if pending is None else pending.sequence
@@ -200,6 +179,49 @@ class Engine:
             storage_error=self._storage_error,
         )
 
+    def _persist_if_due(self, now_s: float) -> None:
+        if now_s < self._next_persist_s:
+            return
+        self._next_persist_s = find_next_slot_s(
+            self._next_persist_s, PERSIST_INTERVAL_REAL_S * self._clock.scale, now_s
+        )
+        self._timeline.follow_wall_clock()
+        self._accountant.renew_budget(self._timeline.get_proven_s())
+        self._reload_blocklist()
+        self._commit_state(now_s, is_durable=False)
+
+    def _commit_state(self, now_s: float, *, is_durable: bool) -> None:
+        self._is_durable_commit_due |= is_durable
+        self.decider.save_state(now_s, self._unsaved)
+        if self._dependencies.decision_log is not None:
+            self._dependencies.decision_log.write_events()
+        # Not with every commit: a late outcome causes one, and the saved time can shift the schedule after a reboot.
+        if self._is_durable_commit_due or now_s >= self._next_time_save_s:
+            self._timeline.save_state(self._unsaved)
+            self._next_time_save_s = now_s + TIME_SAVE_INTERVAL_REAL_S * self._clock.scale
+        if not self._unsaved.tables:
+            return
+        if self._database is not None:
+            try:
+                self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
+            except StorageError as error:
+                self._storage_error = f"{error}; no increment is released until a write succeeds"
+                return
+            self._storage_error = None
+        self._unsaved.tables.clear()
+        self._is_durable_commit_due = False
+        view = self.synchronizer.view
+        if view is not None and view is not self.decider.view:
+            self.decider.set_view(view)
+            self._acknowledged_sequence = self._uploader.acknowledged_sequence
+            delay_s = max(self.decider.draw_download_delay_s(), self._config.min_download_interval_s)
+            self.synchronizer.next_download_s = view.confirmed_s + delay_s
+
+    def _get_step_padding_real_s(self) -> float:
+        view = self.synchronizer.view
+        catalogue = self._config.catalogue if view is None else view.catalogue
+        return STEP_PADDING_REAL_S + STEP_PADDING_PER_OFFER_REAL_S * len(catalogue.offers)
+
     def _get_next_request_s(self) -> float:
         is_write_failing = self._database is not None and self._storage_error is not None
         return math.inf if self._is_durable_commit_due or is_write_failing else self.synchronizer.next_request_s
@@ -208,21 +230,23 @@ class Engine:
         can_release = self.synchronizer.is_online and self._storage_error is None
         return self._uploader.next_seal_s if can_release else math.inf
 
-    def _exchange_request(self, now_s: float, on_wait: Callable[[], None]) -> None:
+    def _exchange_request(self, now_s: float, on_wait: Callable[[], None]) -> float:
+        """Return the time at which the reply arrived or the request failed."""
         request, transport = self.synchronizer.build_request(now_s), self._dependencies.transport
         try:
             status, body = transport.post(request.replica_url, request.path, request.body, request.timeout_s, on_wait)
         except TransportError as error:
-            self._last_reply_s = -math.inf
-            self.synchronizer.handle_failure(request, str(error), self._timeline.get_elapsed_s())
-            return
-        self._last_reply_s = self._timeline.get_elapsed_s()
-        self.synchronizer.handle_reply(request, status, body, self._last_reply_s)
+            self._last_reply_s, now_s = -math.inf, self._timeline.get_elapsed_s()
+            self.synchronizer.handle_failure(request, str(error), now_s)
+            return now_s
+        self._last_reply_s = now_s = self._timeline.get_elapsed_s()
+        self.synchronizer.handle_reply(request, status, body, now_s)
+        self._padding_real_s = max(self._padding_real_s, self._get_step_padding_real_s())  # For a larger catalogue.
         if self._unsaved.tables:
-            self.commit_state(is_durable=True)
+            self._commit_state(now_s, is_durable=True)
+        return now_s
 
-    def _advance_plan(self) -> None:
-        now_s = self._timeline.get_elapsed_s()
+    def _advance_plan(self, now_s: float) -> None:
         budget_left = 0 if self._database is None else self._accountant.remaining_cost
         earliest_seal_s = self._get_earliest_seal_s()
         order = self.decider.advance_plan(now_s, budget_left, earliest_seal_s)
@@ -233,7 +257,7 @@ class Engine:
             self._seal_increment(seal, decisions, now_s)
 
     def _seal_increment(self, seal: Seal, decisions: list[SharedDecision], now_s: float) -> None:
-        send_delay_s = compute_send_delay_real_s(seal) * self._clock.scale
+        self._padding_real_s += compute_seal_padding_real_s(seal)
         evidence = tally_evidence(decisions, seal.offer_ids, now_s)
         if evidence is None:
             return
@@ -249,15 +273,8 @@ class Engine:
         )
         self._is_durable_commit_due = True
         self._uploader.seal_increment(increment, self._timeline.get_campaign_s())
-        self.commit_state(is_durable=True)
-        self.synchronizer.schedule_send(_find_next_slot_s(now_s, send_delay_s, self._timeline.get_elapsed_s()))
+        self._commit_state(now_s, is_durable=True)
 
     def _reload_blocklist(self) -> None:
         if self._dependencies.blocklist.reload_file():
             self.decider.set_blocked_offers(self._dependencies.blocklist.offer_ids)
-
-
-def _find_next_slot_s(origin_s: float, interval_s: float, now_s: float) -> float:
-    """Return the first time after `now_s` on a fixed grid, so that the duration of earlier work does not shift it."""
-    slot_s = origin_s + interval_s * (math.floor((now_s - origin_s) / interval_s) + 1)
-    return slot_s if slot_s > now_s else slot_s + interval_s

@@ -8,12 +8,14 @@ from fedbandit.learning.cohorts import STORE_DOSE_SHARE
 from fedbandit.learning.store_planner import Seal
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.increment import Increment, pack_values
-from fedbandit.protocol.limits import SALT_BYTES
+from fedbandit.protocol.limits import MAX_TIME_S, SALT_BYTES
 from fedbandit.protocol.store_config import PrivacyConfig
 
-SEND_DELAY_REAL_S = 0.05
-SEND_DELAY_PER_OFFER_REAL_S = 0.001
-"""About ten times the sampler's mean running time for the two values of an offer."""
+SEAL_PADDING_REAL_S = 0.03
+SEAL_PADDING_PER_OFFER_REAL_S = 0.001
+"""About twenty times the sampler's mean running time for the two values of an offer."""
+EVIDENCE_TIME_STEP_S = 10.0
+"""The exact time of a decision would show how long its checkout waited for the learner."""
 
 Mask = Callable[[Increment], Increment]
 
@@ -27,9 +29,9 @@ def load_mask(privacy: PrivacyConfig) -> Mask | None:
     return create_mask(privacy.aggregator_key)
 
 
-def compute_send_delay_real_s(seal: Seal) -> float:
-    """Return the time from the decision to seal until the first request. It hides the sampler's running time."""
-    return SEND_DELAY_REAL_S + SEND_DELAY_PER_OFFER_REAL_S * len(seal.offer_ids)
+def compute_seal_padding_real_s(seal: Seal) -> float:
+    """Return what a seal adds to the padding of its step, to hide the sampler's running time."""
+    return SEAL_PADDING_REAL_S + SEAL_PADDING_PER_OFFER_REAL_S * len(seal.offer_ids)
 
 
 def build_increment(
@@ -54,11 +56,15 @@ def build_increment(
         salt=random_source.randbytes(SALT_BYTES),
         count_cost=seal.count_cost,
         sum_cost=seal.sum_cost,
-        evidence_start_s=max(0.0, evidence.start_s),
-        evidence_end_s=max(0.0, evidence.end_s),
+        evidence_start_s=_round_time_s(evidence.start_s),
+        evidence_end_s=_round_time_s(evidence.end_s),
         checkouts_per_day=checkouts_per_day,
         offer_ids=evidence.offer_ids,
         decision_counts=evidence.decision_counts,
         noised_values=pack_values(zip(noised_counts, noised_sums, strict=True)),
     )
     return increment if mask is None else mask(increment)
+
+
+def _round_time_s(time_s: float) -> float:
+    return min(max(0.0, EVIDENCE_TIME_STEP_S * round(time_s / EVIDENCE_TIME_STEP_S)), MAX_TIME_S)

@@ -156,9 +156,9 @@ class StoreClient:
         self._wake_event.set()
         with self._step_lock:
             try:
-                self._engine.commit_state(is_durable=True)
-            finally:
                 self._dependencies.transport.close()
+                self._engine.commit_final_state()
+            finally:
                 self._database.close()
         if self._thread.is_alive():
             self._thread.join()
@@ -184,7 +184,7 @@ class StoreClient:
     def _handle_wait(self) -> None:
         if self._is_closed:
             raise TransportError("the StoreClient is closing")
-        self._engine.persist_if_due()
+        self._engine.persist_during_request()
 
     def _run_steps(self) -> None:
         while True:

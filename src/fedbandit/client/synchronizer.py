@@ -73,16 +73,12 @@ class Synchronizer:
         self.is_online = False
         """True if this process has accepted a view, and no request has failed since."""
         self.next_download_s = -math.inf
-        self._next_upload_s = self._backoff_end_s = self._send_s = -math.inf
+        self._next_upload_s = self._backoff_end_s = -math.inf
 
     @property
     def next_request_s(self) -> float:
         upload_s = math.inf if self._uploader.current is None else self._next_upload_s
-        return max(self._send_s, self._backoff_end_s, min(upload_s, self.next_download_s))
-
-    def schedule_send(self, send_s: float) -> None:
-        """Make the first reservation of a new increment the next request, at `send_s`."""
-        self._next_upload_s = self._send_s = send_s
+        return max(self._backoff_end_s, min(upload_s, self.next_download_s))
 
     def cancel_waits(self) -> None:
         self._failover.reset_backoff()
