@@ -63,21 +63,21 @@ def wait_until_gone(processes):
 
 
 def generate_small_workload():
-    """With few offers and one segment, sharing pays even for 30 stores."""
-    workload = generate_workload("similar-stores", store_count=30)
-    offer_arrays = {name: getattr(workload, name)[..., :6] for name in vars(workload) if name.startswith("offer_")}
-    rates = workload.redemption_rate[..., :6]
+    """With few offers, high rates and one segment, sharing pays even for 40 stores."""
+    workload = generate_workload("similar-stores", store_count=40)
+    offer_arrays = {name: getattr(workload, name)[:12] for name in vars(workload) if name.startswith("offer_")}
+    rates = (5 * workload.redemption_rate[..., :12]).clip(max=0.9)
     return dataclasses.replace(workload, segment=0 * workload.segment, redemption_rate=rates, **offer_arrays)
 
 
 def test_demo_on_three_replicas_keeps_every_promise(start_command, tmp_path):
     workload_path = tmp_path / "<b>&.npz"
     save_workload(generate_small_workload(), workload_path)
-    options = ("--workload", workload_path, "--duration", 20, "--time-scale", 150, "--json", "result.json")
+    options = ("--workload", workload_path, "--duration", 25, "--time-scale", 800, "--json", "result.json")
     exit_code, output = wait_for_exit(start_command("demo", "--replicas", 3, *options))
     assert exit_code == 0, output
     result = json.loads((tmp_path / "result.json").read_text())
-    assert (result["store_process_count"], result["replica_count"], result["violation_count"]) == (30, 3, 0)
+    assert (result["store_process_count"], result["replica_count"], result["violation_count"]) == (40, 3, 0)
     assert result["merged_count"] == result["acknowledged_count"] > 0
     assert result["offline_decision_count"] > 0
     assert set(result["learners"]) == {"federated", "centralized", "local-only"}
