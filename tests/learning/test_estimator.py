@@ -119,14 +119,18 @@ def test_a_dropped_offer_is_checked_again():
     assert later.start_probability * later.inclusion_probability[0] > 0
 
 
-def test_demand_falls_when_the_budget_runs_ahead_of_the_campaign():
-    table = SampleChain.create(OFFER_COUNT).draw_rows(100)
+@pytest.mark.parametrize(("start_s", "end_s"), [(0.0, 14 * DAY_S), (1.8e9, None)], ids=["dated", "undated"])
+def test_demand_falls_when_the_budget_runs_ahead_of_the_campaign(start_s, end_s):
+    table = SampleChain.create(OFFER_COUNT).draw_rows(100, start_s, start_s + HOUR_S)
+    catalogue = create_catalogue(OFFER_COUNT, end_s)
 
     def compute_start_probability(budget_left_fraction):
-        chain = describe_chain(OFFER_COUNT, HOUR_S, budget_left_fraction=budget_left_fraction)
+        chain = describe_chain(
+            OFFER_COUNT, start_s + HOUR_S, catalogue=catalogue, budget_left_fraction=budget_left_fraction
+        )
         return estimate_first_model(table, chain).demand.start_probability
 
-    assert compute_start_probability(0.05) < 0.2 * compute_start_probability(1.0)
+    assert compute_start_probability(0.2) < 0.2 * compute_start_probability(1.0)
 
 
 def test_paused_ended_and_distant_offers_are_not_in_demand():

@@ -97,7 +97,7 @@ def describe_situation(
         age_s=(start_s - offers.start_s)[is_open, None] + download_interval_s,
         remaining_s=remaining_s[is_open, None],
         delay_s=download_interval_s + float(offers.outcome_window_s[is_open].mean()),
-        pace=_get_budget_pace(chain),
+        pace=_get_budget_pace(chain, float(fit.knot_s[0])),
     )
 
 
@@ -147,8 +147,9 @@ def _get_horizon_s(chain: ChainDescription) -> float:
     return chain.now_s + max(DEFAULT_HORIZON_S, chain.now_s - start_s if start_s else 0)
 
 
-def _get_budget_pace(chain: ChainDescription) -> float:
+def _get_budget_pace(chain: ChainDescription, first_evidence_s: float) -> float:
+    """A period whose start is not set began with the first evidence."""
     end_s = min(_get_horizon_s(chain), chain.budget_end_s or np.inf)
-    start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s)
+    start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s) or first_evidence_s
     time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
     return float(np.clip(chain.budget_left_fraction / time_left_fraction, 0.01, 1))
