@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedbandit.learning.observations import Observations, sum_by_index
 from fedbandit.learning.prior import MAX_RANK, FloatArray
@@ -14,6 +15,7 @@ ITERATION_COUNT = 12
 MIN_SIGNIFICANCE_SD = 3.0
 OFFER_SPREAD_ERROR = 0.15
 FACTOR_SPREAD_ERROR = 0.5
+MIN_LOADING = 0.05
 MIN_OWN_SHARE = 0.2
 
 
@@ -88,7 +90,8 @@ def _estimate_loadings(
         return np.zeros((0, offer_count))
     loadings = np.zeros((MAX_RANK, offer_count))
     loadings[:, offers] = _factorize_covariances(precision, information, store_variance / MAX_RANK).T
-    return loadings
+    is_kept: NDArray[np.bool_] = np.abs(loadings).max(axis=1) > MIN_LOADING
+    return loadings[is_kept]
 
 
 def _factorize_covariances(precision: FloatArray, information: FloatArray, prior_variance: float) -> FloatArray:
