@@ -20,6 +20,10 @@ from tests.faults.run import FAULTS, RunOptions, run_locally
 @click.option("--replicas", "replica_count", type=click.Choice([1, 3, 5]), default=RunOptions.replica_count)
 @click.option("--stores", "store_count", type=click.IntRange(min=4), default=RunOptions.store_count)
 @click.option("--workers", "worker_count", default=RunOptions.worker_count, help="Ingress processes per replica.")
+@click.option("--privacy", "privacy_mode", type=click.Choice(["local", "distributed"]), default=RunOptions.privacy_mode)
+@click.option(
+    "--restores", "has_restores", is_flag=True, help="Restore the coordinator from old backups, not the stores."
+)
 @click.option("--fault", "fault_names", type=click.Choice(FAULTS), metavar="NAME", multiple=True, help="Only these.")
 @click.option("--planted-bug", type=click.Choice(PLANTED_BUGS), help="Break the product, to test the checkers.")
 @click.option(

@@ -17,12 +17,13 @@ from fedbandit.coordinator.deployment import (
 )
 from fedbandit.coordinator.enrolment import get_store_config_path
 from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.server.config import load_replica_config
-from fedbandit.server.deployment import find_replica_configs
+from fedbandit.server.deployment import ClusterOptions, find_replica_configs
 from tests.faults import events
 
 CLOCK_SCALE = 200.0
@@ -31,6 +32,8 @@ UPLOAD_INTERVAL_S = 20.0
 SNAPSHOT_INTERVAL_BYTES = 300_000
 OFFER_COUNT = 12
 SEGMENT_COUNT = 3
+LOCAL_PRIVACY_SEGMENT = "segment-2"
+"""Under distributed privacy, the stores of this segment still add their own noise, so that the chain mixes both."""
 DELTA = 1e-6
 LARGE_BUDGET = PrivacyConfig(epsilon=1e4, delta=DELTA)
 SMALL_BUDGET = PrivacyConfig(epsilon=1.0, delta=DELTA)
@@ -62,16 +65,33 @@ def has_small_budget(store: events.StoreEnrolled) -> bool:
     return SMALL_BUDGET.epsilon in (store.store_epsilon, store.coordinator_epsilon)
 
 
-def create_chain(directory: Path, store_count: int, **cluster_options) -> Deployment:
-    """Create a deployment whose clock runs fast and whose log is compacted every few seconds."""
-    clock = Clock(CLOCK_SCALE, time.time())
+def create_clock() -> Clock:
+    return Clock(CLOCK_SCALE, time.time())
+
+
+def create_cluster_options(
+    clock: Clock, replica_count: int, hosts: Sequence[str], worker_count: int, base_port: int | None = None
+) -> ClusterOptions:
+    """The log is compacted every few seconds, so that a replica which was down needs a snapshot."""
+    return ClusterOptions(
+        replica_count=replica_count,
+        hosts=hosts,
+        base_port=base_port,
+        clock=clock,
+        worker_count=worker_count,
+        min_snapshot_interval_bytes=SNAPSHOT_INTERVAL_BYTES,
+    )
+
+
+def create_chain(
+    directory: Path, store_count: int, cluster_options: ClusterOptions, aggregator: AggregatorLink | None = None
+) -> Deployment:
     options = DeploymentOptions(
-        catalogue=create_catalogue(clock.origin_s),
+        catalogue=create_catalogue(cluster_options.clock.origin_s),
         privacy=LARGE_BUDGET,
         upload_interval_s=UPLOAD_INTERVAL_S,
-        clock=clock,
-        min_snapshot_interval_bytes=SNAPSHOT_INTERVAL_BYTES,
-        **cluster_options,
+        aggregator=aggregator,
+        **vars(cluster_options),
     )
     return create_deployment(directory, options, {s.store_id: s.segment for s in create_stores(store_count)})
 
@@ -80,15 +100,11 @@ def load_clock(directory: Path) -> Clock:
     return load_replica_config(find_replica_configs(directory)[0]).clock
 
 
-def load_store_configs(directory: Path, stores: Sequence[events.StoreEnrolled]) -> list[StoreConfig]:
-    return [
-        replace(
-            load_toml(get_store_config_path(directory / STORES_DIRECTORY_NAME, store.store_id), StoreConfig),
-            privacy=PrivacyConfig(store.store_epsilon, store.delta),
-            upload_interval_s=0.0,
-        )
-        for store in stores
-    ]
+def load_store_config(directory: Path, store: events.StoreEnrolled) -> StoreConfig:
+    config = load_toml(get_store_config_path(directory / STORES_DIRECTORY_NAME, store.store_id), StoreConfig)
+    aggregator_key = None if store.segment == LOCAL_PRIVACY_SEGMENT else config.privacy.aggregator_key
+    privacy = PrivacyConfig(store.store_epsilon, store.delta, aggregator_key=aggregator_key)
+    return replace(config, privacy=privacy, upload_interval_s=0.0)
 
 
 def lower_coordinator_limits(directory: Path, stores: Sequence[events.StoreEnrolled]) -> None:

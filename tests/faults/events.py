@@ -107,6 +107,18 @@ class BackupRestored(_Event):
     """The epoch that starts from the backup."""
 
 
+class AggregatorStarted(_Event):
+    memo_key: str
+    private_key: bytes
+
+
+class BatchAnswered(_Event):
+    start_s: float
+    replica_url: str
+    number: int
+    body: bytes
+
+
 class FaultsHealed(_Event):
     """One round of simultaneous faults, which lasted from `start_s` until `time_s`."""
 
@@ -140,6 +152,8 @@ Event = (
     | StateCopied
     | StoreClockJumped
     | BackupRestored
+    | AggregatorStarted
+    | BatchAnswered
     | FaultsHealed
     | StormStarted
     | RunSettled

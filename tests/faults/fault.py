@@ -3,18 +3,21 @@
 import contextlib
 import enum
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from tests.faults.cluster import Cluster
 from tests.faults.events import EventWriter, StoreEnrolled
 from tests.faults.fleet import Fleet
-from tests.faults.probes import Probes
+from tests.faults.probes import BatchProbes, ViewProbes
 from tests.faults.waiting import wait_until
 
 
 class Requirement(enum.Enum):
+    AGGREGATOR = "--privacy distributed"
+    RESTORES = "--restores"
+    INTACT_LEDGER = "a run without --restores, since P3 needs either the store's disk or the ledger"
     REPLICAS = "control of the replica processes"
     PEERS = "at least 3 replicas"
     NAMESPACES = "user namespaces or root, with unshare and ip"
@@ -25,12 +28,15 @@ class Requirement(enum.Enum):
 class System:
     """What faults act on. `cluster` is None if the replicas run on other machines."""
 
-    cluster: Cluster | None
     fleet: Fleet
-    probes: Probes
+    probes: ViewProbes
     writer: EventWriter
     enrolments: Sequence[StoreEnrolled]
     deployment_directory: Path
+    epochs: list[int]
+    cluster: Cluster | None = None
+    aggregator: Cluster | None = None
+    aggregator_probes: BatchProbes | None = None
 
     def wait_for_acknowledgement(self, timeout_s: float) -> bool:
         counts = self.fleet.controls["acknowledged_count"]
@@ -55,3 +61,11 @@ def define_fault(registry: list[Fault], *requirements: Requirement, exclusion_gr
         return generator
 
     return register
+
+
+@contextlib.contextmanager
+def enter_all(contexts: Iterable[contextlib.AbstractContextManager]) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for context in contexts:
+            stack.enter_context(context)
+        yield

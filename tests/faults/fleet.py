@@ -69,6 +69,9 @@ class Fleet:
         return self
 
     def __exit__(self, *_) -> None:
+        self.close()
+
+    def close(self) -> None:
         self._is_closed.set()
         self._restarter.join()
         for store in self.stores + self._clones:

@@ -153,6 +153,10 @@ class History:
         return group_by(self.releases.values(), lambda release: release.increment.store_id)
 
     @cached_property
+    def masked_segments(self) -> set[str]:
+        return {self.stores[r.increment.store_id].segment for r in self.releases.values() if r.increment.envelope}
+
+    @cached_property
     def lineages(self) -> dict[str, list[ProcessRecord]]:
         """The successive processes of each state directory."""
         return group_by((process for process in self.processes if process.header.lineage), lambda p: p.header.lineage)

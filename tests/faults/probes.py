@@ -1,39 +1,48 @@
-"""Asks every replica for a view all the time. Stores leave a faulty replica, and would not notice its wrong answers."""
+"""Sends requests to every replica all the time. Clients leave a faulty replica, and would miss its wrong answers."""
 
+import abc
 import contextlib
 import http.client
+import random
 import ssl
 import threading
 import time
 from pathlib import Path
+from typing import Self
 from urllib.parse import urlsplit
 
-from fedbandit.protocol.codec import encode_message
+from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorLink, BatchReply, BatchRequest
+from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import KnownSections
-from tests.faults.events import EventWriter
+from tests.faults import events
 from tests.faults.links import send_recorded_request
 from tests.faults.recording import Recorder
 
 PROBE_INTERVAL_S = 0.2
-PROBE_TIMEOUT_S = 1.0
+PROBE_TIMEOUT_S = 2.0
 
 
-class Probes:
-    def __init__(self, config: StoreConfig, history_directory: Path) -> None:
+class Probes(abc.ABC):
+    def __init__(self, config: StoreConfig | AggregatorLink, history_directory: Path) -> None:
+        self.replica_urls = config.replica_urls
         self._config = config
-        self._recorder = Recorder(EventWriter(history_directory, time.time(), "probes").write, time.time)
+        self._writer = events.EventWriter(history_directory, time.time(), "probes")
         self._answered_request_times_s = dict.fromkeys(config.replica_urls, 0.0)
         self._is_closed = threading.Event()
         self._threads = [threading.Thread(target=self._probe_replica, args=[url]) for url in config.replica_urls]
 
-    def __enter__(self) -> "Probes":
+    def __enter__(self) -> Self:
         for thread in self._threads:
             thread.start()
         return self
 
     def __exit__(self, *_) -> None:
+        self.close()
+
+    def close(self) -> None:
         self._is_closed.set()
         for thread in self._threads:
             thread.join()
@@ -52,12 +61,45 @@ class Probes:
         except (OSError, http.client.HTTPException) as error:
             return repr(error)
 
+    @abc.abstractmethod
+    def _send_probe(self, replica_url: str) -> bool:
+        """Return whether the replica served the request."""
+
     def _probe_replica(self, replica_url: str) -> None:
-        body = encode_message(ViewRequest(self._config.store_id, KnownSections()))
         while not self._is_closed.wait(PROBE_INTERVAL_S):
             start_s = time.time()
-            if (
-                send_recorded_request(self._config, self._recorder, replica_url, VIEW_PATH, body, PROBE_TIMEOUT_S)
-                == 200
-            ):
+            if self._send_probe(replica_url):
                 self._answered_request_times_s[replica_url] = start_s
+
+
+class ViewProbes(Probes):
+    def __init__(self, config: StoreConfig, history_directory: Path) -> None:
+        super().__init__(config, history_directory)
+        self._recorder = Recorder(self._writer.write, time.time)
+
+    def _send_probe(self, replica_url: str) -> bool:
+        body = encode_message(ViewRequest(self._config.store_id, KnownSections()))
+        return send_recorded_request(self._config, self._recorder, replica_url, VIEW_PATH, body, PROBE_TIMEOUT_S) == 200
+
+
+class BatchProbes(Probes):
+    """Reads each new batch from the aggregator, and then the newest or a random earlier one again."""
+
+    batch_count = 0
+
+    def request_batch(self, replica_url: str, request: BatchRequest) -> BatchReply | None:
+        start_s, body = time.time(), encode_message(request)
+        with contextlib.suppress(TransportError), contextlib.closing(HttpsTransport(self._config)) as transport:
+            status, reply = transport.post(replica_url, BATCH_PATH, body, PROBE_TIMEOUT_S, lambda: None)
+            if status == 200:
+                self._writer.write(events.BatchAnswered(time.time(), start_s, replica_url, request.number, reply))
+                return decode_message(reply, BatchReply)
+        return None
+
+    def _send_probe(self, replica_url: str) -> bool:
+        while (reply := self.request_batch(replica_url, BatchRequest(number := self.batch_count + 1))) and reply.memo:
+            self.batch_count = max(self.batch_count, number)
+        if reply and self.batch_count:
+            number = random.choice([self.batch_count, random.randint(1, self.batch_count)])
+            self.request_batch(replica_url, BatchRequest(number))
+        return reply is not None

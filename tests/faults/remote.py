@@ -16,7 +16,7 @@ import click
 from tests.faults import chain, events, schedule
 from tests.faults.history import History, load_history
 from tests.faults.report import build_report, publish_report
-from tests.faults.run import inject_faults, select_faults, start_stores
+from tests.faults.run import RunOptions, inject_faults, start_stores
 from tests.faults.store_process import Load
 
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
@@ -36,8 +36,8 @@ def main() -> None:
 @click.option("--workers", "worker_count", default=1, help="Ingress processes per replica.")
 def create_deployment(deployment_directory: Path, hosts: list[str], store_count: int, worker_count: int) -> None:
     """Create a deployment with the offers, stores and clock that `load` expects."""
-    options = {"replica_count": len(hosts), "hosts": hosts, "worker_count": worker_count, "base_port": BASE_PORT}
-    chain.create_chain(deployment_directory, store_count, **options)
+    options = chain.create_cluster_options(chain.create_clock(), len(hosts), hosts, worker_count, BASE_PORT)
+    chain.create_chain(deployment_directory, store_count, options)
 
 
 @main.command("load")
@@ -55,14 +55,14 @@ def run_load(
     """Run stores against the deployment, and record their history under OUTPUT_DIRECTORY/history."""
     stores = chain.create_stores(first_index + store_count)[first_index:]
     load = (Load.for_storms if storm_times_s else Load)(chain.load_clock(deployment_directory))
-    with start_stores(deployment_directory, stores, load, output_directory, cluster=None) as system:
+    with start_stores(deployment_directory, stores, load, output_directory) as system:
         logging.info("%d stores are running", store_count)
         for storm_s in sorted(storm_times_s):
             schedule.run_storm(system, storm_s)
         if storm_times_s:
             return
         if has_store_faults:
-            inject_faults(system, select_faults((), cluster=None)[0], seed, duration_s)
+            inject_faults(system, RunOptions(seed=seed, duration_s=duration_s))
         else:
             time.sleep(duration_s)
             schedule.settle_stores(system)

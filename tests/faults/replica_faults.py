@@ -8,7 +8,7 @@ import signal
 import time
 
 from tests.faults.cluster import Part
-from tests.faults.fault import Fault, Requirement, define_fault
+from tests.faults.fault import Fault, Requirement, define_fault, enter_all
 from tests.faults.syscalls import DATABASE_WRITE_CALLS, SYNC_CALLS, inject_into_syscalls
 
 REPLICA_FAULTS: list[Fault] = []
@@ -33,14 +33,6 @@ def _choose_replica(system, random_source):
     return _shuffle_replicas(system, random_source)[0]
 
 
-@contextlib.contextmanager
-def _enter_all(contexts):
-    with contextlib.ExitStack() as stack:
-        for context in contexts:
-            stack.enter_context(context)
-        yield
-
-
 @define_replica_fault()
 def kill_replica(system, random_source):
     replica = _choose_replica(system, random_source)
@@ -59,13 +51,13 @@ def terminate_replica(system, random_source):
 def kill_several_replicas(system, random_source):
     replicas = _shuffle_replicas(system, random_source)
     replicas = replicas[: random_source.randint(2, len(replicas) - 1)]
-    with _enter_all(replica.stop() for replica in replicas):
+    with enter_all(replica.stop() for replica in replicas):
         yield ", ".join(map(str, replicas))
 
 
 @define_replica_fault()
 def restart_all_replicas(system, random_source):
-    with _enter_all(replica.stop() for replica in _shuffle_replicas(system, random_source)):
+    with enter_all(replica.stop() for replica in _shuffle_replicas(system, random_source)):
         yield ""
 
 
@@ -115,11 +107,11 @@ def start_majority_without_newest_log(system, random_source):
     minority_size = len(replicas) // 2
     rolled_back, lagging, current = replicas[0], replicas[1 : 1 + minority_size], replicas[1 + minority_size :]
     with contextlib.ExitStack() as current_stack:
-        with _enter_all(replica.stop() for replica in lagging):
+        with enter_all(replica.stop() for replica in lagging):
             rolled_back.back_up_disk()
             time.sleep(DIVERGENCE_S)
             system.wait_for_acknowledgement(timeout_s=5)
-            current_stack.enter_context(_enter_all(replica.stop() for replica in current))
+            current_stack.enter_context(enter_all(replica.stop() for replica in current))
             with rolled_back.stop():
                 rolled_back.restore_disk(-1)
         system.wait_for_acknowledgement(timeout_s=8)
@@ -142,7 +134,7 @@ def interrupt_replacement(system, random_source):
         replicas[0].wipe_disk()
     time.sleep(delay_s := random_source.uniform(0.5, 6))
     killed = random_source.choice([replicas[:1], replicas])
-    with _enter_all(replica.stop() for replica in killed):
+    with enter_all(replica.stop() for replica in killed):
         yield f"{replicas[0]} wiped, {len(killed)} killed after {delay_s:.1f} s"
 
 
@@ -199,7 +191,7 @@ def fill_disk(system, random_source):
 
 def _cut_links(system, side, other_side):
     pairs = [(a.index, b.index) for a, b in itertools.product(side, other_side)]
-    return _enter_all(system.cluster.network.drop_packets(*link) for pair in pairs for link in (pair, pair[::-1]))
+    return enter_all(system.cluster.network.drop_packets(*link) for pair in pairs for link in (pair, pair[::-1]))
 
 
 @define_partition
@@ -214,7 +206,7 @@ def partition_minority(system, random_source):
 @define_partition
 def partition_all_replicas(system, random_source):
     pairs = itertools.combinations(system.cluster.replicas, 2)
-    with _enter_all(_cut_links(system, [a], [b]) for a, b in pairs):
+    with enter_all(_cut_links(system, [a], [b]) for a, b in pairs):
         yield ""
 
 
@@ -224,7 +216,7 @@ def partition_one_way(system, random_source):
     network = system.cluster.network
     drop = random_source.choice([network.drop_packets, network.drop_connections])
     direction = random_source.choice([1, -1])
-    with _enter_all(drop(*(replica.index, other.index)[::direction]) for other in others):
+    with enter_all(drop(*(replica.index, other.index)[::direction]) for other in others):
         yield f"{drop.__name__} {'from' if direction == 1 else 'to'} {replica}"
 
 
@@ -238,9 +230,9 @@ def partition_partially(system, random_source):
 
 
 @define_replica_fault(Requirement.NAMESPACES)
-def partition_from_stores(system, random_source):
+def partition_from_clients(system, random_source):
     replica = _choose_replica(system, random_source)
-    with system.cluster.network.drop_packets_to_stores(replica.index):
+    with system.cluster.network.drop_packets_to_clients(replica.index):
         yield str(replica)
 
 

@@ -97,8 +97,8 @@ def publish_report(report: dict, json_path: Path | None) -> int:
         print(format_costs(report["rounds"]))
     for storm in report["storms"]:
         print(f"Storm: {storm}")
-    for name, requirement in report.get("skipped_faults", {}).items():
-        print(f"Not injected: {name}, which needs {requirement}")
+    for requirement, names in report.get("skipped_faults", {}).items():
+        print(f"Not injected, for lack of {requirement}: {', '.join(names)}")
     for violation in report["violations"]:
         print(violation)
     counts = ("request_count", "acknowledged_count", "fault_count", "violation_count")

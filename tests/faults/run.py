@@ -1,19 +1,21 @@
 """A fault run: stores under load, rounds of faults, and a history."""
 
 import contextlib
-import logging
 import os
 import time
 from collections.abc import Collection, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
+from fedbandit.aggregator.deployment import create_aggregator_deployment
 from tests.faults import chain, events, sandbox, schedule
+from tests.faults.aggregator_faults import AGGREGATOR_FAULTS
 from tests.faults.cluster import Cluster
 from tests.faults.fault import Fault, Requirement, System
 from tests.faults.fleet import Fleet
 from tests.faults.history import load_history
-from tests.faults.probes import Probes
+from tests.faults.probes import BatchProbes, ViewProbes
+from tests.faults.recovery_faults import RECOVERY_FAULTS, create_backup
 from tests.faults.replica_faults import REPLICA_FAULTS
 from tests.faults.report import build_report
 from tests.faults.store_faults import STORE_FAULTS
@@ -21,10 +23,8 @@ from tests.faults.store_process import Load
 from tests.faults.syscalls import can_inject_into_syscalls
 from tests.faults.waiting import wait_until
 
-logger = logging.getLogger(__name__)
-
-FAULTS = {fault.name: fault for fault in (*REPLICA_FAULTS, *STORE_FAULTS)}
-START_TIMEOUT_S = 300.0
+FAULTS = {fault.name: fault for fault in (*REPLICA_FAULTS, *STORE_FAULTS, *AGGREGATOR_FAULTS, *RECOVERY_FAULTS)}
+START_TIMEOUT_S = 120.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,83 +34,117 @@ class RunOptions:
     replica_count: int = 3
     store_count: int = 24
     worker_count: int = 1
+    privacy_mode: str = "local"
+    has_restores: bool = False
     fault_names: Collection[str] = ()
     """Empty for all faults."""
     planted_bug: str | None = None
     is_storm_test: bool = False
 
 
-def select_faults(names: Collection[str], cluster: Cluster | None) -> tuple[list[Fault], dict[str, str]]:
-    """Return the faults that this machine can inject, and for each other one the requirement that it lacks."""
+def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dict[str, list[str]]]:
+    """Return the faults that this run can inject, and the names of the others by the requirement that they lack."""
+    cluster = system.cluster
     is_met = {
+        Requirement.AGGREGATOR: system.aggregator is not None,
+        Requirement.RESTORES: options.has_restores,
+        Requirement.INTACT_LEDGER: not options.has_restores,
         Requirement.REPLICAS: cluster is not None,
         Requirement.PEERS: cluster is not None and len(cluster.replicas) > 1,
         Requirement.NAMESPACES: cluster is not None and cluster.network is not None,
         Requirement.STRACE: can_inject_into_syscalls(),
     }
-    faults = [FAULTS[name] for name in names or FAULTS]
-    skipped = {fault.name: each.value for fault in faults for each in fault.requirements if not is_met[each]}
-    return [fault for fault in faults if fault.name not in skipped], skipped
+    faults, skipped_names = [], {}
+    for fault in (FAULTS[name] for name in options.fault_names or FAULTS):
+        if unmet := [each for each in is_met if each in fault.requirements and not is_met[each]]:
+            skipped_names.setdefault(unmet[0].value, []).append(fault.name)
+        else:
+            faults.append(fault)
+    return faults, skipped_names
 
 
 @contextlib.contextmanager
 def start_stores(
-    deployment_directory: Path,
-    stores: Sequence[events.StoreEnrolled],
-    load: Load,
-    directory: Path,
-    cluster: Cluster | None,
+    deployment_directory: Path, stores: Sequence[events.StoreEnrolled], load: Load, directory: Path
 ) -> Iterator[System]:
     """Run `stores` against a running deployment, with their states and their history under `directory`."""
     os.environ["no_proxy"] = "*"  # The client honours HTTPS_PROXY for every host except loopback.
     history_directory = directory / "history"
     history_directory.mkdir(parents=True)
     writer = events.EventWriter(history_directory, time.time())
-    for event in (
-        events.RunStarted(time.time(), load.clock.scale, load.clock.origin_s, chain.UPLOAD_INTERVAL_S),
-        *stores,
-    ):
-        writer.write(event)
-    configs = chain.load_store_configs(deployment_directory, stores)
-    with Probes(configs[0], history_directory) as probes:
-        if not wait_until(lambda: not probes.find_silent_urls(1), START_TIMEOUT_S):
-            raise RuntimeError(
-                f"the replicas did not start: {list(map(probes.read_readiness, configs[0].replica_urls))}"
-            )
+    writer.write(events.RunStarted(time.time(), load.clock.scale, load.clock.origin_s, chain.UPLOAD_INTERVAL_S))
+    for store in stores:
+        writer.write(store)
+    configs = [chain.load_store_config(deployment_directory, store) for store in stores]
+    with ViewProbes(configs[0], history_directory) as probes:
+        if problem := schedule.wait_for_replicas([probes], time.time()):
+            raise RuntimeError(f"the replicas did not start: {problem}")
         chain.lower_coordinator_limits(deployment_directory, stores)
         with Fleet(configs, load, directory / "stores", history_directory) as fleet:
-            wait_until(lambda: fleet.controls["view_epoch"].all(), START_TIMEOUT_S)
-            yield System(cluster, fleet, probes, writer, stores, deployment_directory)
+            if not wait_until(lambda: fleet.controls["view_epoch"].all(), START_TIMEOUT_S):
+                raise RuntimeError(f"not every store received a view within {START_TIMEOUT_S} s")
+            epochs = [int(fleet.controls["view_epoch"].max())]
+            yield System(fleet, probes, writer, stores, deployment_directory, epochs)
 
 
-def inject_faults(system: System, faults: Sequence[Fault], seed: int, duration_s: float) -> None:
-    end_s = time.time() + duration_s
-    for fault_round in schedule.draw_rounds(faults, seed):
+def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
+    """Run rounds until the duration has passed or the system does not recover. Return the skipped faults."""
+    faults, skipped_names = select_faults(system, options)
+    if options.has_restores:
+        create_backup(system)
+    end_s = time.time() + options.duration_s
+    for fault_round in schedule.draw_rounds(faults, options.seed) if faults else []:
         if not schedule.run_round(system, fault_round):
-            return
-        if time.time() > end_s:
             break
-    schedule.settle_stores(system)
+        if time.time() > end_s:
+            schedule.settle_stores(system)
+            break
+    return skipped_names
+
+
+@contextlib.contextmanager
+def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
+    """Run replicas, stores and, under distributed privacy, an aggregator on this machine."""
+    clock = chain.create_clock()
+
+    def plan_cluster(network_index: int):
+        network = sandbox.Network(network_index, options.replica_count) if sandbox.is_in_sandbox() else None
+        hosts = network.hosts if network else ["127.0.0.1"]
+        return network, chain.create_cluster_options(clock, options.replica_count, hosts, options.worker_count)
+
+    with contextlib.ExitStack() as stack:
+        parts, aggregator, bug = {}, None, options.planted_bug or ""
+        if options.privacy_mode == "distributed":
+            network, cluster_options = plan_cluster(1)
+            aggregator = create_aggregator_deployment(directory / "aggregator", cluster_options)
+            cluster = Cluster(aggregator.replica_config_paths, network, [bug, "aggregator", "serve"])
+            parts["aggregator"] = stack.enter_context(cluster)
+        network, cluster_options = plan_cluster(0)
+        deployment_directory, link = directory / "deployment", aggregator and aggregator.link
+        deployment = chain.create_chain(deployment_directory, options.store_count, cluster_options, link)
+        parts["cluster"] = stack.enter_context(Cluster(deployment.replica_config_paths, network, [bug, "serve"]))
+        stores = chain.create_stores(options.store_count)
+        load = (Load.for_storms if options.is_storm_test else Load)(clock, planted_bug=options.planted_bug)
+        system = stack.enter_context(start_stores(deployment_directory, stores, load, directory))
+        if aggregator:
+            memo_key = parts["cluster"].replicas[0].config.aggregator.memo_key
+            private_key = aggregator.private_key.private_bytes_raw()
+            system.writer.write(events.AggregatorStarted(time.time(), memo_key, private_key))
+            parts["aggregator_probes"] = stack.enter_context(BatchProbes(link, directory / "history"))
+        yield replace(system, **parts)
+        if aggregator:  # Read the batches that the last views include.
+            system.fleet.close()
+            system.probes.close()
+            schedule.wait_for_replicas([parts["aggregator_probes"]], time.time())
 
 
 def run_locally(options: RunOptions, directory: Path) -> dict:
-    """Run replicas and stores on this machine, with all files under `directory`, and return the report."""
-    network = sandbox.Network(options.replica_count) if sandbox.is_in_sandbox() else None
-    deployment = chain.create_chain(
-        directory / "deployment",
-        options.store_count,
-        replica_count=options.replica_count,
-        hosts=network.hosts if network else ["127.0.0.1"],
-        worker_count=options.worker_count,
-    )
-    clock, stores = chain.load_clock(deployment.directory), chain.create_stores(options.store_count)
-    load = (Load.for_storms if options.is_storm_test else Load)(clock, planted_bug=options.planted_bug)
-    cluster = Cluster(deployment.replica_config_paths, network, [options.planted_bug or "", "serve"])
-    faults, skipped_faults = select_faults(options.fault_names, cluster)
-    with cluster, start_stores(deployment.directory, stores, load, directory, cluster) as system:
+    """Return the report of a run whose files are under `directory`."""
+    skipped_names = {}
+    with start_system(options, directory) as system:
         if options.is_storm_test:
             schedule.run_reconnect_storms(system)
         else:
-            inject_faults(system, faults, options.seed, options.duration_s)
+            skipped_names = inject_faults(system, options)
     report = build_report(load_history(directory / "history"))
-    return {"seed": options.seed, "replica_count": options.replica_count, **report, "skipped_faults": skipped_faults}
+    return {"seed": options.seed, "replica_count": options.replica_count, **report, "skipped_faults": skipped_names}

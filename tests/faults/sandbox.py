@@ -18,6 +18,7 @@ _UNSHARE = ("unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork",
 _SET_UP_SCRIPT = "mount -t tmpfs tmpfs /run && ip link set lo up && echo 1 > /proc/sys/net/ipv4/ip_forward"
 _PROBE_SCRIPT = "ip netns add probe && ip link add type veth && ip rule add ipproto tcp dport 1 blackhole"
 _LISTENING_PORTS = "1-32767"
+_COORDINATOR_SUBNETS = "10.213.0.0/21"
 
 
 def is_in_sandbox() -> bool:
@@ -48,9 +49,11 @@ def mount_disk(directory: Path, size_bytes: int) -> None:
 class Network:
     """A router in the sandbox's namespace, where the stores run, with one subnet and namespace per replica."""
 
-    def __init__(self, replica_count: int) -> None:
-        self.hosts = [f"10.213.{index}.2" for index in range(replica_count)]
-        self._priorities = itertools.cycle(range(1, 30_000))
+    _priorities = itertools.cycle(range(1, 30_000))
+
+    def __init__(self, cluster_index: int, replica_count: int) -> None:
+        self._subnets = [10 * cluster_index + index for index in range(replica_count)]
+        self.hosts = [f"10.213.{subnet}.2" for subnet in self._subnets]
         for index, host in enumerate(self.hosts):
             name = self._get_namespace(index)
             for command in (
@@ -75,8 +78,10 @@ class Network:
         hosts = f"from {self.hosts[source]} to {self.hosts[destination]}"
         return self._add_rule("", f"{hosts} ipproto tcp dport {_LISTENING_PORTS}")
 
-    def drop_packets_to_stores(self, source: int) -> contextlib.AbstractContextManager:
-        return self._add_rule(f"-n {self._get_namespace(source)}", f"to {self._get_gateway(source)}")
+    def drop_packets_to_clients(self, source: int) -> contextlib.AbstractContextManager:
+        """The coordinator's clients are the stores, and the aggregator's are the coordinator's replicas."""
+        clients = _COORDINATOR_SUBNETS if self._subnets[0] else self._get_gateway(source)
+        return self._add_rule(f"-n {self._get_namespace(source)}", f"to {clients}")
 
     @contextlib.contextmanager
     def _add_rule(self, options: str, selector: str) -> Iterator[None]:
@@ -85,10 +90,8 @@ class Network:
         yield
         run_command("ip", *f"{options} rule delete priority {priority}".split())
 
-    @staticmethod
-    def _get_namespace(index: int) -> str:
-        return f"replica{index}"
+    def _get_namespace(self, index: int) -> str:
+        return f"replica{self._subnets[index]}"
 
-    @staticmethod
-    def _get_gateway(index: int) -> str:
-        return f"10.213.{index}.1"
+    def _get_gateway(self, index: int) -> str:
+        return f"10.213.{self._subnets[index]}.1"

@@ -13,7 +13,8 @@ import numpy as np
 
 from tests.faults import events
 from tests.faults.chain import has_small_budget
-from tests.faults.fault import Fault, System
+from tests.faults.fault import Fault, System, enter_all
+from tests.faults.probes import Probes
 from tests.faults.waiting import wait_until
 
 logger = logging.getLogger(__name__)
@@ -67,17 +68,27 @@ def run_round(system: System, fault_round: Round) -> bool:
     return wait_for_recovery(system, start_s, [fault.name for fault in fault_round.faults], descriptions)
 
 
+def wait_for_replicas(all_probes: Sequence[Probes], since_s: float) -> str:
+    """Wait until every replica has served a request sent after `since_s`. Return the status of those that have not."""
+    wait_until(lambda: not any(probes.find_silent_urls(since_s) for probes in all_probes), RECOVERY_TIMEOUT_S)
+    return "; ".join(
+        f"{url}: {each.read_readiness(url)}" for each in all_probes for url in each.find_silent_urls(since_s)
+    )
+
+
 def wait_for_recovery(system: System, start_s: float, names: Sequence[str], descriptions: Sequence[str]) -> bool:
-    healed_s, problem, probes = time.time(), "", system.probes
-    # Without control of the replicas, the harness does not know when their faults end.
-    if system.cluster and not wait_until(lambda: not probes.find_silent_urls(healed_s), RECOVERY_TIMEOUT_S):
-        problem = "; ".join(f"{url}: {probes.read_readiness(url)}" for url in probes.find_silent_urls(healed_s))
-    elif not system.wait_for_acknowledgement(RECOVERY_TIMEOUT_S):
+    healed_s = time.time()
+    # If the replicas run elsewhere, the harness does not know when their faults end, and does not wait for them.
+    pairs = [(system.cluster, system.probes), (system.aggregator, system.aggregator_probes)]
+    probes_by_cluster = {cluster: probes for cluster, probes in pairs if cluster}
+    problem = wait_for_replicas(list(probes_by_cluster.values()), healed_s)
+    if not problem and not system.wait_for_acknowledgement(RECOVERY_TIMEOUT_S):
         problem = "no increment is acknowledged"
     recovered_s = None if problem else time.time()
     system.writer.write(events.FaultsHealed(healed_s, start_s, tuple(names), tuple(descriptions), recovered_s, problem))
-    for replica in system.cluster.replicas if system.cluster else []:
-        replica.is_leader = probes.read_readiness(replica.config.url) == "ready: leader"
+    for cluster, probes in probes_by_cluster.items():
+        for replica in cluster.replicas:
+            replica.is_leader = probes.read_readiness(replica.config.url) == "ready: leader"
     return not problem
 
 
@@ -98,12 +109,9 @@ def run_reconnect_storms(system: System) -> None:
     for replicas in ([], system.cluster.replicas):
         system.fleet.hold_uploads(math.inf)
         wait_until(lambda: system.fleet.controls["is_held"].all(), RECOVERY_TIMEOUT_S)
-        with contextlib.ExitStack() as stack:
-            for replica in replicas:
-                stack.enter_context(replica.stop())
+        with enter_all(replica.stop() for replica in replicas):
             time.sleep(OUTAGE_S)
-        restart_s = time.time()
-        wait_until(lambda: not system.probes.find_silent_urls(restart_s), RECOVERY_TIMEOUT_S)  # noqa: B023
+        wait_for_replicas([system.probes], time.time())
         run_storm(system, time.time() + STORM_NOTICE_S)
 
 
@@ -115,12 +123,12 @@ def settle_stores(system: System) -> None:
     target_counts = fleet.controls["acknowledged_count"] + 2
 
     def find_stuck_stores() -> list[str]:
-        is_done = np.where(
+        has_progressed = np.where(
             list(map(has_small_budget, system.enrolments)),
-            fleet.controls["has_finished_uploading"]
-            & (fleet.controls["view_epoch"] == fleet.controls["view_epoch"].max()),
+            fleet.controls["has_finished_uploading"],
             fleet.controls["acknowledged_count"] >= target_counts,
         )
+        is_done = has_progressed & (fleet.controls["view_epoch"] == system.epochs[-1])
         return [store.store_id for store in itertools.compress(fleet.stores, is_done == 0)]
 
     wait_until(lambda: not find_stuck_stores(), RECOVERY_TIMEOUT_S)

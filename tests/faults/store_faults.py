@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 from fedbandit.protocol.messages import UPLOAD_PATH
 from tests.faults import events
 from tests.faults.controls import CrashStep, LinkFault
-from tests.faults.fault import Fault, Requirement, define_fault
+from tests.faults.fault import Fault, Requirement, define_fault, enter_all
 from tests.faults.syscalls import DATABASE_WRITE_CALLS, inject_into_syscalls
 
 STORE_FAULTS: list[Fault] = []
@@ -24,6 +24,7 @@ CLOCK_JUMPS_S = (-3e8, -86_400, -3_600, 3_600, 86_400, 3e8)
 STALLED_CONNECTION_COUNT = 100
 
 define_store_fault = functools.partial(define_fault, STORE_FAULTS)
+define_state_loss = define_store_fault(Requirement.INTACT_LEDGER, exclusion_group="store state")
 
 
 def _choose_stores(system, random_source, classes=range(STORE_CLASS_COUNT)):
@@ -95,9 +96,7 @@ def stall_connections(system, random_source):
 @define_store_fault()
 def kill_store(system, random_source):
     stores = _choose_stores(system, random_source)
-    with contextlib.ExitStack() as stack:
-        for store in stores:
-            stack.enter_context(system.fleet.stop_store(store))
+    with enter_all(map(system.fleet.stop_store, stores)):
         yield _name_stores(stores)
 
 
@@ -107,7 +106,7 @@ def _replace_state(system, store, source_directory) -> None:
         system.fleet.replace_state(store, source_directory)
 
 
-@define_store_fault(exclusion_group="store state")
+@define_state_loss
 def restore_store(system, random_source):
     """Restore the backup that was made when this fault began, or the store's first one."""
     stores = _choose_stores(system, random_source, COPY_FAULT_CLASSES)
@@ -120,7 +119,7 @@ def restore_store(system, random_source):
             shutil.rmtree(store.backup_directories.pop())
 
 
-@define_store_fault(exclusion_group="store state")
+@define_state_loss
 def wipe_store(system, random_source):
     stores = _choose_stores(system, random_source, COPY_FAULT_CLASSES)
     for store in stores:
@@ -128,7 +127,7 @@ def wipe_store(system, random_source):
     yield _name_stores(stores)
 
 
-@define_store_fault(exclusion_group="store state")
+@define_state_loss
 def start_store_without_coordinator(system, random_source):
     """Restart stores while their link is down, one of them with no state at all."""
     stores = _choose_stores(system, random_source, COPY_FAULT_CLASSES)
@@ -140,7 +139,7 @@ def start_store_without_coordinator(system, random_source):
         yield _name_stores(stores)
 
 
-@define_store_fault(exclusion_group="store state")
+@define_state_loss
 def clone_store(system, random_source):
     stores = _choose_stores(system, random_source, COPY_FAULT_CLASSES)
     with contextlib.ExitStack() as stack:

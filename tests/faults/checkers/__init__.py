@@ -2,12 +2,13 @@
 
 from dataclasses import dataclass
 
-from tests.faults.checkers import decisions, delivery, privacy, totals, views
+from tests.faults.checkers import cohorts, decisions, delivery, privacy, totals, views
 from tests.faults.history import History
 
 CHECKERS = {
     "P1": (
         totals.check_totals,
+        cohorts.check_cohort_totals,
         delivery.check_acknowledgements_agree,
         delivery.check_sequence_is_granted_once,
         delivery.check_retries_are_not_refused,
@@ -30,6 +31,9 @@ CHECKERS = {
         privacy.check_exhaustion_is_reported,
         privacy.check_noise_is_fresh,
         privacy.check_upload_interval,
+        cohorts.check_batch_has_one_reply,
+        cohorts.check_overlapping_cohorts_are_refused,
+        cohorts.check_cohorts_are_noised_sums,
     ),
     "P4": (decisions.check_decisions_never_wait, decisions.check_decisions_never_fail, decisions.check_view_age),
     "Recovery": (delivery.check_recovery,),

@@ -115,7 +115,7 @@ def check_exhaustion_is_reported(history: History) -> Iterator[str]:
 
 def check_noise_is_fresh(history: History) -> Iterator[str]:
     """Noise has the variance that was paid for, and processes with equal global seeds draw different noise."""
-    releases = list(history.releases.values())
+    releases = [release for release in history.releases.values() if not release.increment.envelope]
     first_seen = {}
     for header, process_releases in group_by(releases, lambda release: release.uploads[0].header).items():
         noise = tuple(itertools.islice(itertools.chain(*map(_get_count_noise, process_releases)), FINGERPRINT_LENGTH))

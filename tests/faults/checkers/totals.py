@@ -14,9 +14,10 @@ from scipy.optimize import Bounds, LinearConstraint, milp
 
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.view import Estimates, Totals, ViewVersion
 from tests.faults import events
-from tests.faults.checkers.views import complete_views
+from tests.faults.checkers.views import CompleteView, complete_views
 from tests.faults.history import History, Release, group_by
 
 COLUMN_NAMES = ("increment_count", "decision_count", "noised_count", "noised_sum")
@@ -25,7 +26,8 @@ COLUMN_NAMES = ("increment_count", "decision_count", "noised_count", "noised_sum
 class TotalsEncoder:
     """Converts increments and views to integer arrays with one row per offer and the columns `COLUMN_NAMES`."""
 
-    def __init__(self, catalogues: set[bytes]) -> None:
+    def __init__(self, views_by_segment: dict[str, list]) -> None:
+        catalogues = {view.catalogue for views in views_by_segment.values() for _, view in views}
         offers = {data: decode_message(data, Catalogue).offers for data in catalogues}
         self.offer_ids = sorted({offer.offer_id for catalogue in offers.values() for offer in catalogue})
         self._row_by_id = {offer_id: row for row, offer_id in enumerate(self.offer_ids)}
@@ -35,8 +37,8 @@ class TotalsEncoder:
     def create_zeros(self) -> np.ndarray:
         return np.zeros((len(self.offer_ids), len(COLUMN_NAMES)), np.int64)
 
-    def encode_release(self, release: Release) -> np.ndarray:
-        increment, array = release.increment, self.create_zeros()
+    def encode_increment(self, increment: Increment) -> np.ndarray:
+        array = self.create_zeros()
         columns = zip(increment.offer_ids, increment.decision_counts, increment.unpack_values(), strict=True)
         for offer_id, decision_count, values in columns:
             array[self._row_by_id[offer_id]] = (1, decision_count, *values)
@@ -62,16 +64,21 @@ class Merge:
     """The merge happened at this version or, if it was inferred from a view, earlier."""
 
 
+def collect_views(history: History) -> dict[str, list[tuple[ViewVersion, CompleteView]]]:
+    """Return each segment's distinct views, in the order of their versions."""
+    views = defaultdict(dict)
+    for exchange, view in complete_views(history):
+        views[history.stores[exchange.store_id].segment].setdefault(exchange.version, view)
+    return {segment: sorted(views[segment].items()) for segment in views}
+
+
 def check_totals(history: History) -> Iterator[str]:
     """Each view's totals equal, to the integer, the sum of the distinct increments merged up to its version."""
-    views = {}
-    for exchange, view in complete_views(history):
-        views.setdefault((history.stores[exchange.store_id].segment, exchange.version), view)
-    encoder = TotalsEncoder({view.catalogue for view in views.values()})
+    views = collect_views(history)
+    encoder = TotalsEncoder(views)
     releases = group_by(history.releases.values(), lambda release: history.stores[release.increment.store_id].segment)
-    for segment, keys in group_by(sorted(views), lambda key: key[0]).items():
-        segment_views = [(key[1], views[key]) for key in keys]
-        if error := _replay_segment(history, segment_views, releases.get(segment, []), encoder):
+    for segment in views.keys() - history.masked_segments:
+        if error := _replay_segment(history, views[segment], releases.get(segment, []), encoder):
             yield f"segment {segment}: {error}"
 
 
@@ -98,7 +105,7 @@ def _replay_segment(history: History, views, releases: list[Release], encoder: T
 def _replay_epoch(views, releases: list[Release], merges: list[Merge], encoder: TotalsEncoder) -> str | None:
     """Extend `merges`, the epoch's initial state, along `views`. Return a description of the first mismatch."""
     epoch = views[0][0].epoch
-    expected = sum((encoder.encode_release(merge.release) for merge in merges), encoder.create_zeros())
+    expected = sum((encoder.encode_increment(merge.release.increment) for merge in merges), encoder.create_zeros())
     restored_digests = {merge.release.digest for merge in merges}
     acknowledged, unacknowledged = [], []
     for release in releases:
@@ -112,10 +119,10 @@ def _replay_epoch(views, releases: list[Release], merges: list[Merge], encoder: 
     for version, view in views:
         while queue and queue[0].max_version <= version:
             merges.append(queue.popleft())
-            expected += encoder.encode_release(merges[-1].release)
+            expected += encoder.encode_increment(merges[-1].release.increment)
         excess = encoder.encode_view(view) - expected
         if excess.any():
-            subset = _find_subset([encoder.encode_release(release) for release in unacknowledged], excess)
+            subset = _find_subset([encoder.encode_increment(release.increment) for release in unacknowledged], excess)
             if subset is None:
                 row = np.flatnonzero(excess.any(axis=1))[0]
                 return (

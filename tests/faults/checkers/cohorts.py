@@ -1,0 +1,104 @@
+"""P1 and P3 under distributed privacy. The harness holds the keys of both parties, so it can open every batch."""
+
+import bisect
+import itertools
+from collections.abc import Iterator
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from fedbandit.coordinator.aggregation.batches import ClosedBatch, interpret_reply
+from fedbandit.coordinator.commands import Cohort
+from fedbandit.protocol.aggregation import BatchReply
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.messages import UploadReply
+from fedbandit.simulation.cohort_audit import CohortAudit, audit_cohorts
+from tests.faults import events
+from tests.faults.checkers.totals import TotalsEncoder, collect_views
+from tests.faults.history import History, group_by
+
+OVERLAP_MEMO = b"overlapping request"
+"""The memo of the harness's requests for cohorts with members of an earlier batch."""
+
+
+def check_batch_has_one_reply(history: History) -> Iterator[str]:
+    """Once a batch is answered, every aggregator replica repeats those bytes for its number, whatever is asked."""
+    for number, answers in group_by(history.get_events(events.BatchAnswered), lambda event: event.number).items():
+        stored = [answer for answer in answers if _decode_reply(answer).mask_sums]
+        for answer in answers if stored else []:
+            if answer.body != stored[0].body and (answer.start_s > stored[0].time_s or answer in stored):
+                yield f"{answer.replica_url} changed the reply for batch {number} at {answer.time_s:.3f}"
+
+
+def check_overlapping_cohorts_are_refused(history: History) -> Iterator[str]:
+    """The aggregator never unmasks a cohort with a member of an earlier batch."""
+    for answer in history.get_events(events.BatchAnswered):
+        if _decode_reply(answer).memo == OVERLAP_MEMO:
+            yield f"{answer.replica_url} stored overlapping cohorts as batch {answer.number}"
+
+
+def check_cohorts_are_noised_sums(history: History) -> Iterator[str]:
+    """No increment is in two cohorts, and each cohort's sum is its members' sum plus a dose of noise from each party."""
+    yield from _audit_batches(history, _open_batches(history)).violations
+
+
+def check_cohort_totals(history: History) -> Iterator[str]:
+    """Each view's totals equal, to the integer, the first n batches, which hold every increment acknowledged by then."""
+    if not history.masked_segments:
+        return
+    batches = _open_batches(history)
+    contributions = _audit_batches(history, batches).contributions
+    views_by_segment = collect_views(history)
+    encoder = TotalsEncoder(views_by_segment)
+    batch_numbers = {d: number for number, batch in enumerate(batches, 1) for cohort in batch for d in cohort.digests}
+    uploads = group_by(history.get_exchanges(UploadReply), lambda upload: history.stores[upload.store_id].segment)
+    for segment in history.masked_segments & views_by_segment.keys():
+        totals, batch_counts = encoder.create_zeros(), {}
+        for number, batch in enumerate([[], *batches]):
+            for digest in (digest for cohort in batch if cohort.segment == segment for digest in cohort.digests):
+                if digest in contributions:
+                    totals += encoder.encode_increment(contributions[digest])
+            batch_counts[totals.tobytes()] = number
+        acknowledgements = [upload.reply.acknowledgement for upload in uploads.get(segment, [])]
+        required = sorted((a.merged_version, batch_numbers.get(a.digest, len(batches) + 1)) for a in acknowledgements)
+        if error := _replay_batches(views_by_segment[segment], encoder, batch_counts, required):
+            yield f"segment {segment}: {error}"
+
+
+def _replay_batches(views, encoder: TotalsEncoder, batch_counts: dict[bytes, int], required) -> str | None:
+    """`required` holds the merged version and the batch number of each acknowledgement, in order."""
+    for epoch, epoch_views in group_by(views, lambda pair: pair[0].epoch).items():
+        versions = [version for version, _ in required if version.epoch == epoch]
+        numbers = [0, *itertools.accumulate((number for version, number in required if version.epoch == epoch), max)]
+        batch_count = 0
+        for version, view in epoch_views:
+            min_count = max(batch_count, numbers[bisect.bisect(versions, version)])
+            batch_count = batch_counts.get(encoder.encode_view(view).tobytes())
+            if batch_count is None:
+                return f"at {version} the totals are not the sum of any first n batches"
+            if batch_count < min_count:
+                return f"at {version} the totals hold {batch_count} batches, but {min_count} were merged"
+    if any(number > batch_count for _, number in required):
+        return f"the last view holds {batch_count} batches, and lacks an acknowledged increment"
+    return None
+
+
+def _decode_reply(answer: events.BatchAnswered) -> BatchReply:
+    return decode_message(answer.body, BatchReply)
+
+
+def _open_batches(history: History) -> list[tuple[Cohort, ...]]:
+    replies = {}
+    for answer in history.get_events(events.BatchAnswered):
+        if answer.number not in replies and (reply := _decode_reply(answer)).mask_sums and reply.memo != OVERLAP_MEMO:
+            replies[answer.number] = reply
+    keys = history.get_events(events.AggregatorStarted)
+    numbers = itertools.takewhile(replies.__contains__, itertools.count(1))
+    return [interpret_reply(ClosedBatch(number), replies[number], keys[0].memo_key).cohorts for number in numbers]
+
+
+def _audit_batches(history: History, batches: list[tuple[Cohort, ...]]) -> CohortAudit:
+    if not batches:
+        return CohortAudit()
+    key = X25519PrivateKey.from_private_bytes(history.get_events(events.AggregatorStarted)[0].private_key)
+    increments = {digest: release.increment for digest, release in history.releases.items()}
+    return audit_cohorts(list(itertools.chain(*batches)), increments, key)

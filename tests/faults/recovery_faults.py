@@ -1,0 +1,66 @@
+"""Losses from which only an operator recovers, in a new epoch. Stores must then send again what the epoch lacks."""
+
+import asyncio
+import contextlib
+import functools
+import time
+
+from fedbandit.admin import recovery
+from fedbandit.admin.client import AdminClient, UnavailableError
+from fedbandit.coordinator.admin.backup_file import decode_backup
+from fedbandit.coordinator.admin.schema import BACKUP_PATH
+from fedbandit.coordinator.deployment import ADMIN_FILE_NAME
+from fedbandit.coordinator.genesis import decode_state
+from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, ChangeRecords
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.replication.lifecycle import read_log_offline
+from tests.faults import events
+from tests.faults.fault import Fault, Requirement, System, define_fault, enter_all
+
+RECOVERY_FAULTS: list[Fault] = []
+BACKUP_CHOICE_COUNT = 2
+"""A restore uses one of this many newest backups. The older one may be of an earlier epoch."""
+
+define_recovery_fault = functools.partial(
+    define_fault, RECOVERY_FAULTS, Requirement.REPLICAS, Requirement.RESTORES, exclusion_group="disk loss"
+)
+
+
+def create_backup(system: System) -> None:
+    content = AdminClient.open(system.deployment_directory / ADMIN_FILE_NAME).send_request(BACKUP_PATH)
+    (system.deployment_directory / f"backup-{time.time_ns()}").write_bytes(content)
+
+
+def _open_changes(system: System) -> ChangeRecords:
+    return ChangeRecords(system.deployment_directory / CHANGES_FILE_NAME)
+
+
+def _record_epoch(system: System, source_version: ViewVersion, epoch: int) -> None:
+    system.writer.write(events.BackupRestored(time.time(), source_version, epoch))
+    system.epochs.append(epoch)
+
+
+@define_recovery_fault()
+def restore_old_backup(system, random_source):
+    with contextlib.suppress(UnavailableError):
+        create_backup(system)
+    path = random_source.choice(sorted(system.deployment_directory.glob("backup-*"))[-BACKUP_CHOICE_COUNT:])
+    version = decode_state(decode_backup(path.read_bytes(), path)[1]).version
+    replica = random_source.choice(system.cluster.replicas)
+    yield f"of {tuple(version)} on {replica}"
+    with enter_all(each.stop() for each in system.cluster.replicas):
+        _record_epoch(system, version, recovery.restore_backup(replica.config, path, _open_changes(system)).epoch)
+
+
+@define_recovery_fault(Requirement.PEERS)
+def force_start_from_lagging_replica(system, random_source):
+    """One replica misses some seconds of the log, and then all other disks are lost."""
+    survivor = random_source.choice(system.cluster.replicas)
+    with survivor.stop():
+        yield str(survivor)
+        with enter_all(replica.stop() for replica in system.cluster.replicas):
+            for replica in set(system.cluster.replicas) - {survivor}:
+                replica.wipe_disk()
+            position = asyncio.run(read_log_offline(survivor.config.replication))[-1].position
+            epoch = recovery.force_start(survivor.config, _open_changes(system)).epoch
+            _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)
