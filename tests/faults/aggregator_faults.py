@@ -10,6 +10,7 @@ from tests.faults.checkers.cohorts import OVERLAP_MEMO
 from tests.faults.fault import Fault, Requirement, System, define_fault
 from tests.faults.history import History
 from tests.faults.replica_faults import REPLICA_FAULTS
+from tests.faults.waiting import wait_until
 
 MAX_READ_EVENT_COUNT = 500
 MAX_MEMBER_COUNT = 4
@@ -37,7 +38,9 @@ def _choose_used_members(system: System, random_source: random.Random) -> tuple[
 
 
 def _send_used_members(system: System, random_source: random.Random, choose_number) -> str:
-    probes, members = system.aggregator_probes, _choose_used_members(system, random_source)
+    probes = system.aggregator_probes
+    wait_until(lambda: probes.batch_count > 1, timeout_s=10)
+    members = _choose_used_members(system, random_source)
     answer_count = sum(
         probes.request_batch(url, BatchRequest(choose_number(probes.batch_count), (members,), OVERLAP_MEMO)) is not None
         for url in (probes.replica_urls * 3 if members else ())

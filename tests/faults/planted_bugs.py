@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedbandit.client.store_client import StoreClient
 from fedbandit.client.uploader import Uploader
 from fedbandit.privacy.noise import add_noise
+from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.messages import UploadRequest
@@ -122,6 +123,49 @@ def _start_without_gate() -> None:
     Supervisor._advance_stopped_member = start_at_once
 
 
+def _answer_batches_again() -> None:
+    """The aggregator draws new noise for a stored batch number, if the request has members."""
+    from fedbandit.aggregator.service import Aggregator
+
+    answer_request = Aggregator.answer_request
+
+    async def answer_with_new_noise(self, request) -> bytes:
+        if request.cohorts and request.number <= len(self._machine.batches):
+            return self._sum_masks(request, self._open_envelopes(request))
+        return await answer_request(self, request)
+
+    Aggregator.answer_request = answer_with_new_noise
+
+
+def _unmask_overlapping_cohorts() -> None:
+    """The aggregator answers, without storing it, a request whose members are in an earlier batch."""
+    from fedbandit.aggregator.service import Aggregator
+
+    answer_request = Aggregator.answer_request
+
+    async def answer_despite_used_members(self, request) -> bytes:
+        reply = await answer_request(self, request)
+        is_refused = decode_message(reply, BatchReply).used_indexes
+        return self._sum_masks(request, self._open_envelopes(request)) if is_refused else reply
+
+    Aggregator.answer_request = answer_despite_used_members
+
+
+def _expand_a_wrong_mask() -> None:
+    """The aggregator expands the first seed of a batch wrongly."""
+    from fedbandit.aggregator.service import Aggregator
+
+    sum_masks = Aggregator._sum_masks
+    Aggregator._sum_masks = lambda self, request, seeds: sum_masks(self, request, [seeds[0][::-1], *seeds[1:]])
+
+
+def _merge_cohorts_twice() -> None:
+    from fedbandit.coordinator.aggregation import transitions
+
+    add_cohort = transitions._add_cohort
+    transitions._add_cohort = lambda state, cohort: [add_cohort(state, cohort) for _ in range(2)]
+
+
 @dataclass(frozen=True)
 class PlantedBug:
     fault_name: str
@@ -130,6 +174,7 @@ class PlantedBug:
     """The checker that must report it."""
     substitute_in_replica: Callable[[], None] = lambda: None
     uploader_class: type[Uploader] = Uploader
+    privacy_mode: str = "local"
 
 
 PLANTED_BUGS = {
@@ -143,6 +188,20 @@ PLANTED_BUGS = {
         "link_lost_requests", "check_budget_is_charged_before_release", _charge_budget_late
     ),
     "ungated-start": PlantedBug("start_majority_without_newest_log", "check_totals", _start_without_gate),
+    **{
+        name: PlantedBug(*fields, privacy_mode="distributed")
+        for name, *fields in [
+            ("batch-noised-again", "replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
+            (
+                "overlap-unmasked",
+                "request_overlapping_cohort",
+                "check_overlapping_cohorts_are_refused",
+                _unmask_overlapping_cohorts,
+            ),
+            ("wrong-mask", "link_lost_replies", "check_cohorts_are_noised_sums", _expand_a_wrong_mask),
+            ("cohort-merged-twice", "link_lost_replies", "check_cohort_totals", _merge_cohorts_twice),
+        ]
+    },
 }
 
 

@@ -15,6 +15,7 @@ from tests.faults.checkers import CHECKERS, find_violations
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.history import History
 from tests.faults.in_process import Delivery, Simulation
+from tests.faults.planted_bugs import PLANTED_BUGS
 
 CORRUPTIONS = []
 
@@ -198,9 +199,10 @@ def test_checker_reports_a_broken_promise(recorded_files, checker_name, corrupt_
     assert checker_name in {violation.checker for violation in find_violations(history)}
 
 
-def test_every_checker_has_a_corruption():
+def test_every_checker_has_a_corruption_or_a_planted_bug():
     names = {checker.__name__ for checkers in CHECKERS.values() for checker in checkers}
-    assert {corruption.values[0] for corruption in CORRUPTIONS} == names
+    planted_names = {bug.checker_name for bug in PLANTED_BUGS.values()}
+    assert {corruption.values[0] for corruption in CORRUPTIONS} | planted_names == names
 
 
 def test_intact_history_passes(recorded_files):

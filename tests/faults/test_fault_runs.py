@@ -18,9 +18,9 @@ def run_harness(tmp_path, *arguments):
     return process.returncode, json.loads(report_path.read_text())
 
 
-@pytest.mark.parametrize("replica_count", [1, 3])
-def test_promises_hold_under_faults(tmp_path, replica_count):
-    exit_code, report = run_harness(tmp_path, "--replicas", str(replica_count), "--duration", "25")
+@pytest.mark.parametrize("arguments", ["--replicas 1", "--replicas 3", "--replicas 1 --privacy distributed"])
+def test_promises_hold_under_faults(tmp_path, arguments):
+    exit_code, report = run_harness(tmp_path, *arguments.split(), "--duration", "20")
     assert report["violations"] == []
     assert exit_code == 0
     assert report["fault_count"] > 0
@@ -31,6 +31,8 @@ def test_promises_hold_under_faults(tmp_path, replica_count):
 def test_checker_catches_planted_bug(tmp_path, name):
     bug = PLANTED_BUGS[name]
     arguments = ["--planted-bug", name, "--fault", bug.fault_name, "--duration", "6"]
+    if bug.privacy_mode == "distributed":
+        arguments += ["--privacy", "distributed", "--replicas", "1"]
     exit_code, report = run_harness(tmp_path, *arguments)
     assert bug.checker_name in report["violation_counts"]
     assert exit_code == 1

@@ -137,6 +137,16 @@ class RestoredCoordinatorMachine(UnreliableLinkMachine):
     def back_up_coordinator(self):
         self.backups.append(self.simulation.back_up_coordinator())
 
+    @rule(index=indices, step_counts=st.lists(st.integers(1, 5), min_size=2, max_size=5))
+    def restore_during_recovery(self, index, step_counts):
+        """Each backup is made while the store is sending its increments again after the previous restore."""
+        store, backup = self.get_store(index), self.backups[0]
+        for step_count in step_counts:
+            store.run_steps([Delivery.NORMAL] * 12)
+            self.simulation.restore_coordinator(backup)
+            store.run_steps([Delivery.NORMAL] * step_count)
+            backup = self.simulation.back_up_coordinator()
+
     @rule(index=indices)
     def restore_coordinator(self, index):
         self.simulation.restore_coordinator(self.backups[index % len(self.backups)])

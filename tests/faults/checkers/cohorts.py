@@ -37,12 +37,12 @@ def check_overlapping_cohorts_are_refused(history: History) -> Iterator[str]:
 
 
 def check_cohorts_are_noised_sums(history: History) -> Iterator[str]:
-    """No increment is in two cohorts, and each cohort's sum is its members' sum plus a dose of noise from each party."""
+    """No increment is in two cohorts, and each cohort's sum is its members' sum plus each party's dose of noise."""
     yield from _audit_batches(history, _open_batches(history)).violations
 
 
 def check_cohort_totals(history: History) -> Iterator[str]:
-    """Each view's totals equal, to the integer, the first n batches, which hold every increment acknowledged by then."""
+    """Each view's totals equal, to the integer, the first n batches, which hold all that was acknowledged by then."""
     if not history.masked_segments:
         return
     batches = _open_batches(history)
