@@ -53,7 +53,11 @@ _CONTROL_TYPE = np.dtype(
 
 
 def create_controls(path: Path, slot_count: int) -> np.ndarray:
-    return np.memmap(path, _CONTROL_TYPE, "w+", shape=slot_count)
+    """After a power loss, the plan counts continue, so that no plan ID repeats."""
+    plan_counts = np.fromfile(path, _CONTROL_TYPE)["plan_count"] if path.exists() else 0
+    controls = np.memmap(path, _CONTROL_TYPE, "w+", shape=slot_count)
+    controls["plan_count"] = plan_counts
+    return controls
 
 
 def open_control(path: Path, slot_index: int) -> np.void:

@@ -41,22 +41,15 @@ class Fleet:
     """Store i has control slot i, and its clone has slot i + store count."""
 
     def __init__(self, configs: list[StoreConfig], load: Load, directory: Path, history_directory: Path) -> None:
-        directory.mkdir(parents=True)
-        self._all_controls = create_controls(directory / "controls", 2 * len(configs))
+        directory.mkdir(parents=True, exist_ok=True)
+        controls_path = history_directory / "controls"
+        self._all_controls = create_controls(controls_path, 2 * len(configs))
         self.controls = self._all_controls[: len(configs)]
         self.stores = [
             Store(
-                StoreAssignment(
-                    config,
-                    load,
-                    directory / str(index),
-                    uuid.uuid4().hex,
-                    history_directory,
-                    directory / "controls",
-                    index,
-                )
+                StoreAssignment(config, load, directory / str(i), config.store_id, history_directory, controls_path, i)
             )
-            for index, config in enumerate(configs)
+            for i, config in enumerate(configs)
         ]
         self._clones: list[Store] = []
         self._lock = threading.Lock()

@@ -30,10 +30,12 @@ class EagerPlanner(StorePlanner):
         create_plan_id: Callable[[], int],
         may_seal: Callable[[], bool],
         download_interval_s: float,
+        must_survive_power_loss: bool = False,
     ) -> None:
         super().__init__(np.random.default_rng(0))
         self._offer_ids = offer_ids
         self._plan_id_path = state_directory / "plan-id"
+        self._open_flags = os.O_WRONLY | os.O_CREAT | (os.O_DSYNC if must_survive_power_loss else 0)
         self._random = random_source
         self._create_plan_id = create_plan_id
         self._may_seal = may_seal
@@ -73,7 +75,7 @@ class EagerPlanner(StorePlanner):
         return self._download_interval_s * self._random.uniform(0.5, 1.5)
 
     def _start_plan(self) -> None:
-        descriptor = os.open(self._plan_id_path, os.O_WRONLY | os.O_CREAT)
+        descriptor = os.open(self._plan_id_path, self._open_flags)
         os.write(descriptor, self._create_plan_id().to_bytes(8))
         os.close(descriptor)
         offer_ids = self._random.sample(self._offer_ids, self._random.randint(1, MAX_PLAN_OFFER_COUNT))

@@ -8,20 +8,20 @@ on one or more other machines, and inject faults into the hosts by any means. Th
 import csv
 import logging
 import sys
-import time
 from pathlib import Path
 
 import click
 
 from tests.faults import chain, events, schedule
+from tests.faults.fault import Requirement
 from tests.faults.history import History, load_history
 from tests.faults.report import build_report, publish_report
 from tests.faults.run import RunOptions, inject_faults, start_stores
+from tests.faults.store_faults import STORE_FAULTS
 from tests.faults.store_process import Load
 
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 FILE = click.Path(dir_okay=False, path_type=Path)
-BASE_PORT = 7400
 
 
 @click.group(help=__doc__, context_settings={"show_default": True})
@@ -34,38 +34,38 @@ def main() -> None:
 @click.option("--host", "hosts", multiple=True, required=True, help="Once for each replica.")
 @click.option("--stores", "store_count", default=48)
 @click.option("--workers", "worker_count", default=1, help="Ingress processes per replica.")
-def create_deployment(deployment_directory: Path, hosts: list[str], store_count: int, worker_count: int) -> None:
+@click.option("--base-port", default=7400)
+def create_deployment(deployment_directory, hosts, store_count, worker_count, base_port) -> None:
     """Create a deployment with the offers, stores and clock that `load` expects."""
-    options = chain.create_cluster_options(chain.create_clock(), len(hosts), hosts, worker_count, BASE_PORT)
+    options = chain.create_cluster_options(chain.create_clock(), len(hosts), hosts, worker_count, base_port)
     chain.create_chain(deployment_directory, store_count, options)
 
 
 @main.command("load")
 @click.argument("deployment_directory", type=DIRECTORY)
-@click.argument("output_directory", type=DIRECTORY)
+@click.argument("state_directory", type=DIRECTORY)
+@click.argument("history_directory", type=DIRECTORY)
 @click.option("--first-store", "first_index", default=0)
 @click.option("--stores", "store_count", default=48)
 @click.option("--seed", default=0, help="Determines the store and link faults.")
 @click.option("--duration", "duration_s", default=300.0)
-@click.option("--store-faults/--no-store-faults", "has_store_faults", default=True)
 @click.option("--storm-at", "storm_times_s", type=float, multiple=True, help="Unix time. Replaces the steady load.")
 def run_load(
-    deployment_directory, output_directory, first_index, store_count, seed, duration_s, has_store_faults, storm_times_s
-) -> None:
-    """Run stores against the deployment, and record their history under OUTPUT_DIRECTORY/history."""
-    stores = chain.create_stores(first_index + store_count)[first_index:]
-    load = (Load.for_storms if storm_times_s else Load)(chain.load_clock(deployment_directory))
-    with start_stores(deployment_directory, stores, load, output_directory) as system:
+    deployment_directory, state_directory, history_directory, first_index, store_count, storm_times_s, **options
+):
+    """Run stores against the deployment, with faults of their links and processes, and record their history.
+
+    After a power loss of STATE_DIRECTORY's disk, run the same command again. HISTORY_DIRECTORY must lose no write.
+    """
+    stores, clock = chain.create_stores(first_index + store_count)[first_index:], chain.load_clock(deployment_directory)
+    load = Load.for_storms(clock) if storm_times_s else Load(clock, must_survive_power_loss=True)
+    with start_stores(deployment_directory, stores, load, state_directory, history_directory) as system:
         logging.info("%d stores are running", store_count)
         for storm_s in sorted(storm_times_s):
             schedule.run_storm(system, storm_s)
-        if storm_times_s:
-            return
-        if has_store_faults:
-            inject_faults(system, RunOptions(seed=seed, duration_s=duration_s))
-        else:
-            time.sleep(duration_s)
-            schedule.settle_stores(system)
+        if not storm_times_s:
+            names = [fault.name for fault in STORE_FAULTS if Requirement.INTACT_LEDGER not in fault.requirements]
+            inject_faults(system, RunOptions(fault_names=names, **options))
 
 
 @main.command("check")

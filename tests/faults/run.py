@@ -65,12 +65,15 @@ def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dic
 
 @contextlib.contextmanager
 def start_stores(
-    deployment_directory: Path, stores: Sequence[events.StoreEnrolled], load: Load, directory: Path
+    deployment_directory: Path,
+    stores: Sequence[events.StoreEnrolled],
+    load: Load,
+    state_directory: Path,
+    history_directory: Path,
 ) -> Iterator[System]:
-    """Run `stores` against a running deployment, with their states and their history under `directory`."""
+    """Run `stores` against a running deployment. They continue from any state in `state_directory`."""
     os.environ["no_proxy"] = "*"  # The client honours HTTPS_PROXY for every host except loopback.
-    history_directory = directory / "history"
-    history_directory.mkdir(parents=True)
+    history_directory.mkdir(parents=True, exist_ok=True)
     writer = events.EventWriter(history_directory, time.time())
     writer.write(events.RunStarted(time.time(), load.clock.scale, load.clock.origin_s, chain.UPLOAD_INTERVAL_S))
     for store in stores:
@@ -80,7 +83,7 @@ def start_stores(
         if problem := schedule.wait_for_replicas([probes], time.time()):
             raise RuntimeError(f"the replicas did not start: {problem}")
         chain.lower_coordinator_limits(deployment_directory, stores)
-        with Fleet(configs, load, directory / "stores", history_directory) as fleet:
+        with Fleet(configs, load, state_directory, history_directory) as fleet:
             if not wait_until(lambda: fleet.controls["view_epoch"].all(), START_TIMEOUT_S):
                 raise RuntimeError(f"not every store received a view within {START_TIMEOUT_S} s")
             epochs = [int(fleet.controls["view_epoch"].max())]
@@ -125,7 +128,9 @@ def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
         parts["cluster"] = stack.enter_context(Cluster(deployment.replica_config_paths, network, [bug, "serve"]))
         stores = chain.create_stores(options.store_count)
         load = (Load.for_storms if options.is_storm_test else Load)(clock, planted_bug=options.planted_bug)
-        system = stack.enter_context(start_stores(deployment_directory, stores, load, directory))
+        system = stack.enter_context(
+            start_stores(deployment_directory, stores, load, directory / "stores", directory / "history")
+        )
         if aggregator:
             memo_key = parts["cluster"].replicas[0].config.aggregator.memo_key
             private_key = aggregator.private_key.private_bytes_raw()

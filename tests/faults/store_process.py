@@ -36,6 +36,7 @@ class Load:
     download_interval_s: float = 1.0
     seals_only_for_storms: bool = False
     planted_bug: str | None = None
+    must_survive_power_loss: bool = False
 
     @classmethod
     def for_storms(cls, clock: Clock, planted_bug: str | None = None) -> "Load":
@@ -100,6 +101,7 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
         create_plan_id=create_plan_id,
         may_seal=lambda: not load.seals_only_for_storms or time.time() < control["hold_until_s"],
         download_interval_s=load.download_interval_s * load.clock.scale,
+        must_survive_power_loss=load.must_survive_power_loss,
     )
     clock = create_shifted_clock(load.clock, control)
     return create_client_class(load.planted_bug)(

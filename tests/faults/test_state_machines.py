@@ -8,6 +8,7 @@ from hypothesis import HealthCheck, Phase, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, precondition, rule
 
+from fedbandit.protocol.messages import RESERVE_PATH
 from tests.faults import chain, events
 from tests.faults.checkers import find_violations
 from tests.faults.in_process import Delivery, SimulatedStore, Simulation
@@ -143,6 +144,7 @@ class RestoredCoordinatorMachine(UnreliableLinkMachine):
         store, backup = self.get_store(index), self.backups[0]
         for step_count in step_counts:
             store.run_steps([Delivery.NORMAL] * 12)
+            store.run_steps([Delivery.LOST_REQUEST] * 5, path=RESERVE_PATH)
             self.simulation.restore_coordinator(backup)
             store.run_steps([Delivery.NORMAL] * step_count)
             backup = self.simulation.back_up_coordinator()
