@@ -1,6 +1,7 @@
 """The demo's end of the fleet: admits launchers, gives each its share of the stores and collects their reports."""
 
 import contextlib
+import math
 import os
 import queue
 import secrets
@@ -39,6 +40,8 @@ from fedbandit.simulation.fleet.messages import (
 )
 
 ACCEPT_TIMEOUT_S = 0.5
+MAX_STORES_PER_LOCAL_LAUNCHER = 1_000
+"""All forks of one process share a kernel lock for reverse page mappings, which makes a larger family slow to fork."""
 
 
 @dataclass
@@ -64,7 +67,7 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
         self._listener = socket.create_server((host, port))
         self._listener.settimeout(ACCEPT_TIMEOUT_S)
         self.host, self.port = host, int(self._listener.getsockname()[1])
-        self._local_launcher: subprocess.Popen[bytes] | None = None
+        self._local_launchers: list[subprocess.Popen[bytes]] = []
         self._machines: list[_Machine] = []
         self._errors: queue.SimpleQueue[FedbanditError] = queue.SimpleQueue()
 
@@ -72,28 +75,34 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
         self._listener.close()
         for machine in self._machines:
             machine.channel.close()
-        if self._local_launcher is not None:
-            if not self._machines or not self.is_finished:
-                self._local_launcher.terminate()
-            self._local_launcher.wait()
+        if not self._machines or not self.is_finished:
+            for launcher in self._local_launchers:
+                launcher.terminate()
+        for launcher in self._local_launchers:
+            launcher.wait()
 
-    def start_local_launcher(self) -> None:
-        self._local_launcher = subprocess.Popen(
-            [sys.executable, "-P", "-m", "fedbandit", "fleet", self.host, str(self.port)],
-            env=os.environ | STORE_ENVIRONMENT | {TOKEN_VARIABLE: self.join_token},
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.DEVNULL,
-            start_new_session=True,
-        )
+    def start_local_launchers(self, store_count: int) -> None:
+        """Start enough launchers on this machine for `store_count` stores, and wait until they have joined."""
+        for _ in range(math.ceil(store_count / MAX_STORES_PER_LOCAL_LAUNCHER)):
+            launcher = subprocess.Popen(
+                [sys.executable, "-P", "-m", "fedbandit", "fleet", self.host, str(self.port)],
+                env=os.environ | STORE_ENVIRONMENT | {TOKEN_VARIABLE: self.join_token},
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                start_new_session=True,
+            )
+            self._local_launchers.append(launcher)
+        for _ in self._local_launchers:
+            self.accept_launcher()
 
     def accept_launcher(self) -> str:
         """Wait until one more launcher joins, and return its name."""
-        while self._local_launcher is None or self._local_launcher.poll() is None:
+        while not (exited := [launcher for launcher in self._local_launchers if launcher.poll() is not None]):
             with contextlib.suppress(TimeoutError):
                 if channel := authenticate_channel(self._listener.accept()[0], self._context, self._secret):
                     self._machines.append(_Machine(channel))
                     return channel.peer_name
-        raise FedbanditError(f"the launcher exited with code {self._local_launcher.returncode} before it joined")
+        raise FedbanditError(f"a launcher exited with code {exited[0].returncode} before it joined")
 
     def assign_stores(self, plans: Sequence[StorePlan]) -> None:
         """Deal `plans` to the launchers in turn, which fork them in the background until `is_ready`."""
@@ -132,7 +141,7 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
 
     def _send_plans(self, machine: _Machine, plans: Sequence[StorePlan]) -> None:
         try:
-            machine.channel.send_message(Share(1, len(plans)))
+            machine.channel.send_message(Share(1, len(plans), len(self._local_launchers) or 1))
             self._receive_update(machine)  # `Accepted`, or a failed capacity check.
             for plan in plans:
                 machine.channel.send_message(plan)

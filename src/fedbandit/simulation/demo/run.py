@@ -109,8 +109,7 @@ class CampaignRun:
     def _fork_stores(self, deployment: Deployment) -> None:
         fleet, machine_count = self._fleet, self._setup.machine_count
         if machine_count is None:
-            fleet.start_local_launcher()
-            fleet.accept_launcher()
+            fleet.start_local_launchers(len(deployment.store_configs))
         else:
             self._print_line(f"Run this once on each of {machine_count} machines:")
             self._print_line(f"  {TOKEN_VARIABLE}={fleet.join_token} fedbandit fleet {fleet.host} {fleet.port}")

@@ -45,7 +45,7 @@ STORE_ENVIRONMENT = {
 }
 """Read when the process starts. A thread pool, a second heap or malloc's scattered caches cost memory in each store."""
 PROGRESS_INTERVAL_S = 0.5
-MEMORY_SAMPLES_PER_INTERVAL = 100
+MEMORY_SAMPLES_PER_INTERVAL = 20
 MIN_BATCH_INTERVAL_S = 0.02
 WAKEUPS_PER_CORE_S = 1000
 STORE_NICENESS = 5
@@ -53,13 +53,14 @@ STORE_NICENESS = 5
 
 
 class Launcher:
-    def __init__(self, channel: Channel, directory: Path, store_count: int) -> None:
+    def __init__(self, channel: Channel, directory: Path, share: Share) -> None:
         self._channel = channel
         self._directory = directory
-        self._store_count = store_count
+        self._store_count = store_count = share.store_count
         self._pid = os.getpid()
         # An accelerated store serves its checkouts in batches, or waking up would take most of the machine.
-        self._batch_interval_s = max(MIN_BATCH_INTERVAL_S, store_count / count_available_cores() / WAKEUPS_PER_CORE_S)
+        core_count = count_available_cores() / share.launcher_count
+        self._batch_interval_s = max(MIN_BATCH_INTERVAL_S, store_count / core_count / WAKEUPS_PER_CORE_S)
         self._counters = create_shared_counters(store_count)
         self._index_by_pid: dict[int, int] = {}
         self._start_reader, self._start_writer = os.pipe()
@@ -149,13 +150,13 @@ class Launcher:
 def run_share(channel: Channel) -> int:
     """Run the stores that the demo assigns to this machine, and return their number."""
     try:
-        store_count = channel.receive_message(Share).store_count
-        check_capacity(measure_resources(Path(tempfile.gettempdir())), store_count)
+        share = channel.receive_message(Share)
+        check_capacity(measure_resources(Path(tempfile.gettempdir())), share.store_count)
         channel.send_message(LauncherMessage(Accepted()))
         with tempfile.TemporaryDirectory(prefix="fedbandit-fleet-") as directory:
-            Launcher(channel, Path(directory), store_count).run_stores()
+            Launcher(channel, Path(directory), share).run_stores()
     except (FedbanditError, OSError) as error:
         with contextlib.suppress(ChannelClosedError):
             channel.send_message(LauncherMessage(Failure(str(error))))
         raise
-    return store_count
+    return share.store_count

@@ -16,6 +16,8 @@ from fedbandit.simulation.fleet.history import StoreHistory
 class Share(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     store_count: int
+    launcher_count: int = 1
+    """How many launchers share this machine's cores."""
 
 
 class StorePlan(msgspec.Struct, frozen=True):
