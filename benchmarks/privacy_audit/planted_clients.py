@@ -1,0 +1,73 @@
+"""Clients that break the privacy guarantee, each in one way. The audit must catch them."""
+
+import math
+from collections import Counter
+
+from msgspec.structs import replace
+
+from fedbandit import StoreClient
+from fedbandit.client.uploader import Uploader
+from fedbandit.protocol.increment import pack_values
+
+
+class QuarterNoiseClient(StoreClient):
+    """Draws noise with a quarter of the standard deviation that it is charged for."""
+
+    def __init__(self, *arguments, sampler, **options):
+        super().__init__(*arguments, sampler=lambda values, cost: sampler(values, 16 * cost), **options)
+
+
+class PrivateUploadClient(StoreClient):
+    """Adds its private decisions to the noised values. They get the full noise, and no other field changes."""
+
+    def __init__(self, *arguments, **options):
+        self._private_offer_ids = {}
+        self._counts, self._sums = counts, sums = Counter(), Counter()
+
+        class PrivateUploader(Uploader):
+            def seal_increment(self, increment, campaign_s):
+                rows = zip(increment.offer_ids, increment.unpack_values(), strict=True)
+                values = [(count + counts.pop(each, 0), total + sums.pop(each, 0)) for each, (count, total) in rows]
+                super().seal_increment(replace(increment, noised_values=pack_values(values)), campaign_s)
+
+        self.uploader_class = PrivateUploader
+        super().__init__(*arguments, **options)
+
+    def select_offer(self, eligible_offer_ids=None, customer_key=None):
+        shared_count = self._decider.traffic.shared_decision_count
+        decision = super().select_offer(eligible_offer_ids, customer_key)
+        if self._decider.traffic.shared_decision_count == shared_count:
+            self._private_offer_ids[decision.decision_id] = decision.offer_id
+        return decision
+
+    def record_outcome(self, decision_id, redeemed):
+        if offer_id := self._private_offer_ids.pop(decision_id, None):
+            self._counts[offer_id] += 1
+            self._sums[offer_id] += redeemed
+        return super().record_outcome(decision_id, redeemed)
+
+
+class OutcomeTriggerClient(StoreClient):
+    """Contacts the coordinator if the number of new redemptions is odd. Its increments are correct."""
+
+    _redemption_count = 0
+
+    def record_outcome(self, decision_id, redeemed):
+        self._redemption_count += redeemed and decision_id is not None
+        return super().record_outcome(decision_id, redeemed)
+
+    def run_step(self):
+        if self._redemption_count % 2:
+            self.request_sync()
+        self._redemption_count = 0
+        return super().run_step()
+
+
+class UnpaddedClient(StoreClient):
+    """Sends a request as soon as it is due and the previous step's work has ended."""
+
+    def run_step(self):
+        self._engine.padding_end_s = -math.inf
+        delay_s = super().run_step()
+        request_delay_s = self._engine.synchronizer.next_request_s - self._engine._timeline.get_elapsed_s()
+        return max(0.0, min(delay_s, request_delay_s))

@@ -1,0 +1,88 @@
+"""Runs the real client with its own thread on the real clock, and observes when its requests arrive."""
+
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.privacy_audit.bounds import Features
+from fedbandit import StoreClient
+from fedbandit.privacy.noise import Sampler
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.messages import RESERVE_PATH
+from tests.client.harness import BUDGET, CATALOGUE, OFFER_IDS, Coordinator, FakeLink, create_config, wait_until
+
+CLOCK_SCALE = 1_000.0
+"""A download is then always due, as it is for a coordinator that delays each reply by the download interval."""
+EXTRA_DRAW_COUNT = 20
+LARGE_OFFER_COUNT = 300
+GAP_COUNT = 2
+
+
+class RealClock(Clock):
+    @property
+    def true_s(self) -> float:
+        return self.get_time_s()
+
+
+@contextmanager
+def open_store(
+    coordinator: Coordinator, client_class: type[StoreClient], sampler: Sampler
+) -> Iterator[tuple[StoreClient, FakeLink]]:
+    link = FakeLink(coordinator)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        client_class(
+            create_config(), Path(directory), clock=coordinator.clock, transport=link, sampler=sampler
+        ) as client,
+    ):
+        wait_until(lambda: client.get_status().view_version)
+        yield client, link
+
+
+def run_sampler_trial(client_class: type[StoreClient], sampler: Sampler, is_slow: bool) -> Features:
+    """The secret is whether the sampler repeats its work, which far exceeds its natural variation."""
+    clock, start_times_s = RealClock(CLOCK_SCALE, time.time()), []
+
+    def add_noise_repeatedly(values, cost):
+        start_times_s.append(clock.true_s)
+        for _ in range(EXTRA_DRAW_COUNT * is_slow):
+            sampler(values, cost)
+        return sampler(values, cost)
+
+    coordinator = Coordinator(clock, catalogue=CATALOGUE)
+    coordinator.publish_demand(cost=BUDGET, download_interval_s=600.0)
+    with open_store(coordinator, client_class, add_noise_repeatedly) as (client, link):
+        while not (reservations := [each for each in link.exchanges if each.path == RESERVE_PATH]):
+            if not start_times_s:
+                client.request_sync()
+                for _ in range(10):
+                    client.select_offer()
+            time.sleep(0.02)
+    return {"time from the draw to the reservation": clock.to_real_s(reservations[0].time_s - start_times_s[0])}
+
+
+def run_learner_trial(client_class: type[StoreClient], sampler: Sampler, redeemed: bool) -> Features:
+    """The secret is one outcome. The view's prior makes a redemption cost the learner extra Newton steps."""
+    clock, prior_size = RealClock(CLOCK_SCALE, time.time()), len(OFFER_IDS) + 1
+    catalogue = Catalogue(tuple(Offer(str(number), number) for number in range(LARGE_OFFER_COUNT)))
+    coordinator = Coordinator(clock, catalogue=catalogue)
+    prior_fields = {"mean_rate": np.full(prior_size, 1e-5), "loadings": np.full((4, prior_size), 1.0)}
+    coordinator.publish_demand(cost=2**53, download_interval_s=5.0, **prior_fields)
+    with open_store(coordinator, client_class, sampler) as (client, link):
+        first_index = 4
+
+        def serve_customer(path, status, body):
+            if len(link.exchanges) == first_index + 1:
+                client.record_outcome(client.select_offer().decision_id, redeemed)
+            return status, body
+
+        first_index += len(link.exchanges)
+        link.rewrite_reply = serve_customer
+        wait_until(lambda: len(link.exchanges) > first_index + GAP_COUNT)
+    gaps_s = np.diff([each.time_s for each in link.exchanges[first_index:]])[:GAP_COUNT]
+    return {f"gap {index} between requests": clock.to_real_s(gap_s) for index, gap_s in enumerate(gaps_s)}

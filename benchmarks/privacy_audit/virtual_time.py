@@ -1,0 +1,130 @@
+"""Runs the real client and planner in virtual time, on two histories that differ in one customer.
+
+The adversary is the coordinator. It knows both histories and all of the store's random numbers except the noise, and
+asks for the whole budget. In one history the customer is eligible and redeems, and in the other is never eligible.
+"""
+
+import functools
+import random
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.privacy_audit.bounds import Features
+from fedbandit import StoreClient
+from fedbandit.privacy.noise import Sampler
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
+from tests.client.harness import (
+    BUDGET,
+    OFFER_IDS,
+    START_S,
+    Coordinator,
+    FakeLink,
+    ManualClock,
+    Store,
+    add_no_noise,
+    create_config,
+)
+
+SCORE = "log-likelihood ratio"
+CATALOGUE = Catalogue(tuple(Offer(each, number, outcome_window_s=1.0) for number, each in enumerate(OFFER_IDS)))
+ROUND_DURATION_S = 4.5
+"""The planner acts at most once in 4 s, so an increment takes three rounds: plan, serve and seal."""
+STEP_MARGIN_S = 0.25
+FIRST_SHARED_ROUND = 2
+MAX_ROUND_COUNT = 40
+REDEMPTION_RATE = 0.3
+PATHS = (RESERVE_PATH, UPLOAD_PATH)
+
+
+@dataclass(frozen=True)
+class Scenario:
+    increment_count: int
+    checkouts_per_round: int
+    customer_indexes: range
+    """The checkouts of each round that belong to the customer."""
+    customer_key: str | None
+    has_faults: bool = False
+
+
+ONE_CHECKOUT = Scenario(1, checkouts_per_round=100, customer_indexes=range(1), customer_key=None)
+REPEAT_CUSTOMER = Scenario(3, 30, range(0, 30, 3), "card-4711", has_faults=True)
+
+
+@functools.cache
+def create_outcomes(checkout_count: int) -> list[dict[str, bool]]:
+    """Return whether each of the other customers would redeem each offer. It is the same in both histories."""
+    random_source = random.Random(0)
+    return [{each: random_source.random() < REDEMPTION_RATE for each in OFFER_IDS} for _ in range(checkout_count)]
+
+
+def run_history(scenario: Scenario, client_class: type[StoreClient], sampler: Sampler, is_eligible: bool) -> FakeLink:
+    coordinator = Coordinator(ManualClock(), catalogue=CATALOGUE, upload_interval_s=0)
+    coordinator.publish_demand(cost=BUDGET // scenario.increment_count)
+    config = create_config(catalogue=CATALOGUE, upload_interval_s=0)
+    with tempfile.TemporaryDirectory() as directory:
+        options = {"config": config, "create_planner": lambda: None, "client_class": client_class, "sampler": sampler}
+        store = Store(coordinator, Path(directory), **options)
+        for round_index in range(1, MAX_ROUND_COUNT):
+            if store.status.acknowledged_sequence == scenario.increment_count:
+                break
+            # Without a key, the customer has one checkout: the store's first shared decision.
+            is_present = scenario.customer_key is not None or round_index == FIRST_SHARED_ROUND
+            for index, outcomes in enumerate(create_outcomes(scenario.checkouts_per_round)):
+                if is_present and index in scenario.customer_indexes:
+                    decision = store.client.select_offer(None if is_eligible else (), scenario.customer_key)
+                    store.client.record_outcome(decision.decision_id, True)
+                else:
+                    decision = store.client.select_offer()
+                    store.client.record_outcome(decision.decision_id, outcomes[decision.offer_id])
+            store.link.lost_reply_paths = {PATHS[round_index % 2]} if scenario.has_faults and round_index < 5 else set()
+            store.run_for(START_S + round_index * ROUND_DURATION_S + STEP_MARGIN_S - store.clock.true_s)
+            if scenario.has_faults and round_index == 3:
+                store.restart_after_crash()
+        store.crash_client()
+    assert len(store.link.list_increments()) >= scenario.increment_count, "the store did not spend its budget"
+    return store.link
+
+
+def list_values(link: FakeLink) -> tuple[np.ndarray, np.ndarray]:
+    """Return every noised value that was sent, and the precision of its noise. A second draw would be listed too."""
+    rows = [
+        row
+        for increment in link.list_increments()
+        for pair in increment.unpack_values()
+        for row in zip(pair, (increment.count_cost, increment.sum_cost), strict=True)
+    ]
+    values, costs = np.array(rows).T
+    return values, 2e-9 * costs
+
+
+@functools.cache
+def compute_exact_values(scenario: Scenario, client_class: type[StoreClient]) -> list[np.ndarray]:
+    values = [list_values(run_history(scenario, client_class, add_no_noise, each))[0] for each in (False, True)]
+    assert np.abs(values[1] - values[0]).sum() >= 2 * scenario.increment_count, "the scenario is not the worst case"
+    return values
+
+
+def describe_metadata(link: FakeLink) -> Features:
+    """Return all that the coordinator sees, apart from the noised values and the digests of them."""
+    features = {f"disconnection {index} time": time_s - START_S for index, time_s in enumerate(link.close_times_s)}
+    for index, exchange in enumerate(link.exchanges):
+        features[f"request {index} time ({exchange.replica_url}{exchange.path})"] = exchange.time_s - START_S
+        features[f"request {index} size"] = len(exchange.body)
+    for index, increment in enumerate(link.list_increments()):
+        for name in ("sequence", "count_cost", "sum_cost", "evidence_start_s", "evidence_end_s", "checkouts_per_day"):
+            features[f"increment {index} {name}"] = getattr(increment, name)
+        features[f"increment {index} salt"] = float(int.from_bytes(increment.salt))
+        for position, (offer_id, count) in enumerate(zip(increment.offer_ids, increment.decision_counts, strict=True)):
+            features[f"increment {index} decision count {position} ({offer_id})"] = count
+    return features
+
+
+def run_trial(scenario: Scenario, client_class: type[StoreClient], sampler: Sampler, is_eligible: bool) -> Features:
+    link = run_history(scenario, client_class, sampler, is_eligible)
+    (values, precisions), (absent, present) = list_values(link), compute_exact_values(scenario, client_class)
+    score = float((precisions * (present - absent)) @ (values - (present + absent) / 2))
+    return {SCORE: score} | describe_metadata(link)
