@@ -67,8 +67,7 @@ def start_empty_handler(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
         messages.UPLOAD_PATH: encode_upload_reply(1, bytes(32), 1, build_estimates(chain.catalogue)),
     }
 
-    async def handle_request(scope, protocol) -> None:
-        await protocol.read()
+    def handle_request(protocol, scope, body) -> None:
         protocol.write_bytes(200, headers, replies[scope.path])
 
     with _run_workers(chain, cpu_sets, lambda listener: uvloop.run(serve_https(handle_request, listener))):

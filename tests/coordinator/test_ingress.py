@@ -2,13 +2,24 @@
 
 import contextlib
 import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
-from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, ReserveRequest, UploadReply, UploadRequest
+from fedbandit.protocol.messages import (
+    RESERVE_PATH,
+    UPLOAD_PATH,
+    VIEW_PATH,
+    ReserveRequest,
+    UploadReply,
+    UploadRequest,
+    ViewRequest,
+)
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import KnownSections
 from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN
@@ -20,10 +31,19 @@ RESERVATION = encode_message(ReserveRequest("store-0", 1, compute_digest(b""), 1
 
 
 @pytest.fixture(scope="module")
-def client(tmp_path_factory):
-    deployment = create_test_deployment(tmp_path_factory.mktemp("deployment"))
-    with LocalCluster(deployment.replica_config_paths):
-        yield ReplicaClient(deployment)
+def deployment(tmp_path_factory):
+    return create_test_deployment(tmp_path_factory.mktemp("deployment"))
+
+
+@pytest.fixture(scope="module")
+def cluster(deployment):
+    with LocalCluster(deployment.replica_config_paths) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(deployment, cluster):
+    return ReplicaClient(deployment)
 
 
 def check_refusal(client, response, expected_code, expected_message):
@@ -86,20 +106,33 @@ def test_probes_need_no_token(client):
     assert client.send("GET", "/readyz", None, {}) == (200, b"ready: leader\n")
 
 
-def test_stalled_requests_exhaust_only_their_own_store_limit(client):
-    def request_once():
-        with client.connect() as connection:
-            connection.request("POST", RESERVE_PATH, b"", client.get_headers("store-2"))
-            response = connection.getresponse()
-            return response.status == 503 and response.getheader("Retry-After")
-
+def test_stalled_bodies_block_no_request(client):
     with contextlib.ExitStack() as stack:
-        for _ in range(MAX_REQUESTS_PER_TOKEN):
+        for _ in range(3 * MAX_REQUESTS_PER_TOKEN):
             connection = stack.enter_context(client.connect())
             connection.request("POST", RESERVE_PATH, None, client.get_headers("store-2") | {"Content-Length": "10"})
-        assert wait_until(request_once) == "1"
-        assert isinstance(client.exchange(seal_increment("store-3", 1)), UploadReply)
-    assert isinstance(client.exchange(seal_increment("store-2", 1)), UploadReply)
+        assert isinstance(client.exchange(seal_increment("store-2", 1)), UploadReply)
+    assert isinstance(client.exchange(seal_increment("store-2", 2)), UploadReply)
+
+
+def test_flood_exhausts_only_its_own_token_limit(cluster, client):
+    def start_download(store_id):
+        connection = stack.enter_context(client.connect())
+        body = encode_message(ViewRequest(store_id, KnownSections()))
+        connection.request("POST", VIEW_PATH, body, client.get_headers(store_id))
+        return connection
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(MAX_REQUESTS_PER_TOKEN + 1) as executor:
+        os.kill(cluster.get_pid(0), signal.SIGSTOP)  # Keeps the forwarded requests open.
+        try:
+            flood = [executor.submit(start_download("store-3").getresponse) for _ in range(MAX_REQUESTS_PER_TOKEN + 1)]
+            other = start_download("store-4")
+            wait_until(lambda: any(future.done() for future in flood))
+        finally:
+            os.kill(cluster.get_pid(0), signal.SIGCONT)
+        responses = [future.result() for future in flood]
+        assert other.getresponse().status == 200
+    assert [response.getheader("Retry-After") for response in responses if response.status != 200] == ["1"]
 
 
 def test_second_replica_cannot_share_the_port(client, tmp_path):

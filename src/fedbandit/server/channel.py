@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import time
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -12,20 +11,13 @@ _LENGTH_BYTES = 4
 
 
 class Channel(asyncio.Protocol):
-    """Each frame is a length and a MessagePack array. After a frame, the next waits for `get_next_flush_s()`."""
+    """Each frame is a length and a MessagePack array. It holds the messages of one event loop iteration."""
 
-    def __init__(
-        self,
-        message_type: Any,
-        on_message: Callable[[Any], None],
-        get_next_flush_s: Callable[[], float] = time.monotonic,
-    ) -> None:
+    def __init__(self, message_type: Any, on_message: Callable[[Any], None]) -> None:
         self.closed = asyncio.Event()
         self._decode = msgspec.msgpack.Decoder(list[message_type]).decode
         self._encode = msgspec.msgpack.Encoder().encode
         self._on_message = on_message
-        self._get_next_flush_s = get_next_flush_s
-        self._next_flush_s = 0.0
         self._loop = asyncio.get_running_loop()
         self._received = bytearray()
         self._unsent: list[object] = []
@@ -36,7 +28,7 @@ class Channel(asyncio.Protocol):
     def send(self, message: object) -> None:
         """Queue `message`. It is dropped if the channel is closed."""
         if not self._unsent:
-            self._loop.call_later(max(0.0, self._next_flush_s - time.monotonic()), self._flush)
+            self._loop.call_soon(self._flush)
         self._unsent.append(message)
 
     def close(self) -> None:
@@ -62,7 +54,6 @@ class Channel(asyncio.Protocol):
 
     def _flush(self) -> None:
         messages, self._unsent = self._unsent, []
-        self._next_flush_s = self._get_next_flush_s()
         if not self._transport.is_closing():
             frame = self._encode(messages)
             self._transport.writelines([len(frame).to_bytes(_LENGTH_BYTES), frame])

@@ -1,26 +1,43 @@
-"""The HTTPS listener of one worker process. Workers share a port through SO_REUSEPORT."""
+"""The HTTPS server of one worker process. Workers share a port through SO_REUSEPORT.
 
+granian's threads terminate TLS and read each request. The event loop receives the complete requests in batches, just
+before a round of group commit, because waking a thread for each one costs more than handling it.
+"""
+
+import asyncio
+import collections
+import functools
 import os
 import resource
 import socket
 import ssl
 import sys
-from collections.abc import Awaitable, Callable
-from pathlib import Path
+import time
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
-from granian.constants import HTTPModes
+from granian import _granian
 from granian.http import HTTP1Settings
-from granian.log import LogLevels
-from granian.server.embed.asyncio import Server
+from granian.rsgi import HTTPProtocol, Scope
 
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.limits import MAX_REQUEST_BYTES
+from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 
 BACKLOG = 4_096
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
+BODY_TIMEOUT_S = 60.0
+BODY_TIMEOUT_CHECK_INTERVAL_S = 5.0
 MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
+BATCH_INTERVAL_S = ROUND_INTERVAL_S / 2
+BATCH_LEAD_S = 0.003
+"""How long before a round the batch is handled."""
+
+RequestHandler = Callable[[HTTPProtocol, Scope, bytes | None], None]
+"""Runs on the event loop, and must write one response, now or later. The body is None, and has not been read, if it
+exceeds `MAX_REQUEST_BYTES` or has no declared length."""
 
 
 class Listener(msgspec.Struct, frozen=True):
@@ -52,19 +69,114 @@ def raise_file_limit() -> int:
     return file_limit
 
 
-async def serve_https(application: Callable[[Any, Any], Awaitable[None]], listener: Listener) -> None:
-    """Serve an RSGI application on the running event loop, until cancelled."""
+def get_body_length(scope: Scope) -> int | None:
+    """Return the declared length, whose syntax the HTTP parser has checked, or None for a chunked body."""
+    headers = scope.headers
+    return None if "transfer-encoding" in headers else int(headers.get("content-length", 0))
+
+
+async def read_large_body(protocol: HTTPProtocol) -> bytes | None:
+    """Return None if the connection fails, or the body does not arrive within `BODY_TIMEOUT_S`."""
+    bodies: asyncio.Queue[bytes | None] = asyncio.Queue()
+    loop = asyncio.get_running_loop()
+
+    def put_body(body: bytes | None = None) -> None:
+        loop.call_soon_threadsafe(bodies.put_nowait, body)
+
+    abort_read = protocol.read(put_body, put_body)
+    try:
+        return await asyncio.wait_for(bodies.get(), BODY_TIMEOUT_S)
+    except TimeoutError:
+        if abort_read:
+            abort_read()
+        return None
+
+
+class _Read(msgspec.Struct, gc=False):
+    deadline_s: float
+    abort: Callable[[], None] | None = None
+
+
+class _RequestQueue:
+    """`start_request` and `_add_request` run on granian's thread, and the other methods on the event loop."""
+
+    def __init__(self, handle_request: RequestHandler) -> None:
+        self._handle_request = handle_request
+        self._loop = asyncio.get_running_loop()
+        self._requests: collections.deque[tuple[HTTPProtocol, Scope, bytes | None]] = collections.deque()
+        self._is_batch_scheduled = False
+        self._reads: dict[HTTPProtocol, _Read] = {}
+        """The bodies that are being read. The thread that removes one owns its request."""
+
+    def start_request(self, protocol: HTTPProtocol, scope: Scope) -> None:
+        length = get_body_length(scope)
+        if length is None or length > MAX_REQUEST_BYTES:
+            self._add_request(protocol, scope, None)
+            return
+
+        def finish_read(body: bytes) -> None:
+            if self._reads.pop(protocol, None):
+                self._add_request(protocol, scope, body)
+
+        read = self._reads[protocol] = _Read(time.monotonic() + BODY_TIMEOUT_S)
+        read.abort = protocol.read(finish_read, functools.partial(self._abandon_read, protocol))
+
+    def abandon_late_reads(self) -> None:
+        for protocol, read in self._reads.copy().items():
+            if read.deadline_s < time.monotonic():
+                self._abandon_read(protocol)
+
+    def _abandon_read(self, protocol: HTTPProtocol) -> None:
+        if read := self._reads.pop(protocol, None):
+            if read.abort:
+                read.abort()
+            protocol.write(408, [("connection", "close")])
+
+    def _add_request(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
+        self._requests.append((protocol, scope, body))
+        if not self._is_batch_scheduled:
+            self._is_batch_scheduled = True
+            self._loop.call_soon_threadsafe(self._handle_batch)
+
+    def _handle_batch(self) -> None:
+        if not self._requests:
+            self._is_batch_scheduled = False
+            if not self._requests:  # A request that arrived just before the flag was cleared scheduled nothing.
+                return
+            self._is_batch_scheduled = True
+        delay_s = get_next_interval_start_s(BATCH_INTERVAL_S, BATCH_LEAD_S) - time.monotonic()
+        self._loop.call_later(delay_s, self._handle_batch)
+        for _ in range(len(self._requests)):
+            self._handle_request(*self._requests.popleft())
+
+
+async def serve_https(handle_request: RequestHandler, listener: Listener) -> None:
+    """Serve until the process exits."""
     file_limit = raise_file_limit()
-    await Server(
-        application,
-        address=listener.address,
-        port=listener.port,
-        http=HTTPModes.http1,
-        http1_settings=HTTP1Settings(header_read_timeout=HEADER_TIMEOUT_MS, max_buffer_size=MAX_HEADER_BYTES),
-        websockets=False,
-        backlog=BACKLOG,
-        backpressure=file_limit,  # The application sheds load itself, with typed refusals.
-        log_level=LogLevels.error,
-        ssl_cert=Path(listener.certificate_path),
-        ssl_key=Path(listener.key_path),
-    ).serve()
+    queue = _RequestQueue(handle_request)
+    # granian's public servers create a task for each request. These are the arguments that they pass to a worker in
+    # granian/server/mp.py, whose version pyproject.toml pins.
+    create_worker: Any = _granian.RSGIWorker  # Its type stub is out of date.
+    worker = create_worker(
+        1,  # worker_id
+        (_granian.ListenerSpec(listener.address, listener.port, BACKLOG), None),
+        None,  # ipc
+        1,  # runtime_threads
+        1,  # runtime_blocking_threads
+        1,  # py_threads
+        0,  # py_threads_idle_timeout
+        False,  # py_loopback_thread
+        (file_limit, 1_000, 503),  # backpressure: never reached, because the handler sheds load with typed refusals
+        "1",  # http_mode
+        HTTP1Settings(header_read_timeout=HEADER_TIMEOUT_MS, max_buffer_size=MAX_HEADER_BYTES),
+        None,  # http2_settings
+        False,  # websockets
+        None,  # static_path
+        *(True, listener.certificate_path, listener.key_path, None, "tls1.3", None, None, [], False),
+        (None, None),  # metrics
+    )
+    application = _granian.App(queue.start_request, queue.start_request)
+    worker.serve_str(application, asyncio.get_running_loop(), _granian.WorkerSignal())
+    while True:
+        await asyncio.sleep(BODY_TIMEOUT_CHECK_INTERVAL_S)
+        queue.abandon_late_reads()

@@ -1,26 +1,25 @@
-"""An ingress worker: terminates TLS, enforces limits, parses requests and forwards them to the core in batches.
+"""An ingress worker: enforces limits, parses requests and forwards them to the core in batches.
 
-Invariant: a body is read only after its declared length has passed the limit, and a worker holds a bounded number of
-forwarded requests, of which one token has only a few.
+Invariant: a large body is read only after the core has authorized it, and a worker holds a bounded number of forwarded
+requests, of which one token has only a few.
 """
 
 import asyncio
 import base64
 import itertools
+import os
 import pkgutil
 import socket
 from collections.abc import Mapping
-from typing import Any
 
 import msgspec
-from granian.rsgi import RSGIProtocolClosed, RSGIReadError, Scope
+from granian.rsgi import HTTPProtocol, Scope
 from msgspec.structs import replace
 
 from fedbandit.protocol.codec import CONTENT_TYPE
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
-from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 from fedbandit.server.channel import Channel
 from fedbandit.server.http import (
     CONTINUE_STATUS,
@@ -31,20 +30,22 @@ from fedbandit.server.http import (
     encode_refusal,
     hash_token,
 )
-from fedbandit.server.https import Listener, serve_https
+from fedbandit.server.https import Listener, get_body_length, read_large_body, serve_https
 
 WORKER_NAME = f"{__name__}:run_worker"
+NICENESS = 5
+"""Under overload, the core and etcd finish the admitted requests before a worker admits more."""
 MAX_FORWARDED_COUNT = 4_096
 MAX_REQUESTS_PER_TOKEN = 8
 FLOOD_DELAY_S = 1.0
 """A token above its limit waits this long for its refusal, which slows a client that ignores Retry-After."""
 MAX_AUTHORIZED_BODY_BYTES = 128 * 1024 * 1024
-BODY_TIMEOUT_S = 60.0
-FLUSH_INTERVAL_S = ROUND_INTERVAL_S / 2
-FLUSH_LEAD_S = 0.002
-"""How long before a round of group commit the requests are sent to the core."""
 
 _MESSAGE_HEADERS = [("content-type", CONTENT_TYPE)]
+_QUEUE_FULL = Refusal(RefusalCode.OVERLOADED, "the replica's request queue is full", 1.0)
+_FLOOD_RESPONSE = encode_refusal(
+    Refusal(RefusalCode.OVERLOADED, f"this token has {MAX_REQUESTS_PER_TOKEN} open requests", FLOOD_DELAY_S)
+)
 
 
 class IngressSettings(msgspec.Struct, frozen=True):
@@ -55,94 +56,88 @@ class IngressSettings(msgspec.Struct, frozen=True):
 
 class Ingress:
     def __init__(self, parsers: Mapping[str, RequestParser]) -> None:
-        self.channel = Channel(
-            tuple[int, Response],
-            self._receive_response,
-            lambda: get_next_interval_start_s(FLUSH_INTERVAL_S, FLUSH_LEAD_S),
-        )
+        self.channel = Channel(tuple[int, Response], self._receive_response)
         self._parsers = parsers
-        self._loop = asyncio.get_running_loop()
         self._request_ids = itertools.count()
-        self._forwarded: dict[int, asyncio.Future[Response]] = {}
+        self._forwarded: dict[int, tuple[HTTPProtocol, bytes | HttpRequest]] = {}
+        """For each request, its protocol, and either the token hash of a parsed request or the `HttpRequest`."""
         self._request_counts: dict[bytes, int] = {}
+        self._body_readers: set[asyncio.Task[None]] = set()
 
-    async def handle_request(self, scope: Scope, protocol: Any) -> None:
+    def handle_request(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
         parser = self._parsers.get(scope.path)
         encode = encode_refusal if parser else encode_json_refusal
         try:
+            if len(self._forwarded) >= MAX_FORWARDED_COUNT:
+                raise RefusedError(_QUEUE_FULL)
             if parser is None:
-                response = await self._handle_unparsed(scope, protocol)
+                self._forward_unparsed(protocol, scope, body)
             else:
-                response = await self._handle_parsed(scope, protocol, parser)
+                self._forward_parsed(protocol, scope, body, parser)
         except RefusedError as error:
-            response = encode(error.refusal)
+            _write_response(protocol, encode(error.refusal))
         except ProtocolError as error:
-            response = encode(Refusal(RefusalCode.MALFORMED, str(error)))
-        protocol.write_bytes(response.status, response.headers or _MESSAGE_HEADERS, response.body)
+            _write_response(protocol, encode(Refusal(RefusalCode.MALFORMED, str(error))))
 
-    async def _handle_parsed(self, scope: Scope, protocol: Any, parser: RequestParser) -> Response:
-        headers = scope.headers
+    def _forward_parsed(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None, parser: RequestParser) -> None:
         if scope.method != "POST":
             raise ProtocolError(f"{scope.path} takes POST, not {scope.method}")
-        _check_body_length(headers, MAX_REQUEST_BYTES)
-        token_hash = _hash_bearer_token(headers.get("authorization", ""))
+        if body is None:
+            _check_body_length(scope, MAX_REQUEST_BYTES)
+        assert body is not None
+        token_hash = _hash_bearer_token(scope.headers.get("authorization", ""))
         if not token_hash:
             raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, "the Authorization header has no bearer token"))
-        counts = self._request_counts
-        count = counts.get(token_hash, 0)
+        count = self._request_counts.get(token_hash, 0)
         if count >= MAX_REQUESTS_PER_TOKEN:
-            await asyncio.sleep(FLOOD_DELAY_S)
-            raise RefusedError(Refusal(RefusalCode.OVERLOADED, f"this token has {count} open requests", FLOOD_DELAY_S))
-        counts[token_hash] = count + 1
-        try:
-            return await self._forward(parser(token_hash, await _read_body(protocol)))
-        finally:
-            if count := counts.pop(token_hash) - 1:
-                counts[token_hash] = count
+            asyncio.get_running_loop().call_later(FLOOD_DELAY_S, _write_response, protocol, _FLOOD_RESPONSE)
+            return
+        self._forward(parser(token_hash, body), protocol, token_hash)
+        self._request_counts[token_hash] = count + 1
 
-    async def _handle_unparsed(self, scope: Scope, protocol: Any) -> Response:
-        """Forward a request to a route of the core, which must authorize it before its body is read."""
+    def _forward_unparsed(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
+        _check_body_length(scope, MAX_AUTHORIZED_BODY_BYTES)
         authorization = scope.headers.get("authorization", "")
         token_hash = _hash_bearer_token(authorization)
         if not token_hash and scope.method == "GET":  # A browser adds Basic credentials to forged requests too.
             token_hash = _hash_basic_password(authorization)
-        has_body = _check_body_length(scope.headers, MAX_AUTHORIZED_BODY_BYTES) > 0
-        request = HttpRequest(scope.method, scope.path, scope.query_string, token_hash, None if has_body else b"")
-        response = await self._forward(request)
-        if response.status == CONTINUE_STATUS:
-            return await self._forward(replace(request, body=await _read_body(protocol)))
-        return response
+        request = HttpRequest(scope.method, scope.path, scope.query_string, token_hash, body)
+        self._forward(request, protocol, request)
 
-    def _forward(self, request: object) -> asyncio.Future[Response]:
-        if len(self._forwarded) >= MAX_FORWARDED_COUNT:
-            raise RefusedError(Refusal(RefusalCode.OVERLOADED, "the replica's request queue is full", 1.0))
+    def _forward(self, request: object, protocol: HTTPProtocol, context: bytes | HttpRequest) -> None:
         request_id = next(self._request_ids)
-        response = self._forwarded[request_id] = self._loop.create_future()
+        self._forwarded[request_id] = protocol, context
         self.channel.send((request_id, request))
-        return response
 
     def _receive_response(self, message: tuple[int, Response]) -> None:
-        self._forwarded.pop(message[0]).set_result(message[1])
+        request_id, response = message
+        protocol, context = self._forwarded.pop(request_id)
+        if isinstance(context, bytes):
+            if count := self._request_counts.pop(context) - 1:
+                self._request_counts[context] = count
+        elif response.status == CONTINUE_STATUS:
+            self._body_readers.add(task := asyncio.create_task(self._forward_with_body(protocol, context)))
+            task.add_done_callback(self._body_readers.discard)
+            return
+        _write_response(protocol, response)
+
+    async def _forward_with_body(self, protocol: HTTPProtocol, request: HttpRequest) -> None:
+        if (body := await read_large_body(protocol)) is None:
+            _write_response(protocol, encode_json_refusal(Refusal(RefusalCode.UNAVAILABLE, "the body is incomplete")))
+        else:
+            self._forward(replace(request, body=body), protocol, request)
 
 
-def _check_body_length(headers: Any, max_bytes: int) -> int:
-    """Return the body's declared length, whose syntax the HTTP parser has checked."""
-    if "transfer-encoding" in headers:
+def _write_response(protocol: HTTPProtocol, response: Response) -> None:
+    protocol.write_bytes(response.status, response.headers or _MESSAGE_HEADERS, response.body)
+
+
+def _check_body_length(scope: Scope, max_bytes: int) -> None:
+    length = get_body_length(scope)
+    if length is None:
         raise ProtocolError("the request needs Content-Length, not Transfer-Encoding")
-    length = int(headers.get("content-length", 0))
     if length > max_bytes:
         raise RefusedError(Refusal(RefusalCode.TOO_LARGE, f"the body has {length} bytes, and the limit is {max_bytes}"))
-    return length
-
-
-async def _read_body(protocol: Any) -> bytes:
-    try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            body: bytes = await protocol.read()
-    except (TimeoutError, RSGIReadError, RSGIProtocolClosed) as error:
-        message = f"the body did not arrive within {BODY_TIMEOUT_S} s"
-        raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, message)) from error
-    return body
 
 
 def _hash_bearer_token(authorization: str) -> bytes:
@@ -161,6 +156,7 @@ def _hash_basic_password(authorization: str) -> bytes:
 
 async def run_worker(connection: socket.socket, settings: IngressSettings) -> None:
     """Serve until the core closes `connection`."""
+    os.nice(NICENESS)
     ingress = Ingress(pkgutil.resolve_name(settings.parsers_name))
     await ingress.channel.connect(connection)
     server = asyncio.create_task(serve_https(ingress.handle_request, settings.listener))
