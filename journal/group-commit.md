@@ -41,5 +41,9 @@ Forking was rejected: the core has gRPC threads. Accounts are immutable structs,
 - The first state kept operator outcomes as a union of two untagged structs. msgspec encodes that and refuses to decode
   it, so no snapshot could be read. The snapshot round-trip property test now covers it.
 - "A grant must be above every earlier grant" loses acknowledged data after a restore: a store that has not yet seen the new
-  epoch reserves n + 1, and its resend of the lost n is then superseded. Accounts now remember up to four gaps that were
+  epoch reserves n + 1, and its resend of the lost n is then superseded. Accounts now remember the gaps that were
   never granted, and only a resend may fill one.
+- Keeping only the three highest grants lost acknowledged data too, which the fault tests found. A backup taken during
+  resends held three unmerged grants; the next reservation evicted the lowest, and its resend was `superseded`, which a
+  store reads as "merged". Unmerged grants and gaps are now kept apart from merged grants, up to 64 each. Past that, the
+  answer is `conflict`, which the store reports.

@@ -145,6 +145,30 @@ def test_resends_recover_what_a_backup_lacked_even_after_a_newer_grant(coordinat
     assert (ledger.merged_count, ledger.lifetime_cost, coordinator.state.merged_count) == (9, 900, 9)
 
 
+def test_unmerged_grants_and_gaps_in_a_backup_survive_newer_grants(coordinator):
+    increments = [seal_increment("a", sequence, cost=2) for sequence in range(1, 21)]
+    for sealed in increments[1::2]:
+        coordinator.reserve(sealed)
+        coordinator.advance_time()
+    coordinator.restore_backup(coordinator.create_backup())
+    upload_increments(coordinator, 4, first_sequence=21, cost=2)
+    for sealed in increments:
+        reply = coordinator.exchange(sealed, granted_epoch=1)
+        coordinator.advance_time()
+    assert (reply.ledger.merged_count, reply.ledger.lifetime_cost) == (24, 48)
+
+
+@pytest.mark.parametrize("step", [1, 2], ids=["unmerged-grants", "gaps"])
+def test_forgotten_sequence_is_not_reported_as_merged(coordinator, step):
+    for index in range(1, 100):
+        (coordinator.reserve if step == 1 else coordinator.exchange)(seal_increment("a", index * step, cost=2))
+        coordinator.advance_time()
+    coordinator.restore_backup(coordinator.create_backup())
+    account = coordinator.state.accounts["a"]
+    assert len(account.grants) + len(account.gaps) < 70
+    assert coordinator.reserve(seal_increment("a", 1), granted_epoch=1).code == RefusalCode.CONFLICT
+
+
 def test_resend_of_a_closed_period_is_not_charged_to_the_current_one():
     coordinator = InMemoryCoordinator(renewal_ms=DAY_S * 1000)
     backup = coordinator.create_backup()

@@ -1,17 +1,22 @@
 """One store's account, and the rules that grant and merge its sequence numbers.
 
 Invariant: a sequence number is granted at most once, charged exactly when it is granted, and merged only while its
-grant is retained and unmerged. Accounts are immutable, so a list of them is a consistent snapshot.
+grant is retained and unmerged. Between `forgotten_sequence` and the highest grant, a sequence number that is in neither
+`grants` nor `gaps` was merged. Accounts are immutable, so a list of them is a consistent snapshot.
 """
 
+import operator
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from fedbandit.protocol.view import ViewVersion
 
-RETAINED_GRANT_COUNT = 3
-RETAINED_GAP_COUNT = 4
+RETAINED_MERGED_COUNT = 2
+RETAINED_UNMERGED_COUNT = 64
+RETAINED_GAP_COUNT = 64
 
 
 class Gap(NamedTuple):
@@ -55,6 +60,8 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unlisted_offer_count: int = 0
     """How many offers outside the catalogue this store was the first to name."""
     is_excluded: bool = False
+    forgotten_sequence: int = 0
+    """The highest sequence number that was dropped from `grants` or `gaps` without having been merged."""
 
     @property
     def granted_sequence(self) -> int:
@@ -69,17 +76,27 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_in_gap(self, sequence: int) -> bool:
         return any(gap.lower < sequence < gap.upper for gap in self.gaps)
 
-    def add_grant(self, grant: RetainedGrant) -> tuple[tuple[RetainedGrant, ...], tuple[Gap, ...]]:
-        """Return the grants and the gaps after `grant`, which lies above every grant or in a gap."""
-        sequence, highest = grant.sequence, self.granted_sequence
-        retained = self.grants[1 - RETAINED_GRANT_COUNT :]
-        if sequence == highest + 1:
-            return (*retained, grant), self.gaps
-        gaps = []
-        for gap in (*self.gaps, Gap(highest, sequence)):
-            is_split = gap.lower < sequence < gap.upper
-            gaps += [Gap(gap.lower, sequence), Gap(sequence, gap.upper)] if is_split else [gap]
-        return (
-            tuple(sorted((*retained, grant), key=lambda item: item.sequence)),
-            tuple(gap for gap in gaps if gap.upper - gap.lower > 1)[-RETAINED_GAP_COUNT:],
+    def add_grant(self, grant: RetainedGrant) -> "Account":
+        """Return the account with `grant`, which lies above every grant or in a gap."""
+        if grant.sequence == self.granted_sequence + 1 and len(self.grants) <= RETAINED_MERGED_COUNT:
+            return replace(self, grants=(*self.grants, grant))
+        merged = [item for item in self.grants if item.merged_version is not None]
+        unmerged = [item for item in self.grants if item.merged_version is None]
+        gaps = _split_gaps((*self.gaps, Gap(self.granted_sequence, grant.sequence)), grant.sequence)
+        forgotten = [item.sequence for item in unmerged[:-RETAINED_UNMERGED_COUNT]]
+        forgotten += [gap.upper - 1 for gap in gaps[:-RETAINED_GAP_COUNT]]
+        grants = [*merged[-RETAINED_MERGED_COUNT:], *unmerged[-RETAINED_UNMERGED_COUNT:], grant]
+        return replace(
+            self,
+            grants=tuple(sorted(grants, key=operator.attrgetter("sequence"))),
+            gaps=tuple(gaps[-RETAINED_GAP_COUNT:]),
+            forgotten_sequence=max([self.forgotten_sequence, *forgotten]),
         )
+
+
+def _split_gaps(gaps: Iterable[Gap], sequence: int) -> list[Gap]:
+    """Return the gaps that are not empty once `sequence` is granted."""
+    parts = []
+    for gap in gaps:
+        parts += [Gap(gap.lower, sequence), Gap(sequence, gap.upper)] if gap.lower < sequence < gap.upper else [gap]
+    return [gap for gap in parts if gap.upper - gap.lower > 1]

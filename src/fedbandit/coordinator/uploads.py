@@ -70,15 +70,12 @@ def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
         return
     is_exempt = _is_exempt_resend(state, account, command)
     period_index, period_cost = _charge_period(state, account, command)
-    grants, gaps = account.add_grant(RetainedGrant(command.sequence, command.digest, command.cost))
     state.accounts[command.store_id] = replace(
-        account,
+        account.add_grant(RetainedGrant(command.sequence, command.digest, command.cost)),
         period_index=period_index,
         period_cost=period_cost,
         lifetime_cost=account.lifetime_cost + command.cost,
         next_grant_ms=account.next_grant_ms if is_exempt else state.logged_time.time_ms + state.upload_interval_ms,
-        grants=grants,
-        gaps=gaps,
         resend_count=account.resend_count + is_exempt,
     )
     if not is_exempt:
@@ -216,6 +213,10 @@ def _check_unlisted_offers(state: CoordinatorState, account: Account, command: M
 
 
 def _refuse_superseded(state: CoordinatorState, account: Account, sequence: int) -> Refusal:
+    """A store that resends takes `SUPERSEDED` as proof of a merge, so it is not the answer when that is unknown."""
+    if sequence <= account.forgotten_sequence:
+        message = f"sequence {sequence} is below too many unmerged sequence numbers to tell whether it was merged"
+        return _refuse(state, account, RefusalCode.CONFLICT, message)
     message = f"sequence {sequence} has no retained grant and is below the highest grant, {account.granted_sequence}"
     return _refuse(state, account, RefusalCode.SUPERSEDED, message)
 
