@@ -21,7 +21,9 @@ POSITIVE = click.IntRange(min=1)
 @click.option("--window", "window_s", type=click.FloatRange(min=0), default=1.0, help="Seconds in which all start.")
 @click.option("--replicas", "replica_count", type=click.Choice([1, 3, 5]), default=3)
 @click.option("--cores", "cores_per_replica", type=POSITIVE, default=4, help="Per replica, databases included.")
-@click.option("--workers", "worker_count", type=POSITIVE, help="HTTPS workers per replica. Default: --cores.")
+@click.option(
+    "--workers", "worker_count", type=POSITIVE, help="Per replica. Default: --cores minus 1; postgres: --cores."
+)
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local")
 @click.option("--fault", type=click.Choice(typing.get_args(Fault)))
 @click.option("--kill-leader", "kills_leader", is_flag=True, help="The same as --fault kill-leader.")

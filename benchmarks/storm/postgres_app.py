@@ -17,8 +17,9 @@ from fedbandit.protocol.codec import CONTENT_TYPE, decode_message, encode_messag
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.server.http import hash_token
-from fedbandit.server.https import BACKLOG, Listener
+from fedbandit.server.https import Listener
 
+BACKLOG = 4_096
 POOL_SIZE = 8
 
 # A repeated request writes its row again, so that its reply also waits for a standby.

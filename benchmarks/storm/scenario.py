@@ -69,7 +69,7 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
             max(scenario.enrolled_count, active_count),
             scenario.offer_count,
             replica_count=scenario.replica_count,
-            worker_count=scenario.worker_count or len(cpu_sets[0]),
+            worker_count=scenario.worker_count or max(1, len(cpu_sets[0]) - (target_name != "postgres")),
             aggregator=aggregator and aggregator.link,
         )
         target = stack.enter_context(TARGETS[target_name](chain, cpu_sets))

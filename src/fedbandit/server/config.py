@@ -63,7 +63,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         return Listener(self.listen_address, self.port, self.certificate_path, self.key_path)
 
     def get_worker_count(self) -> int:
-        return self.worker_count or max(1, min((os.cpu_count() or 1) - 1, MAX_DEFAULT_WORKER_COUNT))
+        return self.worker_count or max(1, min(len(os.sched_getaffinity(0)) - 1, MAX_DEFAULT_WORKER_COUNT))
 
 
 def load_replica_config(path: Path) -> ReplicaConfig:

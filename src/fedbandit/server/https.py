@@ -25,7 +25,8 @@ from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 
-BACKLOG = 4_096
+BACKLOG = 1_024
+"""For each worker: under a second of its handshakes. A longer queue holds connections that have timed out."""
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
 BODY_TIMEOUT_S = 60.0
@@ -153,6 +154,8 @@ class _RequestQueue:
 async def serve_https(handle_request: RequestHandler, listener: Listener) -> None:
     """Serve until the process exits."""
     file_limit = raise_file_limit()
+    if sys.platform == "linux":  # A woken thread then does not preempt the one that feeds it, so work is batched.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     queue = _RequestQueue(handle_request)
     # granian's public servers create a task for each request. These are the arguments that they pass to a worker in
     # granian/server/mp.py, whose version pyproject.toml pins.
