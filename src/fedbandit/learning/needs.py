@@ -11,17 +11,17 @@ from numpy.typing import NDArray
 from fedbandit.learning.prior import DAY_S, FloatArray
 from fedbandit.learning.situation import Situation
 
-MIN_GAP = 0.1
+MIN_GAP = 0.07
 PACE_PRICE_EXPONENT = 2.0
-KEEP_FACTOR = 1.4
+KEEP_FACTOR = 1.6
 
-RUN_SCALE = 1.2
+RUN_SCALE = 0.95
 TRIGGER_STORE_COUNT = 800.0
-VALUE_SCALE = 0.6
+VALUE_SCALE = 0.85
 DRIFT_VALUE_SCALE = 1.0
 LOCAL_HORIZON = 15.0
 NEGLECT_EXPONENT = 0.7
-HORIZON_PER_AGE = 3.0
+HORIZON_PER_AGE = 4.5
 FIRST_ROUND_DECISION_COUNT = 400_000.0
 MAX_PRECISION_GROWTH = 7.0
 

@@ -14,8 +14,8 @@ from fedbandit.learning.prior import DAY_S, FloatArray
 
 DEFAULT_HORIZON_S = 28 * DAY_S
 TAIL_WIDTH = 1.1
-TAIL_SHRINKAGE = 0.55
-OPTIMISM_SD = 0.8
+TAIL_SHRINKAGE = 0.45
+OPTIMISM_SD = 1.2
 
 
 @dataclass(frozen=True, slots=True)
