@@ -85,6 +85,7 @@ class ProcessRecord:
 class History:
     def __init__(self, files: Iterable[Iterable[events.Event]]) -> None:
         self.processes: list[ProcessRecord] = []
+        self.bare_error_count = 0
         self._harness_events = defaultdict(list)
         for file in files:
             self._add_file(file)
@@ -103,6 +104,8 @@ class History:
                     request = decode_message(event.body, MESSAGE_TYPES[event.path][0])
                     exchanges[event.exchange_id] = Exchange(process.header, event, request)
                     process.exchanges.append(exchanges[event.exchange_id])
+                case events.ReplyReceived(status=500 | 502 | 503 | 504, body=b""):
+                    self.bare_error_count += 1  # From the HTTP server itself. Like a timeout, it decides nothing.
                 case events.ReplyReceived():
                     exchange = exchanges[event.exchange_id]
                     reply_type = MESSAGE_TYPES[exchange.sent.path][1] if event.status == 200 else Refusal
