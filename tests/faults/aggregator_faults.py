@@ -18,7 +18,7 @@ MAX_MEMBER_COUNT = 4
 
 def _move_to_aggregator(fault: Fault) -> Fault:
     def inject(system: System, random_source: random.Random):
-        return fault.inject(replace(system, cluster=system.aggregator), random_source)
+        return fault.inject(replace(system, cluster=system.aggregator, probes=system.aggregator_probes), random_source)
 
     group = fault.exclusion_group and f"aggregator {fault.exclusion_group}"
     return Fault(f"aggregator_{fault.name}", inject, fault.requirements | {Requirement.AGGREGATOR}, group)

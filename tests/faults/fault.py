@@ -10,8 +10,7 @@ from pathlib import Path
 from tests.faults.cluster import Cluster
 from tests.faults.events import EventWriter, StoreEnrolled
 from tests.faults.fleet import Fleet
-from tests.faults.probes import BatchProbes, ViewProbes
-from tests.faults.waiting import wait_until
+from tests.faults.probes import BatchProbes, Probes
 
 
 class Requirement(enum.Enum):
@@ -29,7 +28,7 @@ class System:
     """What faults act on. `cluster` is None if the replicas run on other machines."""
 
     fleet: Fleet
-    probes: ViewProbes
+    probes: Probes
     writer: EventWriter
     enrolments: Sequence[StoreEnrolled]
     deployment_directory: Path
@@ -37,11 +36,6 @@ class System:
     cluster: Cluster | None = None
     aggregator: Cluster | None = None
     aggregator_probes: BatchProbes | None = None
-
-    def wait_for_acknowledgement(self, timeout_s: float) -> bool:
-        counts = self.fleet.controls["acknowledged_count"]
-        initial_count = counts.sum()
-        return wait_until(lambda: counts.sum() > initial_count, timeout_s)
 
 
 @dataclass(frozen=True)

@@ -10,11 +10,13 @@ import time
 from tests.faults.cluster import Part
 from tests.faults.fault import Fault, Requirement, define_fault, enter_all
 from tests.faults.syscalls import DATABASE_WRITE_CALLS, SYNC_CALLS, inject_into_syscalls
+from tests.faults.waiting import wait_until
 
 REPLICA_FAULTS: list[Fault] = []
 CLOCK_JUMPS_S = (-3e7, -86_400, -60, 60, 86_400, 3e7)
 DIVERGENCE_S = 2.0
-"""Long enough for an election and for acknowledgements after it."""
+ELECTION_TIMEOUT_S = 8.0
+PROCESS_START_TIMEOUT_S = 20.0
 
 define_replica_fault = functools.partial(define_fault, REPLICA_FAULTS, Requirement.REPLICAS)
 define_disk_loss = define_replica_fault(Requirement.PEERS, exclusion_group="disk loss")
@@ -31,6 +33,11 @@ def _shuffle_replicas(system, random_source):
 
 def _choose_replica(system, random_source):
     return _shuffle_replicas(system, random_source)[0]
+
+
+def _wait_until_serving(system, replica) -> None:
+    start_s = time.time()
+    wait_until(lambda: replica.config.url not in system.probes.find_silent_urls(start_s), ELECTION_TIMEOUT_S)
 
 
 @define_replica_fault()
@@ -109,12 +116,14 @@ def start_majority_without_newest_log(system, random_source):
     with contextlib.ExitStack() as current_stack:
         with enter_all(replica.stop() for replica in lagging):
             rolled_back.back_up_disk()
+            _wait_until_serving(system, rolled_back)
             time.sleep(DIVERGENCE_S)
-            system.wait_for_acknowledgement(timeout_s=5)
             current_stack.enter_context(enter_all(replica.stop() for replica in current))
             with rolled_back.stop():
                 rolled_back.restore_disk(-1)
-        system.wait_for_acknowledgement(timeout_s=8)
+        urls = [replica.config.url for replica in (rolled_back, *lagging)]
+        wait_until(lambda: all("ready" in system.probes.read_readiness(url) for url in urls), PROCESS_START_TIMEOUT_S)
+        _wait_until_serving(system, rolled_back)  # Only a replica that starts without the gate does.
         yield f"{rolled_back} rolled back, {', '.join(map(str, lagging))} lagging"
 
 

@@ -76,13 +76,19 @@ def wait_for_replicas(all_probes: Sequence[Probes], since_s: float) -> str:
     )
 
 
+def _wait_for_acknowledgement(system: System) -> bool:
+    counts = system.fleet.controls["acknowledged_count"]
+    initial_count = counts.sum()
+    return wait_until(lambda: counts.sum() > initial_count, RECOVERY_TIMEOUT_S)
+
+
 def wait_for_recovery(system: System, start_s: float, names: Sequence[str], descriptions: Sequence[str]) -> bool:
     healed_s = time.time()
     # If the replicas run elsewhere, the harness does not know when their faults end, and does not wait for them.
     pairs = [(system.cluster, system.probes), (system.aggregator, system.aggregator_probes)]
     probes_by_cluster = {cluster: probes for cluster, probes in pairs if cluster}
     problem = wait_for_replicas(list(probes_by_cluster.values()), healed_s)
-    if not problem and not system.wait_for_acknowledgement(RECOVERY_TIMEOUT_S):
+    if not problem and not _wait_for_acknowledgement(system):
         problem = "no increment is acknowledged"
     recovered_s = None if problem else time.time()
     system.writer.write(events.FaultsHealed(healed_s, start_s, tuple(names), tuple(descriptions), recovered_s, problem))
