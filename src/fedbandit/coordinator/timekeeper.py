@@ -13,6 +13,7 @@ from fedbandit.replication.group_commit import QUORUM_TIMEOUT_S, GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 
 MIN_TICK_INTERVAL_S = 0.1
+MIN_STEADY_TICK_INTERVAL_S = 0.25
 MAX_TICK_INTERVAL_S = 1.0
 MAX_LAG_S = 3.0
 """How far, in real seconds, logged time may lag the clock before it counts as stale."""
@@ -37,7 +38,7 @@ class Timekeeper:
         self._clock = clock
         self._replica_name = replica_name
         self._replica_count = replica_count
-        self._interval_s = min(max(clock.to_real_s(1.0), MIN_TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
+        self._interval_s = min(max(clock.to_real_s(1.0), MIN_STEADY_TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
         self._ticking_since_s = self._next_tick_deadline_s = -math.inf
 
     @property

@@ -16,8 +16,8 @@ DEFAULT_DURATION_S = 90.0
 MAX_TIME_SCALE = 240.0
 MORNING_TRAFFIC = (0.15, 0.3, 0.6)
 """Relative to the peak, by hour."""
-DECISION_CORE_S = 40e-6
-"""The core time allowed for each checkout of an accelerated store: about twice what it takes."""
+DECISION_CORE_S = 70e-6
+"""The core time allowed for each checkout of an accelerated store: several times what it takes."""
 DOWNLOAD_CORE_S = 25e-3
 """The core time allowed for each download, on both sides: about four times what it takes."""
 
@@ -48,7 +48,7 @@ class Campaign:
 
 
 def choose_store_count(core_count: float) -> int:
-    return int(np.clip(100 * core_count, 200, 600))
+    return int(np.clip(50 * core_count, 200, 600))
 
 
 def _compute_sustainable_scale(workload: Workload, core_count: float) -> float:
@@ -62,9 +62,9 @@ def choose_time_scale(workload: Workload, real_duration_s: float, core_count: fl
     return max(1.0, min(MAX_TIME_SCALE, sustainable_scale, workload.duration_s / real_duration_s))
 
 
-def generate_peak_workload(store_count: int, seed: int) -> Workload:
-    """Return `launch-day` with every hour at peak traffic, and without its outages."""
-    workload = generate_workload("launch-day", store_count, seed)
+def generate_peak_workload(name: str, store_count: int, seed: int) -> Workload:
+    """Return the built-in workload `name` with every hour at peak traffic, and without its outages."""
+    workload = generate_workload(name, store_count, seed)
     return dataclasses.replace(
         workload,
         traffic_profile=np.ones_like(workload.traffic_profile),

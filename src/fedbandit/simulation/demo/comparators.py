@@ -17,7 +17,7 @@ from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.workload import Workload, load_workload, save_workload
 
 COMPARATOR_NAMES = ("centralized", "local-only")
-NICENESS = 10
+NICENESS = 19
 
 
 @dataclass(frozen=True)
@@ -34,9 +34,10 @@ def start_comparators(
     """Yield a function that waits for the outcomes. The child is killed when the context exits."""
     workload_path = directory / "workload.npz"
     save_workload(workload, workload_path)
+    # Linux compares niceness only within a session, so the child stays in that of the demo and the launcher.
     command = [sys.executable, "-P", "-m", __name__, str(workload_path), str(seed)]
     environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
-    with start_process(command, env=environment, stdout=subprocess.PIPE, start_new_session=True) as process:
+    with start_process(command, env=environment, stdout=subprocess.PIPE, process_group=0) as process:
 
         def wait_for_outcomes() -> dict[str, LearnerOutcome]:
             output, _ = process.communicate()

@@ -89,7 +89,7 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
                 env=os.environ | STORE_ENVIRONMENT | {TOKEN_VARIABLE: self.join_token},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
-                start_new_session=True,
+                process_group=0,
             )
             self._local_launchers.append(launcher)
         for _ in self._local_launchers:

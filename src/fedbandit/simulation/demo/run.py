@@ -30,12 +30,13 @@ from fedbandit.simulation.fleet.channel import TOKEN_VARIABLE
 from fedbandit.simulation.fleet.messages import Start
 from fedbandit.simulation.fleet.resources import GIB
 
-SAMPLE_INTERVAL_S = 0.5
+SAMPLE_INTERVAL_S = 1.0
+SAMPLES_PER_MEMORY_MEASUREMENT = 5
 MAX_SAMPLE_COUNT = 400
 PROGRESS_LINE_COUNT = 18
 START_DELAY_S = 2.0
 MAX_COHORT_WAIT_S = 660.0
-OPEN_CORE_S = 0.05
+OPEN_CORE_S = 0.08
 """The core time allowed for a store to create its database and fetch a first view before the campaign starts."""
 
 
@@ -162,7 +163,11 @@ class CampaignRun:
             next_sample_s = self.samples[-1].time_s + interval_s if self.samples else 0.0
             if now_s >= next_sample_s:
                 counters, launcher_pss_bytes = self._fleet.get_counters(), self._fleet.get_launcher_pss_bytes()
-                self.samples.append(build_sample(now_s, counters, launcher_pss_bytes, self._measure_coordinator_pss()))
+                if len(self.samples) % SAMPLES_PER_MEMORY_MEASUREMENT:
+                    coordinator_pss_bytes = self.samples[-1].coordinator_pss_bytes
+                else:
+                    coordinator_pss_bytes = self._measure_coordinator_pss()
+                self.samples.append(build_sample(now_s, counters, launcher_pss_bytes, coordinator_pss_bytes))
             else:
                 self._fleet.sleep_unless_failed(self._clock.to_real_s(min(next_sample_s, time_s) - now_s))
 

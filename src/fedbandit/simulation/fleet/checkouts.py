@@ -5,14 +5,15 @@ import itertools
 import math
 import random
 import struct
+import threading
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from fedbandit.protocol.clock import Clock
 from fedbandit.simulation.fleet.messages import Start, StorePlan
 from fedbandit.simulation.workload import HOUR_S
 
-MIN_WAIT_S = 0.01
+MIN_WAIT_S = 0.03
 
 
 @dataclass(frozen=True)
@@ -61,6 +62,8 @@ def generate_checkout_times(period: Period, random_source: random.Random) -> Ite
 class CheckoutCursor:
     time_s: float
     """The scheduled time of the first checkout that has not been served."""
+    wake_event: threading.Event = field(default_factory=threading.Event)
+    """Asks the store to serve its due checkouts before the next batch."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -12,6 +12,7 @@ import select
 import signal
 import sys
 import tempfile
+import time
 import traceback
 from pathlib import Path
 from typing import NoReturn
@@ -45,9 +46,9 @@ STORE_ENVIRONMENT = {
 }
 """Read when the process starts. A thread pool, a second heap or malloc's scattered caches cost memory in each store."""
 PROGRESS_INTERVAL_S = 0.5
-MEMORY_SAMPLES_PER_INTERVAL = 20
-MIN_BATCH_INTERVAL_S = 0.02
-WAKEUPS_PER_CORE_S = 1000
+MEMORY_SAMPLING_TIME_S = 0.015
+MIN_BATCH_INTERVAL_S = 0.05
+WAKEUPS_PER_CORE_S = 300
 STORE_NICENESS = 5
 """The replicas of a real chain do not compete with its stores for cores."""
 
@@ -125,9 +126,12 @@ class Launcher:
             if select.select([self._channel.connection], [], [], PROGRESS_INTERVAL_S)[0]:
                 raise ChannelClosedError("the demo closed the connection")
             self._reap_stores()
-            for process, index in itertools.islice(processes, min(MEMORY_SAMPLES_PER_INTERVAL, self._store_count)):
+            deadline_s = time.monotonic() + MEMORY_SAMPLING_TIME_S
+            for process, index in itertools.islice(processes, self._store_count):
                 with contextlib.suppress(psutil.Error):
                     self._counters["pss_bytes"][index] = process.memory_full_info().pss
+                if time.monotonic() > deadline_s:
+                    break
             progress = Progress(self._counters.tobytes(), psutil.Process().memory_full_info().pss)
             self._channel.send_message(LauncherMessage(progress))
 

@@ -96,7 +96,16 @@ class SimulatedLink:
             self._recorder.record_refusal(path, reply)
         if is_lost:
             raise TransportError("the simulated link lost the reply")
-        while (delay_s := arrival_s - self._clock.get_time_s()) > 0 or self._cursor.time_s < arrival_s:
-            time.sleep(min(ON_WAIT_INTERVAL_S, max(self._clock.to_real_s(delay_s), POLL_INTERVAL_S)))
-            on_wait()
+        self._wait_for_delivery(arrival_s, on_wait)
         return status, reply
+
+    def _wait_for_delivery(self, arrival_s: float, on_wait: Callable[[], None]) -> None:
+        while (delay_s := self._clock.to_real_s(arrival_s - self._clock.get_time_s())) > 0:
+            time.sleep(min(delay_s, ON_WAIT_INTERVAL_S))
+            on_wait()
+        delay_s = POLL_INTERVAL_S
+        while self._cursor.time_s < arrival_s:
+            self._cursor.wake_event.set()
+            time.sleep(delay_s)
+            delay_s = min(2 * delay_s, ON_WAIT_INTERVAL_S)
+            on_wait()

@@ -26,7 +26,7 @@ from fedbandit.simulation.fleet.link import SimulatedLink
 from fedbandit.simulation.fleet.messages import Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
 
-HOUSEKEEPING_INTERVAL_S = 0.5
+HOUSEKEEPING_INTERVAL_S = 0.9
 MAX_SLEEP_S = 1.0
 DRAIN_TIMEOUT_S = 60.0
 AGE_TOLERANCE_S = 1e-3
@@ -49,7 +49,7 @@ class SimulatedStore:
         self._summary = self._recorder.history.decisions
         self._link = SimulatedLink(HttpsTransport(self._config), self._recorder, plan, start, self._cursor)
         self._view_version = ViewVersion(0, 0)
-        self._outage_end_s: float | None = None
+        self._outage_end_s = self._link.get_outage_end_s(-math.inf)
         self._next_housekeeping_s = 0.0
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
@@ -110,7 +110,8 @@ class SimulatedStore:
             if now_s >= time_s:
                 return
             sleep_s = self._clock.to_real_s(min(time_s, self._outage_end_s or math.inf) - now_s)
-            time.sleep(min(max(sleep_s, self._min_sleep_s), MAX_SLEEP_S))
+            if self._cursor.wake_event.wait(min(max(sleep_s, self._min_sleep_s), MAX_SLEEP_S)):
+                self._cursor.wake_event.clear()
 
     def _exit_if_orphaned(self) -> None:
         if os.getppid() != self._parent_pid:
