@@ -16,7 +16,9 @@ DEFAULT_DURATION_S = 90.0
 MAX_TIME_SCALE = 240.0
 MORNING_TRAFFIC = (0.15, 0.3, 0.6)
 """Relative to the peak, by hour."""
-DECISION_CORE_S = 70e-6
+MAX_RELATIVE_STORE_SIZE = 2.0
+"""The kernel shares busy cores equally, so a much larger store would fall behind the clock."""
+DECISION_CORE_S = 90e-6
 """The core time allowed for each checkout of an accelerated store: several times what it takes."""
 DOWNLOAD_CORE_S = 25e-3
 """The core time allowed for each download, on both sides: about four times what it takes."""
@@ -48,7 +50,7 @@ class Campaign:
 
 
 def choose_store_count(core_count: float) -> int:
-    return int(np.clip(50 * core_count, 200, 600))
+    return int(np.clip(60 * core_count, 150, 600))
 
 
 def _compute_sustainable_scale(workload: Workload, core_count: float) -> float:
@@ -78,6 +80,9 @@ def add_morning_ramp(workload: Workload, time_scale: float, core_count: float) -
 
     At peak traffic an accelerated chain would do most of its learning in two real seconds, between two downloads.
     """
+    store_rates = workload.peak_decisions_per_s
+    store_rates = np.minimum(store_rates, MAX_RELATIVE_STORE_SIZE * store_rates.mean())
+    workload = dataclasses.replace(workload, peak_decisions_per_s=store_rates)
     profile = np.ones_like(workload.traffic_profile)
     profile[:, : len(MORNING_TRAFFIC)] = MORNING_TRAFFIC
     max_traffic = _compute_sustainable_scale(workload, core_count) / time_scale
