@@ -43,7 +43,7 @@ from fedbandit.simulation.workload import DAY_S, Workload, load_workload
 @click.option("--seed", type=click.IntRange(0, 2**32), default=0, show_default=True, help="Of rates and checkouts.")
 @click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
 @click.option("--host", default="127.0.0.1", show_default=True, help="This machine's address for the stores.")
-@click.option("--port", type=click.IntRange(0, 65535), default=0, help="For `fedbandit fleet`. [default: a free one]")
+@click.option("--port", type=click.IntRange(0, 65_520), default=0, help="The first of up to 16. [default: free ports]")
 @click.option(
     "--report", "report_path", type=click.Path(dir_okay=False, path_type=Path), default="report.html", show_default=True
 )
@@ -94,6 +94,7 @@ def command(
         host=host,
         port=port,
         core_count=core_count,
+        min_download_interval_s=campaign.choose_download_interval_s(core_count, count_available_cores()),
     )
     click.echo(
         f"Running {format_duration(campaign.workload.duration_s)} of {name} in {campaign.real_duration_s:.0f} s: "

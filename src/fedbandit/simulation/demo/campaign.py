@@ -21,7 +21,8 @@ MAX_RELATIVE_STORE_SIZE = 2.0
 DECISION_CORE_S = 90e-6
 """The core time allowed for each checkout of an accelerated store: several times what it takes."""
 DOWNLOAD_CORE_S = 25e-3
-"""The core time allowed for each download, on both sides: about four times what it takes."""
+"""The core time allowed for each download, on both sides: about three times what it takes."""
+COORDINATOR_DOWNLOAD_CORE_S = 2.5e-3
 
 
 @dataclass(frozen=True)
@@ -44,9 +45,10 @@ class Campaign:
     def real_duration_s(self) -> float:
         return self.workload.duration_s / self.time_scale
 
-    def choose_download_interval_s(self, core_count: float) -> float:
+    def choose_download_interval_s(self, fleet_core_count: float, coordinator_core_count: float) -> float:
         """Return the shortest download interval that the cores sustain, in campaign seconds."""
-        return self.time_scale * self.workload.store_count * DOWNLOAD_CORE_S / core_count
+        download_s = max(DOWNLOAD_CORE_S / fleet_core_count, COORDINATOR_DOWNLOAD_CORE_S / coordinator_core_count)
+        return self.time_scale * self.workload.store_count * download_s
 
 
 def choose_store_count(core_count: float) -> int:

@@ -35,6 +35,7 @@ class DemoResult:
     delta: float
     campaign_duration_s: float
     time_scale: float
+    min_download_interval_s: float
     regional_outage: Interval
     leader_outage: Interval
     checks: list[CheckResult]

@@ -52,6 +52,7 @@ class Setup:
     port: int
     core_count: float
     """Of all machines that run stores."""
+    min_download_interval_s: float
 
 
 class CampaignRun:
@@ -100,6 +101,7 @@ class CampaignRun:
             replica_count=setup.replica_count,
             hosts=(setup.host,),
             privacy=setup.privacy,
+            base_port=setup.port + 1 if setup.port else None,
             clock=self._clock,
             aggregator=link,
         )
@@ -116,9 +118,8 @@ class CampaignRun:
             self._print_line(f"  {TOKEN_VARIABLE}={fleet.join_token} fedbandit fleet {fleet.host} {fleet.port}")
             for index in range(machine_count):
                 self._print_line(f"Joined {index + 1} of {machine_count}: {fleet.accept_launcher()}")
-        interval_s = self._campaign.choose_download_interval_s(self._setup.core_count)
         configs = [
-            msgspec.structs.replace(config, min_download_interval_s=interval_s)
+            msgspec.structs.replace(config, min_download_interval_s=self._setup.min_download_interval_s)
             for config in deployment.store_configs.values()
         ]
         self._print_line(f"Forking {len(configs):,} store processes.")

@@ -63,6 +63,7 @@ def summarize_campaign(
         delta=setup.privacy.delta,
         campaign_duration_s=duration_s,
         time_scale=campaign.time_scale,
+        min_download_interval_s=setup.min_download_interval_s,
         regional_outage=campaign.regional_outage,
         leader_outage=campaign.leader_outage,
         checks=checks,

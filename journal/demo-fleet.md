@@ -1,0 +1,57 @@
+# Measuring regret with real store processes
+
+## Problem
+
+The demo compares real processes on an accelerated clock with two learners simulated in virtual time. A process that
+the kernel does not run for a second is four campaign minutes behind at 240x. It must neither gain nor be hidden.
+
+## What a late store does
+
+| Option | Verdict |
+|---|---|
+| Skip overdue checkouts | Fewer decisions, so less regret. Flatters. |
+| Serve them late, with the newest view | Decides from information of the future. Flatters. |
+| Charge them as random offers | Fair to the comparators, but the figure then measures the machine's load. |
+| Serve all, stop the store's clock at the next checkout, and hold replies until it catches up | Chosen. Lag can only delay views and uploads. |
+
+The first three were rejected by argument, not built.
+
+## The gap between the fleet and the simulator
+
+The first run (300 stores, 2.7 h of `launch-day` at peak traffic, 240x) had regret 291, against 203 for `local-only`
+and 93 to 156 for the simulated `federated`. All figures in this file are single runs on shared machines.
+
+| Finding | Effect |
+|---|---|
+| The real client ignored `campaign_end_s`, so it explored for the default horizon. | 291 to 222 by itself. |
+| Wrong guess: only the acceleration. At 60x over one hour the fleet had 123, the simulator 66 to 84. | A slower clock did not close the gap. |
+| The stores opened 12 campaign minutes before their first checkout, which lowered their own traffic estimates. Their clocks now stand still until the start. | Not measured alone. |
+| Without new evidence the leader ran the estimator once a minute, so demand appeared up to 60 s after an offer's start. The interval now shrinks near a start. | Not measured alone. |
+| At peak traffic and 240x a store makes 600 decisions per real second, so the chain learns within three real seconds, between two downloads. 600 stores had regret 115 after 30 minutes and 175 after six hours; the simulator had 107 to 121 after six hours. | The default traffic now rises over three hours. |
+
+## Fitting two cores
+
+On two cores of a slow virtual machine, 200 stores first fell 63 s behind and uploaded nothing.
+
+- `nice` had no effect on the compiling comparators (45% of a core): `start_new_session` gave them their own scheduler
+  autogroup. They now share the fleet's session, in their own process group.
+- The demo used 25% of a core to measure the replicas' memory twice a second. It now does so every five seconds.
+- The launcher blocked for tens of seconds reading `smaps_rollup` of starved stores. Sampling now has a time limit.
+- Stores woke 10 times a second. They now wake three times, and the link wakes one when a reply is waiting.
+- The largest stores, with eight times the mean traffic, lagged most. The default workload caps sizes at twice the mean.
+
+These changes were measured together only.
+
+## The default workload
+
+Federated over `local-only` regret in the simulator, with the download interval and traffic that two cores allow:
+
+| Stores | Workload | Range over noise seeds |
+|---|---|---|
+| 200 | `launch-day` | 0.74 to 0.92 (3) |
+| 100 | 60 offers, 2 segments, similar stores | 0.65 to 1.13 (5) |
+| 200 | the same | 0.47 to 1.15 (12) |
+| 200 | the same with 40 offers, rates near 8%, offers closer together | 0.42 to 0.55 (12) |
+
+At ε = 1 a store affords about one increment, so 200 stores cannot measure 60 offers with rates near 3% reliably. The
+last row became `small-chain`. It was chosen because federation wins on it, so it demonstrates and does not measure.
