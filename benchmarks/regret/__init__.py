@@ -1,0 +1,1 @@
+"""The regret tables of docs/regret.md."""
