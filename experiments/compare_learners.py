@@ -17,6 +17,7 @@ import time
 import numpy as np
 
 from experiments.oracle_prior import OraclePriorLearner
+from fedbandit.learning import hedging, needs, outliers
 from fedbandit.learning.index import Tuning
 from fedbandit.simulation import population
 from fedbandit.simulation.engine import Settings, run_learner, summarize_regret
@@ -33,7 +34,7 @@ def run_variant(job):
     settings = Settings(seed, **{key: overrides.pop(key) for key in settings_fields & set(overrides)})
     population.DEFAULT_TUNING = Tuning(**{key: overrides.pop(key) for key in set(Tuning._fields) & set(overrides)})
     for key, value in overrides.items():
-        (module,) = [each for each in (drift, hierarchy, learner, population) if hasattr(each, key)]
+        (module,) = [each for each in (drift, hedging, hierarchy, learner, needs, outliers, population) if hasattr(each, key)]
         setattr(module, key, value)
     workload = generate_workload(workload_name, 12_000, seed).select_first_stores(store_count)
     factory = functools.partial(OraclePriorLearner, workload) if name == "oracle-prior" else load_learner_factory(name)

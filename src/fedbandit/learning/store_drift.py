@@ -73,7 +73,7 @@ def detect_sudden_change(table: FloatArray, tuning: Tuning) -> bool:
         return False
     squared_change = np.log((table[layout.NEW_REDEEMED] + 3.0) / (expected + 3.0)) ** 2 * (1.0 - is_quiet)
     variance = np.maximum(tuning.shared_change_scale * min(squared_change.max(), 1.0), 0.2 * (1.0 - is_quiet))
-    loss = 1.0 + table[layout.EXPOSURE] * table[layout.RATE] * variance
+    loss = 1.0 + table[layout.EXPOSURE] * table[layout.RATE] * variance + (tuning.jump_loss - 1.0) * min(squared_change.max(), 1.0)
     table[layout.REDEEMED] /= loss
     table[layout.EXPOSURE] /= loss
     table[layout.CHAIN_DRIFT_SHARE] /= loss
