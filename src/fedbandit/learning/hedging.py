@@ -7,19 +7,28 @@ import numpy as np
 from fedbandit.learning.prior import DEFAULT_DRIFT_VARIANCE_PER_DAY, Prior
 
 HALF_DOUBT_STORE_COUNT = 1000.0
-DOUBTED_STORE_VARIANCE = 0.1
-PENDING_DOUBT = 1.0
-DOUBTED_OUTLIER_PROBABILITY = 1e-3
+WIDE_STORE_VARIANCE = 0.12
+WIDE_OUTLIER_PROBABILITY = 0.002
+DOUBTED_VARIANCE = 0.2
+DOUBTED_MISFIT_PROBABILITY = 0.3
+DOUBTED_OUTLIER_PROBABILITY = 0.0
 DRIFT_DOUBT = 1.0
+
+
+def compute_doubt(store_count: float) -> float:
+    """Return about 1 for a chain of 500 stores or fewer, and about 0 from 3,000."""
+    return 1 / (1 + (store_count / HALF_DOUBT_STORE_COUNT) ** 3)
 
 
 def hedge_prior(prior: Prior, store_count: float) -> Prior:
     """Return `prior`, moved towards the caution of a store without a view as `store_count` falls."""
-    doubt = 1 / (1 + (store_count / HALF_DOUBT_STORE_COUNT) ** 3)
+    doubt = compute_doubt(store_count)
+    is_wide = float(np.median(prior.store_variance) > WIDE_STORE_VARIANCE and not prior.loadings.any())
     return replace(
         prior,
-        store_variance=prior.store_variance + doubt * DOUBTED_STORE_VARIANCE,
+        store_variance=np.maximum(prior.store_variance, doubt * DOUBTED_VARIANCE - prior.mean_variance),
         drift_variance_per_day=np.maximum(prior.drift_variance_per_day, DRIFT_DOUBT * doubt * DEFAULT_DRIFT_VARIANCE_PER_DAY),
-        outlier_probability=max(prior.outlier_probability, doubt * DOUBTED_OUTLIER_PROBABILITY),
-        pending_variance=None if prior.pending_variance is None else (1 - PENDING_DOUBT * doubt) * prior.pending_variance,
+        outlier_probability=max(prior.outlier_probability, doubt * DOUBTED_OUTLIER_PROBABILITY, is_wide * WIDE_OUTLIER_PROBABILITY),
+        misfit_probability=max(prior.misfit_probability, doubt * DOUBTED_MISFIT_PROBABILITY),
+        pending_variance=None if prior.pending_variance is None else (1 - doubt) * prior.pending_variance,
     )

@@ -21,13 +21,11 @@ class Tuning(NamedTuple):
     cusum_threshold: float = 11.0
     shared_change_scale: float = 0.3
     large_jump: float = 0.5
-    jump_loss: float = 1.0
-    loose_probability: float = 0.01
-    unrelated_probability: float = 0.01
+    jump_loss: float = 5.0
     min_outlier_probability: float = 0.003
-    outlier_shape: float = 1.5
+    outlier_shape: float = 0.4
     outlier_ratio: float = 4.0
-    outlier_horizon_scale: float = 10.0
+    outlier_horizon_scale: float = 3.0
     outlier_cutoff: float = 3.0
 
 

@@ -143,6 +143,7 @@ class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
     level_variance: _Variance
     store_drift_variance_per_day: _Variance
     outlier_probability: Annotated[float, Meta(ge=0, le=1)]
+    misfit_probability: Annotated[float, Meta(ge=0, le=1)]
     download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
     start_probability: Annotated[float, Meta(ge=0, le=1)]
     increment_cost: Cost
@@ -180,6 +181,7 @@ def encode_model(model: SegmentModel) -> bytes:
             level_variance=float(prior.level_variance),
             store_drift_variance_per_day=float(prior.store_drift_variance_per_day),
             outlier_probability=float(prior.outlier_probability),
+            misfit_probability=float(prior.misfit_probability),
             download_interval_s=float(model.download_interval_s),
             start_probability=float(demand.start_probability),
             increment_cost=demand.increment_cost,
@@ -213,6 +215,7 @@ def decode_model(data: bytes) -> SegmentModel:
             level_variance=encoded.level_variance,
             store_drift_variance_per_day=encoded.store_drift_variance_per_day,
             outlier_probability=encoded.outlier_probability,
+            misfit_probability=encoded.misfit_probability,
             pending_variance=_VARIANCE.decode_levels(mean_variance) * pending_share / _SHARE_LEVEL_COUNT,
         ),
         demand=Demand(

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedbandit.learning.hedging import compute_doubt
 from fedbandit.learning.prior import DAY_S, FloatArray
 from fedbandit.learning.situation import Situation
 
@@ -19,7 +20,7 @@ RUN_SCALE = 0.95
 TRIGGER_STORE_COUNT = 800.0
 VALUE_SCALE = 0.85
 DRIFT_VALUE_SCALE = 1.0
-LEARNED_EXPONENT = 0.0
+LEARNED_EXPONENT = 1.5
 LOCAL_HORIZON = 15.0
 NEGLECT_EXPONENT = 0.7
 HORIZON_PER_AGE = 4.5
@@ -179,7 +180,7 @@ def _compute_target_precisions(
     age = situation.checkouts_per_s * situation.age_s + FIRST_ROUND_DECISION_COUNT / situation.store_count.sum()
     remaining = np.minimum(situation.checkouts_per_s * situation.remaining_s, HORIZON_PER_AGE * age)
     horizon = 1 / (1 / local_horizon + 1 / remaining)
-    horizon *= (local_horizon / (local_horizon + situation.checkouts_per_s * situation.age_s)) ** LEARNED_EXPONENT
+    horizon *= (local_horizon / (local_horizon + situation.checkouts_per_s * situation.age_s)) ** (LEARNED_EXPONENT * compute_doubt(situation.store_count.sum()))
     stake_per_checkout = VALUE_SCALE * situation.store_count * standing.best_revenue * standing.density / 2
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.

@@ -11,13 +11,12 @@ from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, FloatArray
 
 OUTLIER_LOG_RATIO = 1.5
 OUTLIER_LOG_VARIANCE = 0.3
-CANDIDATE_PROBABILITIES = (3e-4, 1e-3, 3e-3, 1e-2, 3e-2)
-MAX_OFFER_LOG_RATIO = 2.0
-MIN_LOG_RATIO = 10.0
+CANDIDATE_PROBABILITIES = (1e-3, 3e-3, 1e-2, 3e-2)
+MIN_LOG_RATIO = 3.5
 LINEAR_RATIO_LIMIT = 3.0
 MAX_ROW_COUNT = 30_000
-FAULT_DENSITY = 1e-4
-MAX_PLAUSIBLE_RATE = 0.8
+FAULT_DENSITY = 1e-5
+MAX_PLAUSIBLE_RATE = 0.6
 NODES = np.arange(-3.0, 5.0)
 NODE_WEIGHTS = np.exp(-0.5 * NODES**2) / np.sqrt(2 * np.pi)
 
@@ -25,7 +24,7 @@ NODE_WEIGHTS = np.exp(-0.5 * NODES**2) / np.sqrt(2 * np.pi)
 def estimate_outlier_probability(offer: IndexArray, likelihood_ratio: FloatArray) -> float:
     """Return the most likely probability, given each observation's likelihood as an outlier over that as none.
 
-    Each offer's support is capped, so that a chain-wide change of a few offers does not count as outliers.
+    The offer with the most support is left out of the test, so that its chain-wide change does not count.
     """
     is_large = likelihood_ratio > LINEAR_RATIO_LIMIT
     large_offer, large_excess = offer[is_large], likelihood_ratio[is_large] - 1
@@ -38,20 +37,22 @@ def estimate_outlier_probability(offer: IndexArray, likelihood_ratio: FloatArray
         ]
     )
     log_ratio = log_ratio[1:] - log_ratio[0]
-    if np.minimum(log_ratio, MAX_OFFER_LOG_RATIO).sum(axis=1).max() < MIN_LOG_RATIO:
+    if (log_ratio.sum(axis=1) - log_ratio.max(axis=1, initial=0)).max() < MIN_LOG_RATIO:
         return DEFAULT_OUTLIER_PROBABILITY
     return CANDIDATE_PROBABILITIES[int(np.argmax(log_ratio.sum(axis=1)))]
 
 
 def estimate_row_outlier_probability(rows: Observations, rate: FloatArray, between_variance: FloatArray) -> float:
     """Estimate the probability from single stores' noised rows, whose fitted means are `rate`."""
-    kept = np.flatnonzero((rows.spread_share == 1) & (rows.rate < MAX_PLAUSIBLE_RATE))[:MAX_ROW_COUNT]
+    # A store that redeems everything is faulty, and gains nothing from a search.
+    has_plausible_row = sum_by_index(rows.group, 1.0 * (rows.rate < MAX_PLAUSIBLE_RATE))[rows.group] > 0
+    kept = np.flatnonzero((rows.spread_share == 1) & has_plausible_row)[:MAX_ROW_COUNT]
     observed, rate, log_variance = rows.rate[kept], rate[kept], np.log1p(between_variance[kept])
     noise_variance, exposure = rows.noise_variance[kept], rows.exposure[kept]
 
     def compute_density(log_mean: FloatArray, log_sd: FloatArray) -> FloatArray:
         """Integrate over a lognormal true rate. Each node is widened to fill the gap to the next."""
-        true_rate = np.exp(log_mean + log_sd * NODES[:, None], dtype=np.float32)
+        true_rate = np.exp(np.minimum(log_mean + log_sd * NODES[:, None], 0))
         variance = noise_variance + true_rate / exposure + (0.4 * log_sd * true_rate) ** 2
         density: FloatArray = NODE_WEIGHTS @ (np.exp(-0.5 * (observed - true_rate) ** 2 / variance) / np.sqrt(variance))
         return density + FAULT_DENSITY

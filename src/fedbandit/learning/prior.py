@@ -25,6 +25,7 @@ DEFAULT_LEVEL_VARIANCE = 1.0
 DEFAULT_DRIFT_VARIANCE_PER_DAY = 1e-3
 DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY = 1e-4
 DEFAULT_VALUE_SLOPE_SD = 0.5
+DEFAULT_MISFIT_PROBABILITY = 0.02
 DEFAULT_OUTLIER_PROBABILITY = 1e-7
 
 
@@ -42,6 +43,7 @@ class Prior:
         level_variance: Variance of the store level, plus any error that is common to all of `mean_rate`.
         store_drift_variance_per_day: Random-walk variance of the store-offer effect.
         outlier_probability: Probability that an offer does several times better in a store than predicted.
+        misfit_probability: Probability that a store is much further from `mean_rate` than the variances say.
         pending_variance: The part of `mean_variance` that the chain is about to resolve, so that the store need not
             explore on account of it. None means 0.
     """
@@ -55,6 +57,7 @@ class Prior:
     level_variance: float
     store_drift_variance_per_day: float
     outlier_probability: float = DEFAULT_OUTLIER_PROBABILITY
+    misfit_probability: float = DEFAULT_MISFIT_PROBABILITY
     pending_variance: FloatArray | None = None
 
     def select_offers(self, offer_indexes: NDArray[np.intp]) -> Self:

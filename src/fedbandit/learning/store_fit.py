@@ -39,7 +39,7 @@ def fit_log_rates(table: FloatArray, prior: FloatArray, tuning: Tuning) -> tuple
         flat_mean,
         view_variance + table[layout.OUTLIER_VARIANCE],
         loadings,
-        tuning,
+        prior[layout.PRIOR_MISFIT_PROBABILITY, 0],
     )
     prior_mean = view_mean + unrelated * (flat_mean - view_mean)
     misfit_variance = loose * LOOSE_VARIANCE + unrelated * (
@@ -96,7 +96,7 @@ def weigh_hypotheses(
     flat_mean: FloatArray,
     variance: FloatArray,
     loadings: FloatArray,
-    tuning: Tuning,
+    misfit_probability: float,
 ) -> tuple[float, float]:
     """Return the weights of "this store is further from the view than it says" and "it is unrelated to the view".
 
@@ -109,11 +109,11 @@ def weigh_hypotheses(
         information, weighted_log_rate, flat_mean, variance + UNRELATED_VARIANCE, wide_level
     )
     largest = max(base, loose, unrelated)
-    loose_odds = tuning.loose_probability * np.exp(loose - largest)
-    unrelated_odds = tuning.unrelated_probability * np.exp(unrelated - largest)
-    total = np.exp(base - largest) + loose_odds + unrelated_odds + 1e-100
-    misfit_probability = (loose_odds + unrelated_odds) / total
-    return misfit_probability * loose_odds / total, misfit_probability * unrelated_odds / total
+    loose_odds = 0.5 * misfit_probability * np.exp(loose - largest)
+    unrelated_odds = 0.5 * misfit_probability * np.exp(unrelated - largest)
+    total = (1.0 - misfit_probability) * np.exp(base - largest) + loose_odds + unrelated_odds + 1e-100
+    shrinkage = (loose_odds + unrelated_odds) / total
+    return shrinkage * loose_odds / total, shrinkage * unrelated_odds / total
 
 
 def compute_log_evidence(

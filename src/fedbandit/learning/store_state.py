@@ -52,7 +52,8 @@ PRIOR_CHAIN_DRIFT_PER_S = 4
 PRIOR_STORE_DRIFT_PER_S = 5
 PRIOR_OUTLIER_PROBABILITY = 6
 PRIOR_PENDING_VARIANCE = 7
-PRIOR_LOADINGS = 8
+PRIOR_MISFIT_PROBABILITY = 8
+PRIOR_LOADINGS = 9
 
 MIN_RATE = 1e-5
 MAX_RATE = 0.95
@@ -86,6 +87,7 @@ def pack_prior(prior: Prior) -> FloatArray:
     packed[PRIOR_CHAIN_DRIFT_PER_S] = _clamp(prior.drift_variance_per_day, 0.0, MAX_VARIANCE) / DAY_S
     packed[PRIOR_STORE_DRIFT_PER_S] = _clamp(prior.store_drift_variance_per_day, 0.0, MAX_VARIANCE) / DAY_S
     packed[PRIOR_OUTLIER_PROBABILITY] = _clamp(prior.outlier_probability, 1e-9, 0.5)
+    packed[PRIOR_MISFIT_PROBABILITY] = _clamp(prior.misfit_probability, 1e-9, 0.9)
     pending_variance = 0.0 if prior.pending_variance is None else prior.pending_variance
     packed[PRIOR_PENDING_VARIANCE] = np.fmin(np.fmax(pending_variance, 0.0), packed[PRIOR_MEAN_VARIANCE])
     packed[PRIOR_LOADINGS] = np.sqrt(_clamp(prior.level_variance, MIN_VARIANCE, MAX_VARIANCE))
