@@ -44,7 +44,8 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
         demand = create_empty_demand(len(offers.number), len(store_count), chain.budget_limit)
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
-    priors = [hedge_prior(prior, store_count.sum()) for prior in _build_priors(fit, demand.pending_variance)]
+    log_value = np.append(offers.compute_centred_log_values(), 0)
+    priors = [hedge_prior(prior, log_value, store_count.sum()) for prior in _build_priors(fit, demand.pending_variance)]
     models = [
         encode_model(SegmentModel(offers.number, prior, segment_demand, chain.now_s - evidence_time_s, interval_s))
         for prior, segment_demand in zip(priors, demand.demands, strict=True)

@@ -24,9 +24,10 @@ class Tuning(NamedTuple):
     jump_loss: float = 5.0
     min_outlier_probability: float = 0.003
     outlier_shape: float = 0.4
-    outlier_ratio: float = 4.0
-    outlier_horizon_scale: float = 3.0
-    outlier_cutoff: float = 3.0
+    outlier_ratio: float = 3.0
+    outlier_horizon_scale: float = 0.7
+    outlier_cutoff: float = 1.0
+    drift_distrust: float = 3.0
 
 
 DEFAULT_TUNING = Tuning()

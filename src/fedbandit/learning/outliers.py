@@ -12,11 +12,10 @@ from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, FloatArray
 OUTLIER_LOG_RATIO = 1.5
 OUTLIER_LOG_VARIANCE = 0.3
 CANDIDATE_PROBABILITIES = (1e-3, 3e-3, 1e-2, 3e-2)
-MIN_LOG_RATIO = 3.5
+MIN_LOG_RATIO = 2.0
 LINEAR_RATIO_LIMIT = 3.0
 MAX_ROW_COUNT = 30_000
 FAULT_DENSITY = 1e-5
-MAX_PLAUSIBLE_RATE = 0.6
 NODES = np.arange(-3.0, 5.0)
 NODE_WEIGHTS = np.exp(-0.5 * NODES**2) / np.sqrt(2 * np.pi)
 
@@ -44,9 +43,7 @@ def estimate_outlier_probability(offer: IndexArray, likelihood_ratio: FloatArray
 
 def estimate_row_outlier_probability(rows: Observations, rate: FloatArray, between_variance: FloatArray) -> float:
     """Estimate the probability from single stores' noised rows, whose fitted means are `rate`."""
-    # A store that redeems everything is faulty, and gains nothing from a search.
-    has_plausible_row = sum_by_index(rows.group, 1.0 * (rows.rate < MAX_PLAUSIBLE_RATE))[rows.group] > 0
-    kept = np.flatnonzero((rows.spread_share == 1) & has_plausible_row)[:MAX_ROW_COUNT]
+    kept = np.flatnonzero(rows.spread_share == 1)[:MAX_ROW_COUNT]
     observed, rate, log_variance = rows.rate[kept], rate[kept], np.log1p(between_variance[kept])
     noise_variance, exposure = rows.noise_variance[kept], rows.exposure[kept]
 

@@ -8,7 +8,7 @@ import numpy as np
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import Tuning, compute_index
 from fedbandit.learning.prior import DAY_S, FloatArray
-from fedbandit.learning.store_drift import age_evidence, detect_sudden_change, get_excess_drift_per_s, measure_drift
+from fedbandit.learning.store_drift import age_evidence, detect_sudden_change, measure_drift, reconcile_drift
 from fedbandit.learning.store_fit import MIN_DISPERSION, fit_log_rates
 
 REFRESH_GROWTH = 0.15
@@ -54,8 +54,8 @@ def refresh_posterior(
     store[layout.OBSERVED_S] = retention * store[layout.OBSERVED_S] + min(elapsed_s, DAY_S)
     store[layout.NEW_DECISION_COUNT] = 0.0
 
-    store_drift_per_s = prior[layout.PRIOR_STORE_DRIFT_PER_S] + get_excess_drift_per_s(store, prior, tuning)
-    age_evidence(table, prior, store_drift_per_s, elapsed_s, now_s, tuning)
+    chain_drift_per_s, store_drift_per_s = reconcile_drift(store, prior, tuning)
+    age_evidence(table, prior, chain_drift_per_s, store_drift_per_s, elapsed_s, now_s, tuning)
     store[layout.ALARM_COUNT] += detect_sudden_change(table, tuning)
     measure_drift(table, store, elapsed_s)
     table[layout.REDEEMED] += table[layout.NEW_REDEEMED]
@@ -71,7 +71,7 @@ def refresh_posterior(
     successes = np.maximum(1.0 - table[layout.RATE], MIN_DISPERSION) * precision
     trials = successes / table[layout.RATE]
 
-    drift_per_s = tuning.chain_drift_weight * prior[layout.PRIOR_CHAIN_DRIFT_PER_S] + store_drift_per_s
+    drift_per_s = tuning.chain_drift_weight * chain_drift_per_s + store_drift_per_s
     remaining_s = np.minimum(np.maximum(learning_end_s - now_s, 0.0), MAX_HORIZON_S)
     decay = remaining_s * drift_per_s * precision / tuning.drift_horizon_scale
     horizon = get_checkouts_per_s(store) * remaining_s / (1.0 + decay)

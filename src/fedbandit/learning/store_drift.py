@@ -12,19 +12,27 @@ REFERENCE_BLOCK_VARIANCE = 0.005
 MAX_BLOCK_VARIANCE = 0.1
 BLOCK_RETENTION = 0.95
 PRIOR_BLOCK_WEIGHT = 1.0
+NOISE_DRIFT_PER_S = 5e-4 / DAY_S
 CUSUM_LOG_RATIO = 0.4
 
 
-def get_excess_drift_per_s(store: FloatArray, prior: FloatArray, tuning: Tuning) -> FloatArray:
-    """Return, per offer, the measured drift variance that `prior` clearly does not account for."""
-    measured = store[layout.BLOCK_VARIATION_PER_S] / (store[layout.BLOCK_WEIGHT] + PRIOR_BLOCK_WEIGHT)
-    reported = prior[layout.PRIOR_CHAIN_DRIFT_PER_S] + prior[layout.PRIOR_STORE_DRIFT_PER_S]
-    excess: FloatArray = tuning.excess_drift_scale * np.maximum(measured - 1.5 * reported - 3e-4 / DAY_S, 0.0)
-    return excess
+def reconcile_drift(store: FloatArray, prior: FloatArray, tuning: Tuning) -> tuple[FloatArray, FloatArray]:
+    """Return each offer's chain-wide and store drift variance per second, from the view and the store's measurement.
+
+    The store adds drift that the view clearly lacks. It removes drift that it does not see only if the view is doubtful.
+    """
+    weight = store[layout.BLOCK_WEIGHT]
+    measured = max(store[layout.BLOCK_VARIATION_PER_S], 0.0) / (weight + PRIOR_BLOCK_WEIGHT)
+    chain_drift, store_drift = prior[layout.PRIOR_CHAIN_DRIFT_PER_S], prior[layout.PRIOR_STORE_DRIFT_PER_S]
+    reported = chain_drift + store_drift
+    distrust = min(tuning.drift_distrust * prior[layout.PRIOR_MISFIT_PROBABILITY, 0], 1.0) * weight**2 / (weight**2 + 4.0)
+    scale = 1.0 - distrust * np.maximum(1.0 - (3.0 * measured + NOISE_DRIFT_PER_S) / (reported + 1e-20), 0.0)
+    excess = tuning.excess_drift_scale * np.maximum(measured - 1.5 * reported - NOISE_DRIFT_PER_S, 0.0)
+    return scale * chain_drift, scale * store_drift + excess
 
 
 def age_evidence(
-    table: FloatArray, prior: FloatArray, store_drift_per_s: FloatArray, elapsed_s: float, now_s: float, tuning: Tuning
+    table: FloatArray, prior: FloatArray, chain_drift_per_s: FloatArray, store_drift_per_s: FloatArray, elapsed_s: float, now_s: float, tuning: Tuning
 ) -> None:
     """Discount the evidence for `elapsed_s` of drift, and carry over the drift that `prior` reports.
 
@@ -32,7 +40,6 @@ def age_evidence(
     or a change of the rate, which local evidence must follow. The Kalman gain between the two is the chain-wide
     drift since the evidence over the previous view's error variance.
     """
-    chain_drift_per_s = prior[layout.PRIOR_CHAIN_DRIFT_PER_S]
     predicted_variance = table[layout.VIEW_VARIANCE] + chain_drift_per_s * elapsed_s
     view_change = prior[layout.PRIOR_LOG_MEAN] - table[layout.VIEW_LOG_MEAN]
     view_jump = tuning.view_jump_scale * np.maximum(view_change**2 - VIEW_JUMP_SQUARED_Z * predicted_variance, 0.0)

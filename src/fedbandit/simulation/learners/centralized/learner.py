@@ -15,7 +15,6 @@ from fedbandit.simulation.population import Outcomes, StorePopulation
 
 REFIT_GROWTH = 0.15
 MAX_REFIT_INTERVAL_S = 4 * 3600.0
-PUBLISHED_DRIFT = 1.0
 CONTENDER_REACH = 0.5
 TARGET_ERROR_SHARE = 0.5
 MIN_TARGET_VARIANCE = 0.01
@@ -23,7 +22,7 @@ PROBE_INFORMATION_GROWTH = 0.5
 MODEL_ERROR_VARIANCE = 2e-4
 COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01
 SCOUT_SHARE = 0.01
-SCOUT_OUTLIER_PROBABILITY = 0.005
+SCOUT_OUTLIER_PROBABILITY = 0.01
 MIN_SCOUTED_VARIANCE = 0.02
 SETTLING_S = 1800.0
 MONITORING_SCALE = 0.02
@@ -119,7 +118,7 @@ class CentralizedLearner(Learner):
                 mean_variance=variance[segment],
                 store_variance=hierarchy.store_variance,
                 drift_variance_per_day=np.full(
-                    self._shape[1], PUBLISHED_DRIFT * self._drift_filters[(0,)].drift_variance_per_day
+                    self._shape[1], self._drift_filters[(0,)].drift_variance_per_day
                 ),
                 loadings=hierarchy.loadings[1:],
                 level_variance=level_variance,
