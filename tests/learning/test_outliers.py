@@ -1,0 +1,56 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedbandit.learning.evidence import create_evidence_table
+from fedbandit.learning.hedging import hedge_prior
+from fedbandit.learning.observations import extract_observations
+from fedbandit.learning.outliers import estimate_row_outlier_probability
+from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, create_default_prior
+
+ROW_COUNT, OFFER_COUNT, RUN_LENGTH, RATE, VARIANCE, COST = 6000, 10, 200, 0.08, 0.08, 24_000_000
+
+
+def estimate_from_factors(factor, seed):
+    """Estimate from one noised row per store, whose lognormal rate is multiplied by `factor`."""
+    rng, stores = np.random.default_rng(seed), np.arange(ROW_COUNT)
+    rates = np.minimum(factor * RATE * rng.lognormal(-VARIANCE / 2, VARIANCE**0.5, ROW_COUNT), 1)
+    table = create_evidence_table(
+        store_index=stores,
+        offer_number=stores % OFFER_COUNT,
+        decision_count=RUN_LENGTH,
+        noised_count=RUN_LENGTH,
+        noised_sum=rng.binomial(RUN_LENGTH, rates) + np.rint(rng.normal(0, (1e9 / 2 / COST) ** 0.5, ROW_COUNT)),
+        count_cost=COST,
+        sum_cost=COST,
+    )
+    rows = extract_observations(table, np.arange(OFFER_COUNT), 1, 0.0)
+    return estimate_row_outlier_probability(rows, np.full(ROW_COUNT, RATE), np.full(ROW_COUNT, np.expm1(VARIANCE)))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_lognormal_stores_have_no_outliers(seed):
+    assert estimate_from_factors(1.0, seed) == DEFAULT_OUTLIER_PROBABILITY
+
+
+def test_outliers_on_many_offers_are_measured():
+    assert estimate_from_factors(np.where(np.arange(ROW_COUNT) % 101 == 0, 5.0, 1.0), 0) == 0.01
+
+
+def test_chain_wide_jump_of_one_offer_is_no_outlier():
+    factor = np.where(np.arange(ROW_COUNT) % (5 * OFFER_COUNT) == 0, 5.0, 1.0)
+    assert estimate_from_factors(factor, 0) == DEFAULT_OUTLIER_PROBABILITY
+
+
+def test_only_a_small_chain_is_hedged():
+    variance = np.full(3, 0.01)
+    prior = replace(
+        create_default_prior(np.ones(3), 0.0), mean_variance=variance, store_variance=variance, pending_variance=variance
+    )
+    small, large = (hedge_prior(prior, np.zeros(3), store_count) for store_count in (50, 12_000))
+    assert (small.store_variance > 0.15).all()
+    assert small.pending_variance == pytest.approx(0, abs=1e-5)
+    assert large.store_variance == pytest.approx(prior.store_variance)
+    assert large.pending_variance == pytest.approx(prior.pending_variance, rel=0.01)
+    assert large.misfit_probability == prior.misfit_probability < small.misfit_probability
