@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 
 from fedbandit.learning.evidence import create_evidence_table
-from fedbandit.learning.hedging import hedge_prior
+from fedbandit.learning.hedging import hedge_small_chain, hedge_wide_spread
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.outliers import estimate_row_outlier_probability
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, create_default_prior
+from fedbandit.learning.spread import Spread
 
 ROW_COUNT, OFFER_COUNT, RUN_LENGTH, RATE, VARIANCE, COST = 6000, 10, 200, 0.08, 0.08, 24_000_000
 
@@ -46,11 +47,24 @@ def test_chain_wide_jump_of_one_offer_is_no_outlier():
 def test_only_a_small_chain_is_hedged():
     variance = np.full(3, 0.01)
     prior = replace(
-        create_default_prior(np.ones(3), 0.0), mean_variance=variance, store_variance=variance, pending_variance=variance
+        create_default_prior(np.ones(3), 0.0),
+        mean_variance=variance,
+        store_variance=variance,
+        pending_variance=variance,
     )
-    small, large = (hedge_prior(prior, np.zeros(3), store_count) for store_count in (50, 12_000))
+    small, large = (hedge_small_chain(prior, np.zeros(3), store_count) for store_count in (50, 12_000))
     assert (small.store_variance > 0.15).all()
     assert small.pending_variance == pytest.approx(0, abs=1e-5)
     assert large.store_variance == pytest.approx(prior.store_variance)
     assert large.pending_variance == pytest.approx(prior.pending_variance, rel=0.01)
     assert large.misfit_probability == prior.misfit_probability < small.misfit_probability
+
+
+@pytest.mark.parametrize(
+    ("variance", "error", "loading", "expected"),
+    [(0.2, 0.01, 0.0, True), (0.04, 0.001, 0.0, False), (0.2, 0.05, 0.0, False), (0.2, 0.01, 0.3, False)],
+)
+def test_outliers_are_assumed_only_for_a_surely_wide_and_unexplained_spread(variance, error, loading, expected):
+    prior = replace(create_default_prior(np.ones(3), 0.0), loadings=np.full((1, 3), loading))
+    hedged = hedge_wide_spread(prior, Spread(variance, 0.04, error))
+    assert (hedged.outlier_probability > prior.outlier_probability) == expected

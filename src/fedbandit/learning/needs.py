@@ -180,7 +180,10 @@ def _compute_target_precisions(
     age = situation.checkouts_per_s * situation.age_s + FIRST_ROUND_DECISION_COUNT / situation.store_count.sum()
     remaining = np.minimum(situation.checkouts_per_s * situation.remaining_s, HORIZON_PER_AGE * age)
     horizon = 1 / (1 / local_horizon + 1 / remaining)
-    horizon *= (local_horizon / (local_horizon + situation.checkouts_per_s * situation.age_s)) ** (LEARNED_EXPONENT * compute_doubt(situation.store_count.sum()))
+    # A small chain gathers evidence so slowly that its stores may have learned the same by themselves.
+    horizon *= (local_horizon / (local_horizon + situation.checkouts_per_s * situation.age_s)) ** (
+        LEARNED_EXPONENT * compute_doubt(situation.store_count.sum())
+    )
     stake_per_checkout = VALUE_SCALE * situation.store_count * standing.best_revenue * standing.density / 2
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.

@@ -25,14 +25,22 @@ def reconcile_drift(store: FloatArray, prior: FloatArray, tuning: Tuning) -> tup
     measured = max(store[layout.BLOCK_VARIATION_PER_S], 0.0) / (weight + PRIOR_BLOCK_WEIGHT)
     chain_drift, store_drift = prior[layout.PRIOR_CHAIN_DRIFT_PER_S], prior[layout.PRIOR_STORE_DRIFT_PER_S]
     reported = chain_drift + store_drift
-    distrust = min(tuning.drift_distrust * prior[layout.PRIOR_MISFIT_PROBABILITY, 0], 1.0) * weight**2 / (weight**2 + 4.0)
+    distrust = (
+        min(tuning.drift_distrust * prior[layout.PRIOR_MISFIT_PROBABILITY, 0], 1.0) * weight**2 / (weight**2 + 4.0)
+    )
     scale = 1.0 - distrust * np.maximum(1.0 - (3.0 * measured + NOISE_DRIFT_PER_S) / (reported + 1e-20), 0.0)
     excess = tuning.excess_drift_scale * np.maximum(measured - 1.5 * reported - NOISE_DRIFT_PER_S, 0.0)
     return scale * chain_drift, scale * store_drift + excess
 
 
 def age_evidence(
-    table: FloatArray, prior: FloatArray, chain_drift_per_s: FloatArray, store_drift_per_s: FloatArray, elapsed_s: float, now_s: float, tuning: Tuning
+    table: FloatArray,
+    prior: FloatArray,
+    chain_drift_per_s: FloatArray,
+    store_drift_per_s: FloatArray,
+    elapsed_s: float,
+    now_s: float,
+    tuning: Tuning,
 ) -> None:
     """Discount the evidence for `elapsed_s` of drift, and carry over the drift that `prior` reports.
 
@@ -80,7 +88,11 @@ def detect_sudden_change(table: FloatArray, tuning: Tuning) -> bool:
         return False
     squared_change = np.log((table[layout.NEW_REDEEMED] + 3.0) / (expected + 3.0)) ** 2 * (1.0 - is_quiet)
     variance = np.maximum(tuning.shared_change_scale * min(squared_change.max(), 1.0), 0.2 * (1.0 - is_quiet))
-    loss = 1.0 + table[layout.EXPOSURE] * table[layout.RATE] * variance + (tuning.jump_loss - 1.0) * min(squared_change.max(), 1.0)
+    loss = (
+        1.0
+        + table[layout.EXPOSURE] * table[layout.RATE] * variance
+        + (tuning.jump_loss - 1.0) * min(squared_change.max(), 1.0)
+    )
     table[layout.REDEEMED] /= loss
     table[layout.EXPOSURE] /= loss
     table[layout.CHAIN_DRIFT_SHARE] /= loss

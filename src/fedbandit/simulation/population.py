@@ -57,8 +57,6 @@ class StorePopulation:
 
     def set_prior(self, stores: IntArray, prior: Prior) -> None:
         """Give `prior`, which covers all of the campaign's offers, to `stores`."""
-        if len(stores) == 0:
-            return
         self.state.prior_slot[stores] = len(self.state.priors)
         slot = int(np.argmin(np.bincount(self.state.prior_slot, minlength=len(self.state.priors) + 2)))
         if slot >= len(self.state.priors):

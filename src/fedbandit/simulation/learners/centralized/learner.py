@@ -1,7 +1,5 @@
 """The centralized learner's step: explore for the chain, decide per store, track drift, refit the prior."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from fedbandit.learning import store_state as layout
@@ -21,9 +19,6 @@ MIN_TARGET_VARIANCE = 0.01
 PROBE_INFORMATION_GROWTH = 0.5
 MODEL_ERROR_VARIANCE = 2e-4
 COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01
-SCOUT_SHARE = 0.01
-SCOUT_OUTLIER_PROBABILITY = 0.01
-MIN_SCOUTED_VARIANCE = 0.02
 SETTLING_S = 1800.0
 MONITORING_SCALE = 0.02
 
@@ -44,8 +39,6 @@ class CentralizedLearner(Learner):
         self._active = np.zeros(campaign.offer_count, bool)
         self._outcomes_since_new_offer = self._outcomes_since_refit = 0
         self._refit_time_s = 0.0
-        # These stores search for local outliers, so that the chain learns whether all stores should.
-        self._scout_count = int(SCOUT_SHARE * campaign.store_count)
         self._store_drift_per_day = DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY
 
     def run_step(self, step: Step) -> None:
@@ -110,16 +103,13 @@ class CentralizedLearner(Learner):
         hierarchy, variance = self._hierarchy, self._get_mean_variance()
         level_variance = float(hierarchy.loadings[0, 0] ** 2)
         mean_rate = np.exp(hierarchy.log_mean + 0.5 * (self._get_spread() + level_variance))
-        has_spread = now_s > SETTLING_S and np.median(hierarchy.store_variance) > MIN_SCOUTED_VARIANCE
         for segment, stores in enumerate(self._members):
             prior = Prior(
                 time_s=now_s,
                 mean_rate=mean_rate[segment],
                 mean_variance=variance[segment],
                 store_variance=hierarchy.store_variance,
-                drift_variance_per_day=np.full(
-                    self._shape[1], self._drift_filters[(0,)].drift_variance_per_day
-                ),
+                drift_variance_per_day=np.full(self._shape[1], self._drift_filters[(0,)].drift_variance_per_day),
                 loadings=hierarchy.loadings[1:],
                 level_variance=level_variance,
                 store_drift_variance_per_day=self._store_drift_per_day,
@@ -127,11 +117,6 @@ class CentralizedLearner(Learner):
                 pending_variance=variance[segment] * is_probed[segment],
             )
             self._population.set_prior(stores, prior)
-            if has_spread:
-                scout_prior = replace(
-                    prior, outlier_probability=max(prior.outlier_probability, SCOUT_OUTLIER_PROBABILITY)
-                )
-                self._population.set_prior(stores[stores < self._scout_count], scout_prior)
 
     def _run_probes(self, step: Step, demand: FloatArray) -> None:
         """Spread `demand` over random checkouts, and add a trickle on every offer to detect sudden change."""
