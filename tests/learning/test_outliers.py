@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedbandit.learning.evidence import create_evidence_table
-from fedbandit.learning.hedging import hedge_small_chain, hedge_wide_spread
+from fedbandit.learning.hedging import hedge_small_chain
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.outliers import estimate_row_outlier_probability
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, create_default_prior
@@ -13,7 +13,7 @@ from fedbandit.learning.spread import Spread
 ROW_COUNT, OFFER_COUNT, RUN_LENGTH, RATE, VARIANCE, COST = 6000, 10, 200, 0.08, 0.08, 24_000_000
 
 
-def estimate_from_factors(factor, seed):
+def estimate_from_factors(factor, seed, extra_variance=0.0):
     """Estimate from one noised row per store, whose lognormal rate is multiplied by `factor`."""
     rng, stores = np.random.default_rng(seed), np.arange(ROW_COUNT)
     rates = np.minimum(factor * RATE * rng.lognormal(-VARIANCE / 2, VARIANCE**0.5, ROW_COUNT), 1)
@@ -27,7 +27,10 @@ def estimate_from_factors(factor, seed):
         sum_cost=COST,
     )
     rows = extract_observations(table, np.arange(OFFER_COUNT), 1, 0.0)
-    return estimate_row_outlier_probability(rows, np.full(ROW_COUNT, RATE), np.full(ROW_COUNT, np.expm1(VARIANCE)))
+    between_variance, spread = np.expm1(VARIANCE + extra_variance), Spread(0.04 + extra_variance, 0.04, 0.005)
+    return estimate_row_outlier_probability(
+        rows, np.full(ROW_COUNT, RATE), np.full(ROW_COUNT, between_variance), spread
+    )
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -60,11 +63,8 @@ def test_only_a_small_chain_is_hedged():
     assert large.misfit_probability == prior.misfit_probability < small.misfit_probability
 
 
-@pytest.mark.parametrize(
-    ("variance", "error", "loading", "expected"),
-    [(0.2, 0.01, 0.0, True), (0.04, 0.001, 0.0, False), (0.2, 0.05, 0.0, False), (0.2, 0.01, 0.3, False)],
-)
-def test_outliers_are_assumed_only_for_a_surely_wide_and_unexplained_spread(variance, error, loading, expected):
-    prior = replace(create_default_prior(np.ones(3), 0.0), loadings=np.full((1, 3), loading))
-    hedged = hedge_wide_spread(prior, Spread(variance, 0.04, error))
-    assert (hedged.outlier_probability > prior.outlier_probability) == expected
+def test_outliers_are_assumed_for_a_wide_spread_only_if_it_is_not_lognormal():
+    rng = np.random.default_rng(0)
+    lognormal, with_zeros = rng.lognormal(-0.05, 0.1**0.5, ROW_COUNT), (rng.random(ROW_COUNT) > 0.1) / 0.9
+    assert estimate_from_factors(lognormal, 1, extra_variance=0.1) == DEFAULT_OUTLIER_PROBABILITY
+    assert estimate_from_factors(with_zeros, 1, extra_variance=0.1) > DEFAULT_OUTLIER_PROBABILITY

@@ -8,7 +8,7 @@ from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand import compute_demand, create_empty_demand
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
-from fedbandit.learning.hedging import hedge_small_chain, hedge_wide_spread
+from fedbandit.learning.hedging import hedge_small_chain
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.prior import DAY_S, FloatArray, Prior
@@ -46,8 +46,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
     log_value = np.append(offers.compute_centred_log_values(), 0)
     priors = [
-        hedge_small_chain(hedge_wide_spread(prior, fit.spread), log_value, store_count.sum())
-        for prior in _build_priors(fit, demand.pending_variance)
+        hedge_small_chain(prior, log_value, store_count.sum()) for prior in _build_priors(fit, demand.pending_variance)
     ]
     models = [
         encode_model(SegmentModel(offers.number, prior, segment_demand, chain.now_s - evidence_time_s, interval_s))

@@ -187,7 +187,7 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     moments = (rows, residual / np.sqrt(1 - leverage), sampling_variance, trust * (1 - 2 * leverage))
     spread = estimate_spread(*moments, fit.spread)
     fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread))
-    fit = replace(fit, outlier_probability=estimate_row_outlier_probability(rows, rate, between_variance))
+    fit = replace(fit, outlier_probability=estimate_row_outlier_probability(rows, rate, between_variance, spread))
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)

@@ -1,4 +1,4 @@
-"""Widens a prior where the chain's evidence cannot support it: in a small chain, and where stores differ widely.
+"""Widens the prior of a small chain, whose evidence cannot show how much its stores differ or its rates change.
 
 journal/wrong-views.md gives what each hedge gains and costs.
 """
@@ -14,17 +14,11 @@ from fedbandit.learning.prior import (
     FloatArray,
     Prior,
 )
-from fedbandit.learning.spread import Spread
 
 HALF_DOUBT_STORE_COUNT = 1000.0
 DOUBTED_VARIANCE = 0.2
 DOUBTED_MISFIT_PROBABILITY = 0.6
 DOUBTED_OUTLIER_PROBABILITY = 5e-4
-
-WIDE_STORE_VARIANCE = 0.12
-MAX_WIDE_RELATIVE_ERROR = 0.1
-MAX_WIDE_FACTOR_SHARE = 0.05
-WIDE_OUTLIER_PROBABILITY = 0.002
 
 
 def compute_doubt(store_count: float) -> float:
@@ -48,14 +42,6 @@ def hedge_small_chain(prior: Prior, centred_log_value: FloatArray, store_count: 
         misfit_probability=max(prior.misfit_probability, doubt * DOUBTED_MISFIT_PROBABILITY),
         pending_variance=None if prior.pending_variance is None else (1 - doubt) * prior.pending_variance,
     )
-
-
-def hedge_wide_spread(prior: Prior, spread: Spread) -> Prior:
-    """Assume outliers if the spread is surely wide and no factor explains it: it would hide them from their test."""
-    is_wide = spread.store_variance > max(WIDE_STORE_VARIANCE, spread.store_variance_error / MAX_WIDE_RELATIVE_ERROR)
-    if not is_wide or (prior.loadings**2).sum(axis=0).mean() > MAX_WIDE_FACTOR_SHARE * spread.store_variance:
-        return prior
-    return replace(prior, outlier_probability=max(prior.outlier_probability, WIDE_OUTLIER_PROBABILITY))
 
 
 def _replace_factors(prior: Prior, centred_log_value: FloatArray) -> Prior:

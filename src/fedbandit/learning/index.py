@@ -8,26 +8,19 @@ Number = TypeVar("Number", float, FloatArray)
 
 
 class Tuning(NamedTuple):
-    """Constants of the store-side learner. Only experiments use values other than the defaults."""
+    """The constants that experiments vary. They are arguments because compiled code cannot see a changed global.
+
+    journal/index.md and journal/store-drift.md give what each one gains.
+    """
 
     bonus_scale: float = 0.93
     horizon_scale: float = 0.6
     skew: float = 1.1
-    drift_horizon_scale: float = 0.25
-    chain_drift_weight: float = 1.0
+    drift_horizon_scale: float = 0.4
+    outlier_horizon_scale: float = 0.7
     carry_over: float = 1.0
-    view_jump_scale: float = 1.0
     excess_drift_scale: float = 1.0
     cusum_threshold: float = 11.0
-    shared_change_scale: float = 0.3
-    large_jump: float = 0.5
-    jump_loss: float = 5.0
-    min_outlier_probability: float = 0.003
-    outlier_shape: float = 0.4
-    outlier_ratio: float = 3.0
-    outlier_horizon_scale: float = 0.7
-    outlier_cutoff: float = 1.0
-    drift_distrust: float = 3.0
 
 
 DEFAULT_TUNING = Tuning()

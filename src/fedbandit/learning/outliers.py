@@ -8,14 +8,23 @@ import numpy as np
 
 from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, FloatArray
+from fedbandit.learning.spread import Spread
 
 OUTLIER_LOG_RATIO = 1.5
 OUTLIER_LOG_VARIANCE = 0.3
 CANDIDATE_PROBABILITIES = (1e-3, 3e-3, 1e-2, 3e-2)
-MIN_LOG_RATIO = 3.5
+MIN_LOG_RATIO = 2.0
 LINEAR_RATIO_LIMIT = 3.0
 MAX_ROW_COUNT = 30_000
-FAULT_DENSITY = 1e-5
+
+WIDE_STORE_VARIANCE = 0.1
+VERY_WIDE_STORE_VARIANCE = 0.28
+ZERO_SHARE = 0.08
+MIN_LOWER_TAIL_LOG_RATIO = 8.0
+ASSUMED_PROBABILITY = 0.002
+
+MIN_DENSITY = 1e-5
+NODE_VARIANCE = 0.16
 NODES = np.arange(-3.0, 5.0)
 NODE_WEIGHTS = np.exp(-0.5 * NODES**2) / np.sqrt(2 * np.pi)
 
@@ -41,20 +50,36 @@ def estimate_outlier_probability(offer: IndexArray, likelihood_ratio: FloatArray
     return CANDIDATE_PROBABILITIES[int(np.argmax(log_ratio.sum(axis=1)))]
 
 
-def estimate_row_outlier_probability(rows: Observations, rate: FloatArray, between_variance: FloatArray) -> float:
-    """Estimate the probability from single stores' noised rows, whose fitted means are `rate`."""
+def estimate_row_outlier_probability(
+    rows: Observations, rate: FloatArray, between_variance: FloatArray, spread: Spread
+) -> float:
+    """Estimate the probability from single stores' noised rows, whose fitted means are `rate`.
+
+    A wide spread hides outliers from the test. They are then assumed if the spread is not lognormal in its lower
+    tail, or is so wide that the search costs little more than the stores explore anyway.
+    """
     kept = np.flatnonzero(rows.spread_share == 1)[:MAX_ROW_COUNT]
     observed, rate, log_variance = rows.rate[kept], rate[kept], np.log1p(between_variance[kept])
-    noise_variance, exposure = rows.noise_variance[kept], rows.exposure[kept]
+    noise_variance, exposure, weight = rows.noise_variance[kept], rows.exposure[kept], 1 / rows.repeat_count[kept]
 
-    def compute_density(log_mean: FloatArray, log_sd: FloatArray) -> FloatArray:
+    def compute_density(mean: FloatArray, log_variance: FloatArray) -> FloatArray:
         """Integrate over a lognormal true rate. Each node is widened to fill the gap to the next."""
-        true_rate = np.exp(np.minimum(log_mean + log_sd * NODES[:, None], 0))
-        variance = noise_variance + true_rate / exposure + (0.4 * log_sd * true_rate) ** 2
-        density: FloatArray = NODE_WEIGHTS @ (np.exp(-0.5 * (observed - true_rate) ** 2 / variance) / np.sqrt(variance))
-        return density + FAULT_DENSITY
+        true_rate = np.minimum(mean * np.exp(np.sqrt(log_variance) * NODES[:, None] - log_variance / 2), 1)
+        variance = noise_variance + true_rate / exposure + NODE_VARIANCE * log_variance * true_rate**2
+        densities = np.exp(-0.5 * (observed - true_rate) ** 2 / variance) / np.sqrt(variance)
+        density: FloatArray = NODE_WEIGHTS @ densities + MIN_DENSITY
+        return density
 
-    log_mean = np.log(rate) - 0.5 * log_variance
-    outlier_density = compute_density(log_mean + OUTLIER_LOG_RATIO, np.sqrt(log_variance + OUTLIER_LOG_VARIANCE))
-    ratio = outlier_density / compute_density(log_mean, np.sqrt(log_variance))
-    return estimate_outlier_probability(rows.offer[kept], ratio ** (1 / rows.repeat_count[kept]))
+    density = compute_density(rate, log_variance)
+    outlier_mean = rate * np.exp(OUTLIER_LOG_RATIO + OUTLIER_LOG_VARIANCE / 2)
+    ratio = compute_density(outlier_mean, log_variance + OUTLIER_LOG_VARIANCE) / density
+    probability = estimate_outlier_probability(rows.offer[kept], ratio**weight)
+    lowest_variance = spread.store_variance - 2 * spread.store_variance_error
+    if lowest_variance < WIDE_STORE_VARIANCE:
+        return probability
+    mixture = ZERO_SHARE * compute_density(0 * rate, log_variance) + (1 - ZERO_SHARE) * compute_density(
+        rate / (1 - ZERO_SHARE), np.maximum(log_variance + np.log1p(-ZERO_SHARE), 0)
+    )
+    has_heavy_tail = weight @ np.log(mixture / density) > MIN_LOWER_TAIL_LOG_RATIO
+    is_assumed = has_heavy_tail or lowest_variance > VERY_WIDE_STORE_VARIANCE
+    return max(probability, ASSUMED_PROBABILITY) if is_assumed else probability

@@ -8,7 +8,7 @@ import numpy as np
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import Tuning, compute_index
 from fedbandit.learning.prior import DAY_S, FloatArray
-from fedbandit.learning.store_drift import age_evidence, detect_sudden_change, measure_drift, reconcile_drift
+from fedbandit.learning.store_drift import age_evidence, detect_sudden_change, estimate_store_drift_per_s, measure_drift
 from fedbandit.learning.store_fit import MIN_DISPERSION, fit_log_rates
 
 REFRESH_GROWTH = 0.15
@@ -19,6 +19,9 @@ MAX_REFRESH_INTERVAL_S = 7200.0
 CHECKOUT_RATE_MEMORY_S = 7 * DAY_S
 MAX_HORIZON_S = 28 * DAY_S
 PENDING_LIFETIME_S = 3600.0
+# An outlier's rate has a Gamma prior with this shape, whose mean is this multiple of the predicted rate.
+OUTLIER_SHAPE = 0.4
+OUTLIER_RATIO = 3.0
 
 
 def count_decisions_until_refresh(store: FloatArray) -> int:
@@ -54,30 +57,33 @@ def refresh_posterior(
     store[layout.OBSERVED_S] = retention * store[layout.OBSERVED_S] + min(elapsed_s, DAY_S)
     store[layout.NEW_DECISION_COUNT] = 0.0
 
-    chain_drift_per_s, store_drift_per_s = reconcile_drift(store, prior, tuning)
-    age_evidence(table, prior, chain_drift_per_s, store_drift_per_s, elapsed_s, now_s, tuning)
+    store_drift_per_s = estimate_store_drift_per_s(store, prior, tuning)
+    age_evidence(table, prior, store_drift_per_s, elapsed_s, now_s, tuning)
     store[layout.ALARM_COUNT] += detect_sudden_change(table, tuning)
     measure_drift(table, store, elapsed_s)
     table[layout.REDEEMED] += table[layout.NEW_REDEEMED]
     table[layout.EXPOSURE] += table[layout.NEW_EXPOSURE]
     table[layout.NEW_REDEEMED : layout.NEW_EXPOSURE + 1] = 0.0
-    predicted_log_rate, outlier_odds = fit_log_rates(table, prior, tuning)
+    predicted_log_rate, outlier_odds = fit_log_rates(table, prior)
 
-    # The chain will soon remove `pending` from the prior's error, so the store does not explore on account of it.
+    precision = compute_exploration_precision(table, prior, now_s)
+    table[layout.SUCCESSES] = np.maximum(1.0 - table[layout.RATE], MIN_DISPERSION) * precision
+    table[layout.TRIALS] = table[layout.SUCCESSES] / table[layout.RATE]
+    # What is learned now is of use only until drift has added about as much variance again.
+    remaining_s = np.minimum(np.maximum(learning_end_s - now_s, 0.0), MAX_HORIZON_S)
+    drift_per_s = prior[layout.PRIOR_CHAIN_DRIFT_PER_S] + store_drift_per_s
+    decay = remaining_s * drift_per_s * precision / tuning.drift_horizon_scale
+    table[layout.HORIZON] = get_checkouts_per_s(store) * remaining_s / (1.0 + decay)
+    explore_outliers(table, predicted_log_rate, outlier_odds, tuning)
+
+
+def compute_exploration_precision(table: FloatArray, prior: FloatArray, now_s: float) -> FloatArray:
+    """Return the posterior precision once the chain has removed the prior's pending variance."""
     view_age_s = max(now_s - prior[layout.PRIOR_TIME_S, 0], 0.0)
     pending = prior[layout.PRIOR_PENDING_VARIANCE] * np.exp(-view_age_s / PENDING_LIFETIME_S)
     prior_variance = table[layout.VIEW_VARIANCE] + prior[layout.PRIOR_STORE_VARIANCE] + table[layout.MISFIT_VARIANCE]
-    precision = 1.0 / table[layout.LOG_VARIANCE] + 1.0 / (prior_variance - pending) - 1.0 / prior_variance
-    successes = np.maximum(1.0 - table[layout.RATE], MIN_DISPERSION) * precision
-    trials = successes / table[layout.RATE]
-
-    drift_per_s = tuning.chain_drift_weight * chain_drift_per_s + store_drift_per_s
-    remaining_s = np.minimum(np.maximum(learning_end_s - now_s, 0.0), MAX_HORIZON_S)
-    decay = remaining_s * drift_per_s * precision / tuning.drift_horizon_scale
-    horizon = get_checkouts_per_s(store) * remaining_s / (1.0 + decay)
-
-    table[layout.SUCCESSES], table[layout.TRIALS], table[layout.HORIZON] = successes, trials, horizon
-    explore_outliers(table, predicted_log_rate, outlier_odds, tuning)
+    precision: FloatArray = 1.0 / table[layout.LOG_VARIANCE] + 1.0 / (prior_variance - pending) - 1.0 / prior_variance
+    return precision
 
 
 def explore_outliers(table: FloatArray, predicted_log_rate: FloatArray, odds: FloatArray, tuning: Tuning) -> None:
@@ -87,12 +93,12 @@ def explore_outliers(table: FloatArray, predicted_log_rate: FloatArray, odds: Fl
     """
     odds = tuning.outlier_horizon_scale * odds
     horizon = table[layout.HORIZON] * odds / (1.0 + odds)
-    prior_rate = np.minimum(tuning.outlier_ratio * np.exp(predicted_log_rate), 0.5)
-    trials = tuning.outlier_shape / prior_rate + table[layout.EXPOSURE]
-    is_worthwhile = horizon > tuning.outlier_cutoff * trials
+    prior_rate = np.minimum(OUTLIER_RATIO * np.exp(predicted_log_rate), 0.5)
+    trials = OUTLIER_SHAPE / prior_rate + table[layout.EXPOSURE]
+    is_worthwhile = horizon > trials
     if not is_worthwhile.any():
         return
-    successes, pending_count = tuning.outlier_shape + table[layout.REDEEMED], table[layout.PENDING]
+    successes, pending_count = OUTLIER_SHAPE + table[layout.REDEEMED], table[layout.PENDING]
     index = compute_index(table[layout.SUCCESSES], table[layout.TRIALS], pending_count, table[layout.HORIZON], tuning)
     is_higher = is_worthwhile & (compute_index(successes, trials, pending_count, horizon, tuning) > index)
     table[layout.SUCCESSES] = np.where(is_higher, successes, table[layout.SUCCESSES])

@@ -6,41 +6,33 @@ from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import Tuning
 from fedbandit.learning.prior import DAY_S, FloatArray
 
-VIEW_JUMP_SQUARED_Z = 9.0
 BLOCK_S = 0.5 * DAY_S
 REFERENCE_BLOCK_VARIANCE = 0.005
 MAX_BLOCK_VARIANCE = 0.1
 BLOCK_RETENTION = 0.95
 PRIOR_BLOCK_WEIGHT = 1.0
+REPORTED_DRIFT_MARGIN = 1.5
 NOISE_DRIFT_PER_S = 5e-4 / DAY_S
+
 CUSUM_LOG_RATIO = 0.4
+ALARM_PSEUDO_COUNT = 3.0
+OWN_ALARM_VARIANCE = 0.2
+SHARED_ALARM_VARIANCE_SCALE = 0.3
+SHARED_ALARM_LOSS = 4.0
+LARGE_JUMP = 0.5
 
 
-def reconcile_drift(store: FloatArray, prior: FloatArray, tuning: Tuning) -> tuple[FloatArray, FloatArray]:
-    """Return each offer's chain-wide and store drift variance per second, from the view and the store's measurement.
-
-    The store adds drift that the view clearly lacks. It removes drift that it does not see only if the view is doubtful.
-    """
-    weight = store[layout.BLOCK_WEIGHT]
-    measured = max(store[layout.BLOCK_VARIATION_PER_S], 0.0) / (weight + PRIOR_BLOCK_WEIGHT)
-    chain_drift, store_drift = prior[layout.PRIOR_CHAIN_DRIFT_PER_S], prior[layout.PRIOR_STORE_DRIFT_PER_S]
-    reported = chain_drift + store_drift
-    distrust = (
-        min(tuning.drift_distrust * prior[layout.PRIOR_MISFIT_PROBABILITY, 0], 1.0) * weight**2 / (weight**2 + 4.0)
-    )
-    scale = 1.0 - distrust * np.maximum(1.0 - (3.0 * measured + NOISE_DRIFT_PER_S) / (reported + 1e-20), 0.0)
-    excess = tuning.excess_drift_scale * np.maximum(measured - 1.5 * reported - NOISE_DRIFT_PER_S, 0.0)
-    return scale * chain_drift, scale * store_drift + excess
+def estimate_store_drift_per_s(store: FloatArray, prior: FloatArray, tuning: Tuning) -> FloatArray:
+    """Return each offer's store drift variance: the prior's, plus any that the store measures beyond it."""
+    measured = store[layout.BLOCK_VARIATION_PER_S] / (store[layout.BLOCK_WEIGHT] + PRIOR_BLOCK_WEIGHT)
+    reported = prior[layout.PRIOR_CHAIN_DRIFT_PER_S] + prior[layout.PRIOR_STORE_DRIFT_PER_S]
+    excess = np.maximum(measured - REPORTED_DRIFT_MARGIN * reported - NOISE_DRIFT_PER_S, 0.0)
+    drift_per_s: FloatArray = prior[layout.PRIOR_STORE_DRIFT_PER_S] + tuning.excess_drift_scale * excess
+    return drift_per_s
 
 
 def age_evidence(
-    table: FloatArray,
-    prior: FloatArray,
-    chain_drift_per_s: FloatArray,
-    store_drift_per_s: FloatArray,
-    elapsed_s: float,
-    now_s: float,
-    tuning: Tuning,
+    table: FloatArray, prior: FloatArray, store_drift_per_s: FloatArray, elapsed_s: float, now_s: float, tuning: Tuning
 ) -> None:
     """Discount the evidence for `elapsed_s` of drift, and carry over the drift that `prior` reports.
 
@@ -48,12 +40,12 @@ def age_evidence(
     or a change of the rate, which local evidence must follow. The Kalman gain between the two is the chain-wide
     drift since the evidence over the previous view's error variance.
     """
+    chain_drift_per_s = prior[layout.PRIOR_CHAIN_DRIFT_PER_S]
     predicted_variance = table[layout.VIEW_VARIANCE] + chain_drift_per_s * elapsed_s
     view_change = prior[layout.PRIOR_LOG_MEAN] - table[layout.VIEW_LOG_MEAN]
-    view_jump = tuning.view_jump_scale * np.maximum(view_change**2 - VIEW_JUMP_SQUARED_Z * predicted_variance, 0.0)
     information = table[layout.EXPOSURE] * table[layout.RATE] + 1e-9
     chain_loss = information * chain_drift_per_s * elapsed_s
-    loss = 1.0 + chain_loss + information * (store_drift_per_s * elapsed_s + view_jump)
+    loss = 1.0 + chain_loss + information * store_drift_per_s * elapsed_s
     share = (table[layout.CHAIN_DRIFT_SHARE] + chain_loss) / loss
 
     view_age_s = max(now_s - prior[layout.PRIOR_TIME_S, 0], 0.0)
@@ -86,18 +78,17 @@ def detect_sudden_change(table: FloatArray, tuning: Tuning) -> bool:
     table[layout.FALL_CUSUM] = fall * is_quiet
     if is_quiet.all():
         return False
-    squared_change = np.log((table[layout.NEW_REDEEMED] + 3.0) / (expected + 3.0)) ** 2 * (1.0 - is_quiet)
-    variance = np.maximum(tuning.shared_change_scale * min(squared_change.max(), 1.0), 0.2 * (1.0 - is_quiet))
-    loss = (
-        1.0
-        + table[layout.EXPOSURE] * table[layout.RATE] * variance
-        + (tuning.jump_loss - 1.0) * min(squared_change.max(), 1.0)
-    )
+    ratio = (table[layout.NEW_REDEEMED] + ALARM_PSEUDO_COUNT) / (expected + ALARM_PSEUDO_COUNT)
+    squared_change = np.log(ratio) ** 2 * (1.0 - is_quiet)
+    severity = min(squared_change.max(), 1.0)
+    variance = np.maximum(SHARED_ALARM_VARIANCE_SCALE * severity, OWN_ALARM_VARIANCE * (1.0 - is_quiet))
+    # A poor offer's few outcomes say little in log space, yet they rule out a jump to the top: hence the last term.
+    loss = 1.0 + table[layout.EXPOSURE] * table[layout.RATE] * variance + SHARED_ALARM_LOSS * severity
     table[layout.REDEEMED] /= loss
     table[layout.EXPOSURE] /= loss
     table[layout.CHAIN_DRIFT_SHARE] /= loss
     for row in range(layout.BLOCK_REDEEMED, layout.LAST_BLOCK_EXPOSURE + 1):  # A large jump is no measure of drift.
-        table[row] *= squared_change < tuning.large_jump**2
+        table[row] *= squared_change < LARGE_JUMP**2
     return True
 
 

@@ -3,7 +3,6 @@
 import numpy as np
 
 from fedbandit.learning import store_state as layout
-from fedbandit.learning.index import Tuning
 from fedbandit.learning.prior import FloatArray
 
 MAX_NEWTON_STEPS = 12
@@ -11,12 +10,13 @@ NEWTON_TOLERANCE = 0.05
 MIN_DISPERSION = 0.1
 MAX_FITTED_RATE = 2.0  # Above 1, so that a true rate of 1 is not at the boundary.
 OUTLIER_VARIANCE = 1.0
+MIN_OUTLIER_PROBABILITY = 0.003  # For discounting an outlier that was seen; it causes no search.
 LOOSE_VARIANCE = 0.12
 UNRELATED_VARIANCE = 0.35
 MISFIT_LEVEL_VARIANCE = 0.2
 
 
-def fit_log_rates(table: FloatArray, prior: FloatArray, tuning: Tuning) -> tuple[FloatArray, FloatArray]:
+def fit_log_rates(table: FloatArray, prior: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Update the posterior by Newton's method from the previous fit.
 
     Return each offer's log rate as predicted without its own evidence, and its odds of being an outlier.
@@ -63,16 +63,27 @@ def fit_log_rates(table: FloatArray, prior: FloatArray, tuning: Tuning) -> tuple
             table[layout.REDEEMED], table[layout.EXPOSURE], log_rate, table[layout.RATE]
         )
 
-    # The likelihood ratio of a wider prior for one offer, given the others, in terms of its score and curvature.
-    score -= precision * factor_mean
-    curvature = precision * np.maximum(1.0 - precision * factor_variance, 1e-6)
-    rescale = 1.0 / np.maximum(1.0 - curvature * table[layout.OUTLIER_VARIANCE], 1e-6)
-    widening = 1.0 + curvature * rescale * OUTLIER_VARIANCE
-    ratio = np.exp(np.minimum(0.5 * OUTLIER_VARIANCE * (score * rescale) ** 2 / widening, 30.0)) / np.sqrt(widening)
-    odds = ratio * np.maximum(prior[layout.PRIOR_OUTLIER_PROBABILITY], tuning.min_outlier_probability)
+    ratio = compute_outlier_ratio(
+        score - precision * factor_mean,
+        precision * np.maximum(1.0 - precision * factor_variance, 1e-6),
+        table[layout.OUTLIER_VARIANCE],
+    )
+    odds = ratio * np.maximum(prior[layout.PRIOR_OUTLIER_PROBABILITY], MIN_OUTLIER_PROBABILITY)
     table[layout.OUTLIER_VARIANCE] = OUTLIER_VARIANCE * (odds / (1.0 + odds)) ** 2
     table[layout.MISFIT_VARIANCE] = misfit_variance
     return clamp_log_rate(prior_mean + factor_mean), ratio * prior[layout.PRIOR_OUTLIER_PROBABILITY]
+
+
+def compute_outlier_ratio(score: FloatArray, curvature: FloatArray, added_variance: FloatArray) -> FloatArray:
+    """Return each offer's likelihood with `OUTLIER_VARIANCE` more prior variance, over that with none.
+
+    `score` and `curvature` are the marginal likelihood's derivatives in the offer's prior mean, at `added_variance`.
+    """
+    rescale = 1.0 / np.maximum(1.0 - curvature * added_variance, 1e-6)
+    widening = 1.0 + curvature * rescale * OUTLIER_VARIANCE
+    log_ratio = np.minimum(0.5 * OUTLIER_VARIANCE * (score * rescale) ** 2 / widening, 30.0)
+    ratio: FloatArray = np.exp(log_ratio) / np.sqrt(widening)
+    return ratio
 
 
 def clamp_log_rate(log_rate: FloatArray) -> FloatArray:

@@ -5,7 +5,8 @@ import numpy as np
 from fedbandit.learning.prior import DAY_S, FloatArray
 from fedbandit.simulation.engine import BoolArray
 
-JUMP_DEVIANCE = 16.0
+JUMP_DEVIANCE = 19.0
+JUMP_PSEUDO_COUNT = 2.0
 JUMP_WINDOW_REDEMPTIONS = (0.0, 1.5, 6.0, 24.0)
 LARGE_JUMP = 0.45
 VARIANCE_AFTER_LARGE_JUMP = 0.2
@@ -63,4 +64,5 @@ class DriftFilter:
         deviance = 2 * expected * (ratio * np.log(ratio) - ratio + 1) / (1 + predicted_variance * expected)
         window = deviance.argmax(axis=0)
         ratio, expected = window.choose(ratio), window.choose(expected)
-        return deviance.max(axis=0) > JUMP_DEVIANCE, np.minimum(ratio, 10), 1 / (expected * ratio + 1)
+        observed = expected * ratio + JUMP_PSEUDO_COUNT
+        return deviance.max(axis=0) > JUMP_DEVIANCE, observed / (expected + JUMP_PSEUDO_COUNT), 1 / observed
