@@ -3,7 +3,7 @@
     python -m experiments.compare_learners --workloads week drift --variants oracle-prior oracle-prior:skew=0
 
 A variant is a learner's name, then optional overrides. A lower-case name is a field of `Tuning` or `Settings`.
-An upper-case name is a constant of the centralized learner's modules.
+An upper-case name is a module constant of the centralized learner, `hedging`, `needs` or `outliers`.
 """
 
 import argparse
@@ -34,7 +34,9 @@ def run_variant(job):
     settings = Settings(seed, **{key: overrides.pop(key) for key in settings_fields & set(overrides)})
     population.DEFAULT_TUNING = Tuning(**{key: overrides.pop(key) for key in set(Tuning._fields) & set(overrides)})
     for key, value in overrides.items():
-        (module,) = [each for each in (drift, hedging, hierarchy, learner, needs, outliers, population) if hasattr(each, key)]
+        (module,) = [
+            each for each in (drift, hedging, hierarchy, learner, needs, outliers, population) if hasattr(each, key)
+        ]
         setattr(module, key, value)
     workload = generate_workload(workload_name, 12_000, seed).select_first_stores(store_count)
     factory = functools.partial(OraclePriorLearner, workload) if name == "oracle-prior" else load_learner_factory(name)
