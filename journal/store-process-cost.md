@@ -30,8 +30,29 @@ with at most 4 changed words, and 0.7 MiB of real data. The cost is reference co
 Wrong guesses: that allocations into half-empty pages were the main cost, and that `malloc` would keep a function's objects
 together.
 
-**The goal of 4.5 MiB is missed.** 12,000 bare clients take 66 GiB plus 3 GiB of page tables, so a fleet of that size
-needs more than 64 GiB or two machines.
+### In the fleet
+
+The demo's stores 20 s into a real-time campaign, private MiB, without 0.25 MiB of page tables:
+
+| Change | Python 3.11 | 3.12 | 3.13 |
+|---|---|---|---|
+| With `preload` | 6.04 | 5.00 | 5.39 |
+| glibc's fast bins and thread cache off | 5.70 | | |
+| The same with `-OO` | 5.76 | | |
+| Every inherited object made immortal (PEP 683), alone | not possible | **2.79** | 3.04 |
+
+On 3.11, 3.1 MiB of the private pages in the object arenas equal the parent's or differ in a few words: strings 1.2,
+tuples 0.4, functions 0.4. Three ways to share them again were rejected without a trial. Kernel same-page merging is off
+by default and is a setting of the whole host. Dropping pages that equal the parent's needs an atomic compare-and-drop,
+which Python cannot do without risking a lost reference count. Mapping immutable objects as shared needs a private allocator.
+
+**On Python 3.11, 12,000 stores do not fit in 64 GiB.** On 3.12 they do.
+
+### Forking
+
+One launcher slowed from 10 ms to over 100 ms per fork near 10,000 children, and had not finished after 5 minutes. It
+was blocked in `anon_vma_fork`: all forks of a process share one lock for reverse mappings, and the host's memory monitor
+held it while walking them. Twelve launchers of 1,000 stores each fork the fleet in under 45 s.
 
 ## CPU time
 
