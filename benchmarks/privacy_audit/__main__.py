@@ -19,9 +19,8 @@ MIN_TRIAL_COUNT = 8
 def format_result(name: str, result: Result) -> str:
     figures = (result.values_epsilon, result.separation, result.metadata_epsilon)
     cells = ("" if figure is None else f"{figure:.3f}" for figure in figures)
-    return ROW_FORMAT.format(
-        name, result.trial_count, *cells, result.metadata_epsilon and result.metadata_feature or ""
-    )
+    feature = result.metadata_feature if result.metadata_epsilon else ""
+    return ROW_FORMAT.format(name, result.trial_count, *cells, feature)
 
 
 @click.command(context_settings={"show_default": True})

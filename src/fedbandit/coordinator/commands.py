@@ -124,6 +124,8 @@ class Cohort(LoggedCommand, frozen=True):
 class MergeCohorts(LoggedCommand, frozen=True, tag=7):
     batch_number: int
     cohorts: tuple[Cohort, ...]
+    memo_id: bytes
+    previous_memo_id: bytes
 
 
 class DropIncrements(LoggedCommand, frozen=True, tag=8):

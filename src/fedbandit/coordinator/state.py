@@ -69,6 +69,8 @@ class Aggregation(msgspec.Struct):
     closed_cohorts: tuple[tuple[bytes, ...], ...] = ()
     """The digests in batch `batch_count + 1`, once it is closed."""
     batch_count: int = 0
+    last_memo_id: bytes = b""
+    """Identifies the draw of the coordinator's noise in batch `batch_count`."""
     received_count: int = 0
     spoiled_cohort_count: int = 0
     cohort_rules: dict[str, CohortRule] = {}

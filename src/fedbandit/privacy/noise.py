@@ -16,9 +16,14 @@ from opendp.metrics import l2_distance
 from opendp.mod import enable_features
 
 from fedbandit.privacy.budget import NANORHO_PER_RHO, compute_noise_variance
+from fedbandit.privacy.padding import pad_running_time
 
 Sampler = Callable[[Sequence[int], int], list[int]]
 """Maps integers of L2 sensitivity 1, and a cost in nanorho, to the noised integers."""
+
+PADDING_S = 1e-3
+PADDING_PER_VALUE_S = 6e-5
+"""About three times the sampler's mean running time, which varies less the more values there are."""
 
 enable_features("contrib")  # OpenDP puts make_gaussian behind this flag.
 
@@ -27,6 +32,13 @@ def add_noise(values: Sequence[int], cost: int) -> list[int]:
     """Return `values` with independent discrete Gaussian noise that costs at most `cost` nanorho."""
     noised_values: list[int] = create_measurement(cost)(list(values))
     return noised_values
+
+
+def add_noise_with_padding(values: Sequence[int], cost: int) -> list[int]:
+    """`add_noise` for a server whose response time is observed. The sampler takes longer for larger noise."""
+    create_measurement(cost)  # Slow at the first call, and independent of the noise.
+    with pad_running_time(PADDING_S + PADDING_PER_VALUE_S * len(values)):
+        return add_noise(values, cost)
 
 
 @functools.lru_cache(maxsize=64)

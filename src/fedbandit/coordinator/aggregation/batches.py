@@ -10,6 +10,7 @@ import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -34,12 +35,20 @@ MAX_NOISE_SD_COUNT = 10
 MAX_COHORT_DECISION_COUNT = 2**30
 
 
+class _Memo(msgspec.Struct, frozen=True, array_like=True):
+    """Its ID is the nonce with which it is encrypted."""
+
+    previous_id: bytes
+    cohorts: list[Cohort]
+
+
 @dataclass(frozen=True)
 class ClosedBatch:
     """An immutable copy of the closed cohorts, which another thread can read."""
 
     number: int
     cohorts: Sequence[Sequence[tuple[Account, PendingIncrement]]] = ()
+    previous_memo_id: bytes = b""
 
     @classmethod
     def from_state(cls, state: CoordinatorState) -> "ClosedBatch":
@@ -48,12 +57,14 @@ class ClosedBatch:
         return cls(
             aggregation.batch_count + 1,
             [[(state.accounts[pending.merge.store_id], pending) for pending in cohort] for cohort in cohorts],
+            aggregation.last_memo_id,
         )
 
 
 def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler) -> BatchRequest:
     members = [tuple(_build_member(pending) for _, pending in cohort) for cohort in batch.cohorts]
-    memo = _sum_cohorts(batch, CohortLayout([[member.terms for member in cohort] for cohort in members]), sampler)
+    layout = CohortLayout([[member.terms for member in cohort] for cohort in members])
+    memo = _Memo(batch.previous_memo_id, _sum_cohorts(batch, layout, sampler))
     nonce = secrets.token_bytes(NONCE_BYTES)
     ciphertext = AESGCM(bytes.fromhex(memo_key)).encrypt(nonce, encode_message(memo), _label_memo(batch.number))
     return BatchRequest(batch.number, tuple(members), nonce + ciphertext)
@@ -70,9 +81,10 @@ def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> Mer
                 tuple(digests[index] for index in reply.invalid_indexes),
             )
         nonce, ciphertext = reply.memo[:NONCE_BYTES], reply.memo[NONCE_BYTES:]
-        memo = AESGCM(bytes.fromhex(memo_key)).decrypt(nonce, ciphertext, _label_memo(batch.number))
-        cohorts = zip(decode_message(memo, list[Cohort]), reply.mask_sums, strict=True)
-        return MergeCohorts(batch.number, tuple(_unmask_cohort(cohort, mask_sum) for cohort, mask_sum in cohorts))
+        plaintext = AESGCM(bytes.fromhex(memo_key)).decrypt(nonce, ciphertext, _label_memo(batch.number))
+        memo = decode_message(plaintext, _Memo)
+        cohorts = tuple(_unmask_cohort(*pair) for pair in zip(memo.cohorts, reply.mask_sums, strict=True))
+        return MergeCohorts(batch.number, cohorts, memo_id=nonce, previous_memo_id=memo.previous_id)
     except InvalidTag:
         raise ProtocolError(f"the memo of batch {batch.number} was not encrypted with this memo_key") from None
     except (IndexError, ValueError) as error:

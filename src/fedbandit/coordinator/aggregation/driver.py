@@ -16,7 +16,7 @@ from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.commands import CloseCohorts, DropIncrements, MergeCohorts
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.privacy.noise import add_noise
+from fedbandit.privacy.noise import add_noise_with_padding
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -73,10 +73,12 @@ class CohortDriver:
             self._has_all_batches = True
         else:
             await self._group_commit.commit(command)
+            if isinstance(command, MergeCohorts) and self._machine.state.aggregation.batch_count < batch.number:
+                raise ProtocolError(f"the memo of batch {batch.number} does not follow the batch merged before it")
         return True
 
     def _request_batch(self, batch: ClosedBatch) -> MergeCohorts | DropIncrements:
-        request, failover = encode_message(build_request(batch, self._memo_key, add_noise)), self._failover
+        request, failover = encode_message(build_request(batch, self._memo_key, add_noise_with_padding)), self._failover
         start_s, timeout_s = time.monotonic(), max(MIN_TIMEOUT_S, failover.timeout_s)
         try:
             status, body = self._transport.post(

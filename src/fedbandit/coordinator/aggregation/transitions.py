@@ -2,6 +2,9 @@
 
 Invariant: batches are merged in the order of the aggregator's numbers, each once. An increment is acknowledged only
 when a merged batch contains it. So an increment that the aggregator reports as used is already in the totals.
+
+The aggregator also holds the memos of failed requests, each with its own noise. A memo names the one merged before it,
+so after a restore the aggregator can substitute at most one of them.
 """
 
 from msgspec.structs import replace
@@ -22,9 +25,12 @@ def apply_cohort_command(state: CoordinatorState, command: CloseCohorts | MergeC
         if is_pending and not aggregation.closed_cohorts:
             aggregation.closed_cohorts = command.cohorts
         return
+    if isinstance(command, MergeCohorts) and command.previous_memo_id != aggregation.last_memo_id:
+        return
     aggregation.closed_cohorts = ()  # Members that stay pending join a later cohort.
     if isinstance(command, MergeCohorts):
         aggregation.batch_count += 1
+        aggregation.last_memo_id = command.memo_id
         for cohort in command.cohorts:
             _add_cohort(state, cohort)
             _acknowledge_increments(state, cohort.digests)

@@ -1,0 +1,90 @@
+"""An aggregator that deviates from the protocol, with colluding stores, sees few draws of the coordinator's noise.
+
+Store `a` is honest. Views show the totals, and the aggregator knows every other term of them.
+"""
+
+import itertools
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
+from fedbandit.learning.cohorts import STORE_DOSE_SHARE, CohortRule
+from fedbandit.privacy.budget import convert_to_epsilon, convert_to_nanorho
+from fedbandit.privacy.noise import PADDING_PER_VALUE_S, add_noise_with_padding
+from fedbandit.protocol.aggregation import BatchReply
+from tests.aggregator.harness import MEMO_KEY, InMemoryAggregator, add_no_noise, close_batch, merge_pending
+from tests.aggregator.test_cohorts import get_totals, upload_masked
+from tests.coordinator.harness import InMemoryCoordinator
+
+COCOA = 2
+HONEST_VALUES = {"cocoa": (10, 3)}
+
+
+def count_honest_merges(coordinator):
+    return get_totals(coordinator).get(COCOA, (0,))[0]
+
+
+def answer_request(coordinator, request):
+    """Answer without a record of earlier batches or seeds."""
+    reply = InMemoryAggregator().ask(replace(request, number=1))
+    coordinator.apply(interpret_reply(ClosedBatch(request.number), reply, MEMO_KEY))
+
+
+def collect_unused_requests(coordinator, request_count):
+    """Return requests for successive batch numbers that all contain `a`, which stays pending."""
+    coordinator.state.aggregation.cohort_rules = {"city": CohortRule(2, 1e6), "rural": CohortRule(1, 1e6)}
+    requests = []
+    for sequence in range(1, request_count + 1):
+        upload_masked(coordinator, "b", sequence)
+        batch = close_batch(coordinator.state, coordinator.apply)
+        requests.append(build_request(batch, MEMO_KEY, add_no_noise))
+        coordinator.apply(interpret_reply(batch, BatchReply(invalid_indexes=(1,)), MEMO_KEY))
+        upload_masked(coordinator, "c", sequence)
+        batch = close_batch(coordinator.state, coordinator.apply)
+        answer_request(coordinator, build_request(batch, MEMO_KEY, add_no_noise))
+    return requests
+
+
+def test_unused_memos_are_not_merged_later():
+    coordinator = InMemoryCoordinator(upload_interval_s=0)
+    upload_masked(coordinator, "a", values=HONEST_VALUES)
+    for request in collect_unused_requests(coordinator, 5):
+        answer_request(coordinator, request)
+    assert count_honest_merges(coordinator) == 0
+
+
+def test_restore_lets_at_most_one_unused_memo_be_merged():
+    coordinator = InMemoryCoordinator(upload_interval_s=0)
+    backup = coordinator.create_backup()
+    upload_masked(coordinator, "a", values=HONEST_VALUES)
+    requests = collect_unused_requests(coordinator, 5)
+    coordinator.restore_backup(backup)
+    for request in itertools.chain(requests, requests):
+        answer_request(coordinator, request)
+    assert count_honest_merges(coordinator) == 1
+
+
+def test_denied_batch_gets_one_new_draw_after_a_restore():
+    """A stated limit: the restored coordinator cannot know that it has already released the increment."""
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    sealed = upload_masked(coordinator, "a", values=HONEST_VALUES)
+    merge_pending(coordinator, InMemoryAggregator())
+    coordinator.restore_backup(backup)
+    for _ in range(3):
+        coordinator.exchange(sealed, granted_epoch=1)
+        merge_pending(coordinator, InMemoryAggregator())
+    assert count_honest_merges(coordinator) == 1
+
+
+def test_servers_sampler_takes_at_least_its_padding():
+    start_s = time.monotonic()
+    assert len(add_noise_with_padding([0] * 2_000, 10**6)) == 2_000
+    assert time.monotonic() - start_s >= 2_000 * PADDING_PER_VALUE_S
+
+
+def test_documented_epsilon_if_both_servers_collude():
+    cost = round(convert_to_nanorho(1.0, 1e-6) / STORE_DOSE_SHARE)
+    assert convert_to_epsilon(cost, 1e-6) == pytest.approx(13.2, abs=0.05)
