@@ -173,3 +173,13 @@ def test_javascript_example(agent):
     script_path = Path(__file__).parents[2] / "examples" / "terminal.mjs"
     decision = json.loads(subprocess.check_output(["node", script_path, agent.url]))
     assert agent.record_outcome(decision["decision_id"]) == "duplicate"
+
+
+@pytest.mark.parametrize("unknown_id", ["\udcff", "x" * 2_000_000], ids=["not UTF-8", "too long"])
+def test_terminal_reports_a_checkout_whatever_is_eligible(agent, unknown_id):
+    """The coordinator sees the number of checkouts, so it must not depend on eligibility."""
+    decision_count = agent.call_api("/v1/status")[1]["decision_count"]
+    with TerminalClient(agent.url, timeout_s=PROCESS_TIMEOUT_S) as terminal:
+        wait_until(lambda: terminal.get_status().is_connected)
+        assert terminal.select_offer(["bread", unknown_id]).offer_id == "bread"
+    assert agent.call_api("/v1/status")[1]["decision_count"] == decision_count + 1

@@ -22,6 +22,7 @@ from fedbandit.client.arguments import ClosedError, check_checkout, check_outcom
 from fedbandit.client.offline_decisions import generate_id_stems
 from fedbandit.client.results import Decision
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError, InputError
+from fedbandit.protocol.limits import MAX_ID_LENGTH
 
 T = TypeVar("T")
 
@@ -90,9 +91,9 @@ class TerminalClient:
         if self._is_closed:
             raise ClosedError
         eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key)
-        offer_ids = (
-            None if eligible_offer_ids is None else [each for each in eligible_offer_ids if isinstance(each, str)]
-        )
+        offer_ids = None
+        if eligible_offer_ids is not None:  # A refused request would make the checkout count depend on eligibility.
+            offer_ids = [each for each in eligible_offer_ids if _is_valid_id(each, MAX_ID_LENGTH)]
         if self._decision_connection is not None and self._lock.acquire(timeout=self._timeout_s):
             try:
                 if (connection := self._decision_connection) is not None:
@@ -112,9 +113,7 @@ class TerminalClient:
         check_outcome(redeemed)
         if decision_id is None:
             return
-        if not (
-            isinstance(decision_id, str) and len(decision_id) <= api.MAX_DECISION_ID_LENGTH and _is_utf8(decision_id)
-        ):
+        if not _is_valid_id(decision_id, api.MAX_DECISION_ID_LENGTH):
             raise InputError(f"decision_id must be the ID of a decision, not {decision_id!r:.200}")
         with self._queue_lock:
             self._queued_reports.append(api.Report(decision_id, bool(redeemed)))
@@ -240,8 +239,9 @@ class TerminalClient:
         raise AgentError(f"the request to {self._address}{path} failed: {reason}")
 
 
-def _is_utf8(text: str) -> bool:
-    with suppress(UnicodeEncodeError):
-        text.encode()
-        return True
+def _is_valid_id(identifier: object, max_length: int) -> bool:
+    if isinstance(identifier, str) and len(identifier) <= max_length:
+        with suppress(UnicodeEncodeError):
+            identifier.encode()
+            return True
     return False
