@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import os
+import random
 import re
 import socket
 import ssl
 
 from fedbandit.protocol.codec import CONTENT_TYPE
 
+_IP_BIND_ADDRESS_NO_PORT = 24
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
 
 
@@ -33,6 +35,9 @@ class Connection:
         self._socket.close()
 
     async def connect(self, host: str, port: int, tls_context: ssl.SSLContext) -> None:
+        if host == "127.0.0.1":  # One source address has too few ports for an overload.
+            self._socket.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
+            self._socket.bind((f"127.0.0.{random.randint(2, 254)}", 0))
         self._socket.connect_ex((host, port))
         await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer)
         if code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):

@@ -1,0 +1,135 @@
+"""The storm benchmark against designs that the coordinator does not use (journal/storm-throughput.md).
+
+python -m experiments.storm_variants [--state-per-worker] [--round-interval S] [--election-timeout S] [OPTIONS]
+
+With --state-per-worker, each ingress worker has its own state machine, group commit and etcd connection, and answers
+without the hop to the core. The core keeps the supervisor and the estimator.
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+import sys
+from pathlib import Path
+
+import click
+import msgspec
+from msgspec.structs import replace
+
+from benchmarks.storm import targets
+from benchmarks.storm.__main__ import main as run_storm
+from fedbandit.coordinator.replica import create_coordinator
+from fedbandit.coordinator.store_api import PARSERS, StoreRequest
+from fedbandit.replication import group_commit
+from fedbandit.replication.data_directory import DataDirectory
+from fedbandit.replication.etcd import store
+from fedbandit.replication.etcd.client import EtcdClient
+from fedbandit.replication.etcd.process import SOCKET_NAME
+from fedbandit.replication.log import LogStatus, LogUnavailableError
+from fedbandit.server import https, ingress
+from fedbandit.server.config import load_replica_config
+from fedbandit.server.core import run_replica
+from fedbandit.server.local_cluster import LocalCluster
+
+MODULE_NAME = "experiments.storm_variants"
+VARIANT_VARIABLE = "STORM_VARIANT"
+CONFIG_VARIABLE = "STORM_REPLICA_CONFIG"
+
+
+class Variant(msgspec.Struct):
+    has_state_per_worker: bool
+    round_interval_s: float
+
+
+def load_variant() -> Variant:
+    variant = msgspec.json.decode(os.environ[VARIANT_VARIABLE], type=Variant)
+    group_commit.ROUND_INTERVAL_S = variant.round_interval_s
+    https.BATCH_INTERVAL_S = variant.round_interval_s / 2
+    return variant
+
+
+class WorkerLog:
+    """The log of the replica's etcd member, for a process that does not supervise it."""
+
+    def __init__(self, socket_path: Path) -> None:
+        self._client = EtcdClient(f"unix:{socket_path}", timeout_s=2.0)
+
+    async def append(self, record: bytes) -> int:
+        return await store.append_record(self._client, record)
+
+    async def read_commit_position(self) -> int:
+        return await store.read_commit_position(self._client)
+
+    async def follow(self):
+        cursor = store.Cursor()
+        while True:
+            with contextlib.suppress(LogUnavailableError, store.DamagedDataError):  # No genesis yet.
+                async for item in store.follow(self._client, cursor):
+                    yield item
+            await asyncio.sleep(0.05)
+
+    def get_status(self) -> LogStatus:
+        return LogStatus(is_available=True, is_leader=False, detail="")
+
+
+class StatefulIngress(ingress.Ingress):
+    def __init__(self, coordinator) -> None:
+        super().__init__(PARSERS)
+        self._coordinator = coordinator
+
+    def _forward(self, request, protocol, context) -> None:
+        if not isinstance(request, StoreRequest):
+            super()._forward(request, protocol, context)
+            return
+        request_id, loop = next(self._request_ids), asyncio.get_running_loop()
+        self._forwarded[request_id] = protocol, context
+        self._coordinator.handle_request(
+            request, lambda reply: loop.call_soon(self._receive_response, (request_id, reply))
+        )
+
+
+async def run_worker(connection: socket.socket, settings: ingress.IngressSettings) -> None:
+    if not load_variant().has_state_per_worker:
+        return await ingress.run_worker(connection, settings)
+    config = load_replica_config(Path(os.environ[CONFIG_VARIABLE]))
+    socket_directory = DataDirectory(Path(config.replication.data_directory)).socket_directory
+    coordinator = create_coordinator(config, WorkerLog(socket_directory / SOCKET_NAME))
+    coordinator.group_commit._replica_name += f"/{os.getpid()}"
+    worker = StatefulIngress(coordinator)
+    await worker.channel.connect(connection)
+    server = https.serve_https(worker.handle_request, settings.listener)
+    await asyncio.gather(coordinator.group_commit.run(), coordinator.run(), server)
+
+
+def serve_replica() -> None:
+    load_variant()
+    os.environ[CONFIG_VARIABLE] = sys.argv[1]
+    ingress.WORKER_NAME = f"{MODULE_NAME}:run_worker"
+    run_replica(Path(sys.argv[1]), create_coordinator)
+
+
+@click.command(context_settings={"ignore_unknown_options": True, "show_default": True})
+@click.option("--state-per-worker", "has_state_per_worker", is_flag=True)
+@click.option("--round-interval", "round_interval_s", default=group_commit.ROUND_INTERVAL_S)
+@click.option("--election-timeout", "election_timeout_s", type=float)
+@click.argument("storm_arguments", nargs=-1, type=click.UNPROCESSED)
+def main(has_state_per_worker, round_interval_s, election_timeout_s, storm_arguments) -> None:
+    @contextlib.contextmanager
+    def start_variant(chain, cpu_sets):
+        for path in chain.replica_config_paths if election_timeout_s else ():
+            config = load_replica_config(path)
+            replication = replace(config.replication, election_timeout_s=election_timeout_s)
+            path.write_bytes(msgspec.toml.encode(replace(config, replication=replication)))
+        command = [sys.executable, "-c", f"from {MODULE_NAME} import serve_replica; serve_replica()"]
+        with LocalCluster(chain.replica_config_paths, command, cpu_sets) as cluster:
+            yield targets.Target(lambda: targets.read_coordinator_totals(chain.admin_config), cluster)
+
+    os.environ[VARIANT_VARIABLE] = msgspec.json.encode(Variant(has_state_per_worker, round_interval_s)).decode()
+    os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
+    targets.TARGETS["fedbandit"] = start_variant
+    run_storm(storm_arguments)
+
+
+if __name__ == "__main__":
+    main()
