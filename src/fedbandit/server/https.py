@@ -25,8 +25,8 @@ from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 
-BACKLOG = 1_024
-"""For each worker: under a second of its handshakes. A longer queue holds connections that have timed out."""
+BACKLOG = 512
+"""For each worker: about half a second of handshakes. A longer queue holds connections whose store has timed out."""
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
 BODY_TIMEOUT_S = 60.0
