@@ -14,8 +14,8 @@ from tests.faults.cluster import Cluster
 from tests.faults.fault import Fault, Requirement, System
 from tests.faults.fleet import Fleet
 from tests.faults.history import load_history
+from tests.faults.operator_faults import OPERATOR_FAULTS, create_backup
 from tests.faults.probes import BatchProbes, ViewProbes
-from tests.faults.recovery_faults import RECOVERY_FAULTS, create_backup
 from tests.faults.replica_faults import REPLICA_FAULTS
 from tests.faults.report import build_report
 from tests.faults.store_faults import STORE_FAULTS
@@ -23,7 +23,7 @@ from tests.faults.store_process import Load
 from tests.faults.syscalls import can_inject_into_syscalls
 from tests.faults.waiting import wait_until
 
-FAULTS = {fault.name: fault for fault in (*REPLICA_FAULTS, *STORE_FAULTS, *AGGREGATOR_FAULTS, *RECOVERY_FAULTS)}
+FAULTS = {fault.name: fault for fault in (*REPLICA_FAULTS, *STORE_FAULTS, *AGGREGATOR_FAULTS, *OPERATOR_FAULTS)}
 START_TIMEOUT_S = 120.0
 
 
@@ -34,6 +34,7 @@ class RunOptions:
     replica_count: int = 3
     store_count: int = 24
     worker_count: int = 1
+    max_round_size: int = 4
     privacy_mode: str = "local"
     has_restores: bool = False
     fault_names: Collection[str] = ()
@@ -96,7 +97,7 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
     if options.has_restores:
         create_backup(system)
     end_s = time.time() + options.duration_s
-    for fault_round in schedule.draw_rounds(faults, options.seed) if faults else []:
+    for fault_round in schedule.draw_rounds(faults, options.seed, options.max_round_size) if faults else []:
         if not schedule.run_round(system, fault_round):
             break
         if time.time() > end_s:

@@ -36,14 +36,14 @@ class Round:
     seed: int
 
 
-def draw_rounds(faults: Sequence[Fault], seed: int) -> Iterator[Round]:
+def draw_rounds(faults: Sequence[Fault], seed: int, max_size: int) -> Iterator[Round]:
     """Draw without replacement, so that every kind of fault occurs once before any occurs twice."""
     random_source = random.Random(seed)
     remaining: list[Fault] = []
     while True:
         remaining = remaining or random_source.sample(faults, len(faults))
         chosen: list[Fault] = []
-        size = random_source.choice([1, 1, 2, 3, 4])
+        size = min(max_size, random_source.choice([1, 1, 2, 3, 4]))
         for fault in list(remaining):
             groups = {other.exclusion_group for other in chosen} - {None}
             if len(chosen) < size and fault.exclusion_group not in groups:

@@ -1,4 +1,4 @@
-"""Losses from which only an operator recovers, in a new epoch. Stores must then send again what the epoch lacks."""
+"""What operators do: change the catalogue, and start a new epoch, in which stores send again what it lacks."""
 
 import asyncio
 import contextlib
@@ -9,25 +9,47 @@ from fedbandit.admin import recovery
 from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
+from fedbandit.coordinator.changes import RetireOffers, UpsertOffers
 from fedbandit.coordinator.deployment import ADMIN_FILE_NAME
+from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.coordinator.genesis import decode_state
 from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, ChangeRecords
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.lifecycle import read_log_offline
 from tests.faults import events
 from tests.faults.fault import Fault, Requirement, System, define_fault, enter_all
 
-RECOVERY_FAULTS: list[Fault] = []
+OPERATOR_FAULTS: list[Fault] = []
+ADDED_OFFER_COUNT = 4
 BACKUP_CHOICE_COUNT = 2
 """A restore uses one of this many newest backups. The older one may be of an earlier epoch."""
 
 define_recovery_fault = functools.partial(
-    define_fault, RECOVERY_FAULTS, Requirement.REPLICAS, Requirement.RESTORES, exclusion_group="disk loss"
+    define_fault, OPERATOR_FAULTS, Requirement.REPLICAS, Requirement.RESTORES, exclusion_group="disk loss"
 )
 
 
+def _open_admin_client(system: System) -> AdminClient:
+    return AdminClient(load_toml(system.deployment_directory / ADMIN_FILE_NAME, AdminConfig), retry_timeout_s=3)
+
+
+@define_fault(OPERATOR_FAULTS)
+def change_catalogue(system, random_source):
+    """Add, revalue or retire an offer. That is no failure, but it must not disturb the totals during one."""
+    offer = Offer(f"added-offer-{random_source.randrange(ADDED_OFFER_COUNT)}", value=random_source.uniform(1, 2))
+    is_retired = random_source.random() < 0.3
+    with contextlib.suppress(UnavailableError):
+        client = _open_admin_client(system)
+        client.submit_change(UpsertOffers((offer,)))
+        if is_retired:
+            client.submit_change(RetireOffers((offer.offer_id,)))
+    yield offer.offer_id + ", retired" * is_retired
+
+
 def create_backup(system: System) -> None:
-    content = AdminClient.open(system.deployment_directory / ADMIN_FILE_NAME).send_request(BACKUP_PATH)
+    content = _open_admin_client(system).send_request(BACKUP_PATH)
     (system.deployment_directory / f"backup-{time.time_ns()}").write_bytes(content)
 
 
