@@ -15,6 +15,7 @@ from tests.faults.checkers import find_violations
 from tests.faults.history import History, group_by
 
 MAX_EXAMPLES_PER_CHECKER = 3
+COUNT_KEYS = ("request_count", "acknowledged_count", "fault_count", "violation_count")
 
 
 def build_report(history: History) -> dict:
@@ -102,6 +103,5 @@ def publish_report(report: dict, json_path: Path | None) -> int:
         print(f"Not injected, for lack of {requirement}: {', '.join(names)}")
     for violation in report["violations"]:
         print(violation)
-    counts = ("request_count", "acknowledged_count", "fault_count", "violation_count")
-    print(", ".join(f"{key} {report[key]:,}" for key in counts))
+    print(", ".join(f"{key} {report[key]:,}" for key in COUNT_KEYS))
     return int(report["violation_count"] > 0)
