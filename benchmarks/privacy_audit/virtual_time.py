@@ -7,7 +7,7 @@ asks for the whole budget. In one history the customer is eligible and redeems, 
 import functools
 import random
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -37,6 +37,7 @@ STEP_MARGIN_S = 0.25
 FIRST_SHARED_ROUND = 2
 MAX_ROUND_COUNT = 40
 REDEMPTION_RATE = 0.3
+OUTCOME_SEED_COUNT = 12
 PATHS = (RESERVE_PATH, UPLOAD_PATH)
 
 
@@ -48,6 +49,7 @@ class Scenario:
     """The checkouts of each round that belong to the customer."""
     customer_key: str | None
     has_faults: bool = False
+    outcome_seed: int = 0
 
 
 ONE_CHECKOUT = Scenario(1, checkouts_per_round=100, customer_indexes=range(1), customer_key=None)
@@ -55,9 +57,9 @@ REPEAT_CUSTOMER = Scenario(3, 30, range(0, 30, 3), "card-4711", has_faults=True)
 
 
 @functools.cache
-def create_outcomes(checkout_count: int) -> list[dict[str, bool]]:
+def create_outcomes(checkout_count: int, seed: int) -> list[dict[str, bool]]:
     """Return whether each of the other customers would redeem each offer. It is the same in both histories."""
-    random_source = random.Random(0)
+    random_source = random.Random(seed)
     return [{each: random_source.random() < REDEMPTION_RATE for each in OFFER_IDS} for _ in range(checkout_count)]
 
 
@@ -73,7 +75,7 @@ def run_history(scenario: Scenario, client_class: type[StoreClient], sampler: Sa
                 break
             # Without a key, the customer has one checkout: the store's first shared decision.
             is_present = scenario.customer_key is not None or round_index == FIRST_SHARED_ROUND
-            for index, outcomes in enumerate(create_outcomes(scenario.checkouts_per_round)):
+            for index, outcomes in enumerate(create_outcomes(scenario.checkouts_per_round, scenario.outcome_seed)):
                 if is_present and index in scenario.customer_indexes:
                     decision = store.client.select_offer(None if is_eligible else (), scenario.customer_key)
                     store.client.record_outcome(decision.decision_id, True)
@@ -102,10 +104,21 @@ def list_values(link: FakeLink) -> tuple[np.ndarray, np.ndarray]:
 
 
 @functools.cache
-def compute_exact_values(scenario: Scenario, client_class: type[StoreClient]) -> list[np.ndarray]:
-    values = [list_values(run_history(scenario, client_class, add_no_noise, each))[0] for each in (False, True)]
-    assert np.abs(values[1] - values[0]).sum() >= 2 * scenario.increment_count, "the scenario is not the worst case"
-    return values
+def compute_exact_values(scenario: Scenario, client_class: type[StoreClient]) -> tuple[np.ndarray, np.ndarray, float]:
+    """Return the values of both histories without noise, and their distance in standard deviations of the noise."""
+    (absent, precisions), (present, _) = (
+        list_values(run_history(scenario, client_class, add_no_noise, is_eligible)) for is_eligible in (False, True)
+    )
+    return absent, present, float(np.sqrt(precisions @ (present - absent) ** 2))
+
+
+@functools.cache
+def find_worst_case(scenario: Scenario, client_class: type[StoreClient]) -> Scenario:
+    """Choose the other customers' outcomes under which the customer moves the values most."""
+    candidates = [replace(scenario, outcome_seed=seed) for seed in range(OUTCOME_SEED_COUNT)]
+    distance, index = max((compute_exact_values(each, client_class)[2], index) for index, each in enumerate(candidates))
+    assert distance > 0, "the customer is in no increment"
+    return candidates[index]
 
 
 def describe_metadata(link: FakeLink) -> Features:
@@ -124,7 +137,8 @@ def describe_metadata(link: FakeLink) -> Features:
 
 
 def run_trial(scenario: Scenario, client_class: type[StoreClient], sampler: Sampler, is_eligible: bool) -> Features:
+    scenario = find_worst_case(scenario, client_class)
     link = run_history(scenario, client_class, sampler, is_eligible)
-    (values, precisions), (absent, present) = list_values(link), compute_exact_values(scenario, client_class)
+    (values, precisions), (absent, present, _) = list_values(link), compute_exact_values(scenario, client_class)
     score = float((precisions * (present - absent)) @ (values - (present + absent) / 2))
     return {SCORE: score} | describe_metadata(link)

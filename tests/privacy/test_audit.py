@@ -11,10 +11,10 @@ from scipy.stats import norm
 
 from benchmarks.privacy_audit.bounds import compute_epsilon_bounds, estimate_bound
 from benchmarks.privacy_audit.cases import CASES, run_case
-from benchmarks.privacy_audit.virtual_time import ONE_CHECKOUT, REPEAT_CUSTOMER, list_values, run_history
+from benchmarks.privacy_audit.virtual_time import ONE_CHECKOUT, REPEAT_CUSTOMER, compute_exact_values, find_worst_case
 from fedbandit import StoreClient
 from fedbandit.privacy.budget import NANORHO_PER_RHO, compute_noise_variance
-from tests.client.harness import BUDGET, add_no_noise
+from tests.client.harness import BUDGET
 
 CLAIMED_SEPARATION = math.sqrt(2 * BUDGET / NANORHO_PER_RHO)
 
@@ -47,10 +47,8 @@ def test_equal_distributions_rarely_get_a_positive_bound():
 
 @pytest.mark.parametrize("scenario", [ONE_CHECKOUT, REPEAT_CUSTOMER])
 def test_scenario_spends_the_whole_budget_on_the_customer_and_no_more(scenario):
-    (absent, precisions), (present, _) = (
-        list_values(run_history(scenario, StoreClient, add_no_noise, is_eligible)) for is_eligible in (False, True)
-    )
-    assert math.sqrt(precisions @ (present - absent) ** 2) == pytest.approx(CLAIMED_SEPARATION)
+    _, _, distance = compute_exact_values(find_worst_case(scenario, StoreClient), StoreClient)
+    assert distance == pytest.approx(CLAIMED_SEPARATION)
 
 
 @pytest.mark.parametrize("name", ["one-checkout", "repeat-customer"])
@@ -63,7 +61,7 @@ def test_real_client_stays_within_the_claim(name):
 
 @pytest.mark.parametrize(
     ("name", "trial_count"),
-    [("planted-private-upload", 150), ("planted-quarter-noise", 800), ("planted-outcome-trigger", 40)],
+    [("planted-private-upload", 60), ("planted-quarter-noise", 800), ("planted-outcome-trigger", 40)],
 )
 def test_planted_client_is_caught(name, trial_count):
     assert run_case(CASES[name], create_seeded_sampler(), trial_count).exceeds_claim
