@@ -24,7 +24,8 @@ CA_CERTIFICATE_FILE_NAME = "ca.crt"
 CA_KEY_FILE_NAME = "ca.key"
 REPLICA_FILE_NAME = "replica.toml"
 PORTS_PER_REPLICA = 3
-FREE_PORT_RANGE = range(10_000, 32_768)
+FREE_PORT_RANGE = range(2_000, 16_384)
+"""Below the ephemeral ports, which an outgoing connection can take before a replica binds. Some start at 16,384."""
 """Below Linux's ephemeral ports, which an outgoing connection could take while a replica is down."""
 
 

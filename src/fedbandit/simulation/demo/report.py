@@ -45,7 +45,10 @@ def _render_charts(result: DemoResult) -> list[str]:
         ),
         render(
             "Privacy budget spent (%)",
-            _build_quantile_series(times_s, [sample.budget_fraction for sample in samples], 0.01),
+            [
+                Series("mean of stores", "primary", times_s, [100 * item.mean_budget_fraction for item in samples]),
+                Series("maximum", "secondary", times_s, [100 * item.max_budget_fraction for item in samples]),
+            ],
         ),
         render("Decisions per real second (thousands)", [_build_throughput_series(result)]),
         render(

@@ -161,7 +161,7 @@ class CampaignRun:
     def _sample_until(self, time_s: float) -> None:
         interval_s = max(SAMPLE_INTERVAL_S * self._clock.scale, self._campaign.workload.duration_s / MAX_SAMPLE_COUNT)
         while (now_s := self._clock.get_time_s() - self._start_s) < time_s:
-            next_sample_s = self.samples[-1].time_s + interval_s if self.samples else 0.0
+            next_sample_s = (self.samples[-1].time_s if self.samples else 0.0) + interval_s
             if now_s >= next_sample_s:
                 counters, launcher_pss_bytes = self._fleet.get_counters(), self._fleet.get_launcher_pss_bytes()
                 if len(self.samples) % SAMPLES_PER_MEMORY_MEASUREMENT:

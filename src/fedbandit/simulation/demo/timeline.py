@@ -23,7 +23,8 @@ class Sample:
     acknowledged_count: int
     offline_store_count: int
     view_age_s: Quantiles
-    budget_fraction: Quantiles
+    mean_budget_fraction: float
+    max_budget_fraction: float
     max_lag_s: float
     fleet_pss_bytes: int
     coordinator_pss_bytes: int
@@ -48,7 +49,8 @@ def build_sample(time_s: float, counters: Counters, launcher_pss_bytes: int, coo
         int(counters["acknowledged_count"].sum()),
         int(counters["is_offline"].sum()),
         _compute_quantiles(counters["view_age_s"]),
-        _compute_quantiles(counters["budget_fraction"]),
+        float(counters["budget_fraction"].sum() / max(len(counters), 1)),
+        float(counters["budget_fraction"].max(initial=0)),
         float(counters["lag_s"].max(initial=0)),
         store_pss_bytes + launcher_pss_bytes,
         coordinator_pss_bytes,
