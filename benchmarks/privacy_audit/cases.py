@@ -53,7 +53,7 @@ CASES = {
     "sampler-time": Case(real_time.run_sampler_trial, StoreClient, 400),
     "learner-time": Case(real_time.run_learner_trial, StoreClient, 400),
     "planted-private-upload": Case(_run_one_checkout, planted_clients.PrivateUploadClient, 400),
-    "planted-quarter-noise": Case(_run_one_checkout, planted_clients.QuarterNoiseClient, 2_000),
+    "planted-quarter-noise": Case(_run_one_checkout, planted_clients.QuarterNoiseClient, 8_000),
     "planted-outcome-trigger": Case(_run_one_checkout, planted_clients.OutcomeTriggerClient, 400),
     "planted-sampler-time": Case(real_time.run_sampler_trial, planted_clients.UnpaddedClient, 400),
     "planted-learner-time": Case(real_time.run_learner_trial, planted_clients.UnpaddedClient, 400),

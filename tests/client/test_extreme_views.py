@@ -25,6 +25,7 @@ priors = st.fixed_dictionaries(
         "level_variance": st.sampled_from([1e-9, 10.0]),
         "store_drift_variance_per_day": st.sampled_from([1e-9, 10.0]),
         "outlier_probability": st.sampled_from([0.0, 1.0]),
+        "misfit_probability": st.sampled_from([0.0, 1.0]),
     }
 )
 

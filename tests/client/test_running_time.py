@@ -1,12 +1,15 @@
 """The running time of work that reads outcomes or draws noise does not show in what leaves the store."""
 
+import time
+
 import numpy as np
 import pytest
 
 from fedbandit import StoreClient
 from fedbandit.client.database import Database
+from fedbandit.client.engine import KEEP_ALIVE_REAL_S, STEP_PADDING_REAL_S
 from fedbandit.learning.store_planner import StorePlanner
-from tests.client.harness import START_S, Coordinator, ManualClock, Store
+from tests.client.harness import START_S, Coordinator, FakeLink, ManualClock, Store
 
 
 def run_store(directory, slow_part, running_time_s, download_interval_s=30.0):
@@ -58,8 +61,26 @@ def test_requests_and_disconnections_do_not_depend_on_running_time(tmp_path, slo
     )
     fast_times_s, slow_times_s = ([exchange.time_s for exchange in link.exchanges] for link in (fast, slow))
     assert fast_times_s == pytest.approx(slow_times_s, abs=1e-3)
+    assert fast.close_times_s or download_interval_s < KEEP_ALIVE_REAL_S
     assert fast.close_times_s == pytest.approx(slow.close_times_s, abs=1e-3)
     assert fast.list_increments() == slow.list_increments()
+
+
+def test_snapshot_between_two_socket_operations_is_padded(store):
+    wait_times_s = []
+
+    class WaitingLink(FakeLink):
+        def post(self, replica_url, path, body, timeout_s, on_wait):
+            store.clock.advance_time(1)
+            start_s = time.monotonic()
+            on_wait()
+            wait_times_s.append(time.monotonic() - start_s)
+            return super().post(replica_url, path, body, timeout_s, on_wait)
+
+    store.client.close()
+    with store.create_client(transport=WaitingLink(store.coordinator)) as client:
+        client.run_step()
+    assert wait_times_s[0] >= STEP_PADDING_REAL_S
 
 
 def test_increment_does_not_hold_the_exact_time_of_a_checkout(tmp_path):

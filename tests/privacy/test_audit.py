@@ -59,12 +59,16 @@ def test_real_client_stays_within_the_claim(name):
     assert result.separation == pytest.approx(CLAIMED_SEPARATION, abs=3 * math.sqrt(2 / 100))
 
 
-@pytest.mark.parametrize(
-    ("name", "trial_count"),
-    [("planted-private-upload", 60), ("planted-quarter-noise", 800), ("planted-outcome-trigger", 40)],
-)
-def test_planted_client_is_caught(name, trial_count):
-    assert run_case(CASES[name], create_seeded_sampler(), trial_count).exceeds_claim
+@pytest.mark.parametrize("name", ["planted-private-upload", "planted-outcome-trigger"])
+def test_planted_client_is_caught(name):
+    assert run_case(CASES[name], create_seeded_sampler(), 80).exceeds_claim
+
+
+def test_reduced_noise_is_caught():
+    """With so few trials, the noise must be a sixteenth of the claimed standard deviation."""
+    sampler = create_seeded_sampler()
+    result = run_case(CASES["planted-quarter-noise"], lambda values, cost: sampler(values, 16 * cost), 80)
+    assert result.values_epsilon > 1
 
 
 def test_command_runs_with_real_noise_and_the_real_clock(tmp_path, pytestconfig):

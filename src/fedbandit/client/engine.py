@@ -84,7 +84,9 @@ class Engine:
         self._unsaved = Records()
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
         self._is_durable_commit_due = False
-        self._last_reply_s = self.padding_end_s = -math.inf
+        self._last_reply_s: float | None = None
+        """None while no connection is open."""
+        self.padding_end_s = -math.inf
         self._padding_real_s = 0.0
         self._timeline = Timeline(clock, saved)
         self._next_persist_s = self._next_time_save_s = self._timeline.get_elapsed_s()
@@ -118,8 +120,9 @@ class Engine:
         now_s = self._timeline.get_elapsed_s()
         if now_s < self.padding_end_s:
             return self.padding_end_s - now_s
-        if self._clock.to_real_s(max(now_s, self._get_next_request_s()) - self._last_reply_s) > KEEP_ALIVE_REAL_S:
+        if self._is_disconnection_due(now_s):
             self._dependencies.transport.close()
+            self._last_reply_s = None
         self._padding_real_s = self._get_step_padding_real_s()
         try:
             if self._get_next_request_s() <= now_s:
@@ -130,6 +133,8 @@ class Engine:
             end_s = self._timeline.get_elapsed_s()
             self.padding_end_s = find_next_slot_s(now_s, self._padding_real_s * self._clock.scale, end_s)
         next_step_s = min(self._get_next_request_s(), self._next_persist_s)
+        if self._is_disconnection_due(now_s):
+            next_step_s = now_s
         if self.decider.unreleased_count and self._get_earliest_seal_s() <= now_s:
             next_step_s = min(next_step_s, now_s + max(PLAN_INTERVAL_S, MIN_PLAN_INTERVAL_REAL_S * self._clock.scale))
         return max(next_step_s, self.padding_end_s) - end_s
@@ -217,6 +222,11 @@ class Engine:
             delay_s = max(self.decider.draw_download_delay_s(), self._config.min_download_interval_s)
             self.synchronizer.next_download_s = view.confirmed_s + delay_s
 
+    def _is_disconnection_due(self, now_s: float) -> bool:
+        if self._last_reply_s is None:
+            return False
+        return self._clock.to_real_s(max(now_s, self._get_next_request_s()) - self._last_reply_s) > KEEP_ALIVE_REAL_S
+
     def _get_step_padding_real_s(self) -> float:
         view = self.synchronizer.view
         catalogue = self._config.catalogue if view is None else view.catalogue
@@ -236,7 +246,7 @@ class Engine:
         try:
             status, body = transport.post(request.replica_url, request.path, request.body, request.timeout_s, on_wait)
         except TransportError as error:
-            self._last_reply_s, now_s = -math.inf, self._timeline.get_elapsed_s()
+            self._last_reply_s, now_s = None, self._timeline.get_elapsed_s()
             self.synchronizer.handle_failure(request, str(error), now_s)
             return now_s
         self._last_reply_s = now_s = self._timeline.get_elapsed_s()
