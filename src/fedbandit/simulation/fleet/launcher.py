@@ -49,7 +49,7 @@ PROGRESS_INTERVAL_S = 0.5
 MEMORY_SAMPLING_TIME_S = 0.015
 MIN_BATCH_INTERVAL_S = 0.05
 WAKEUPS_PER_CORE_S = 300
-STORE_NICENESS = 5
+STORE_NICENESS = 19
 """The replicas of a real chain do not compete with its stores for cores."""
 
 
@@ -59,7 +59,7 @@ class Launcher:
         self._directory = directory
         self._store_count = store_count = share.store_count
         self._pid = os.getpid()
-        # An accelerated store serves its checkouts in batches, or waking up would take most of the machine.
+        # A store serves the checkouts that are due in batches, or waking up would take most of the machine.
         core_count = count_available_cores() / share.launcher_count
         self._batch_interval_s = max(MIN_BATCH_INTERVAL_S, store_count / core_count / WAKEUPS_PER_CORE_S)
         self._counters = create_shared_counters(store_count)

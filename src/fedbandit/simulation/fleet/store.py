@@ -39,7 +39,7 @@ class SimulatedStore:
         self._plan = plan
         self._start = start
         self._counters = counters
-        self._min_sleep_s = batch_interval_s if start.time_scale > 1 else 0.0
+        self._min_sleep_s = batch_interval_s
         self._parent_pid = parent_pid
         self._config = msgspec.structs.replace(plan.config, catalogue=start.catalogue)
         self._clock = Clock(start.time_scale, start.clock_origin_s)
