@@ -6,11 +6,14 @@ import numpy as np
 
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable, create_evidence_table
 from fedbandit.learning.observations import sum_by_index
+from fedbandit.learning.prior import FloatArray
 
 COHORT_DOSE_COUNT = 2
 """The aggregator and the coordinator each add the full noise to every sum of a cohort."""
 STORE_DOSE_SHARE = 0.01
 """The part of the full noise variance that each store adds before masking."""
+INITIAL_POOLED_STORE_COUNT = 4.0
+POOLING_ROWS_PER_SEGMENT = 30
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,3 +48,11 @@ def pool_cohort_rows(rows: EvidenceTable) -> EvidenceTable:
         effective_store_count=total_weight**2 / sum_by_index(offer, weight**2),
         noise_dose_count=COHORT_DOSE_COUNT + STORE_DOSE_SHARE * store_count,
     )
+
+
+def estimate_pooled_store_counts(table: EvidenceTable, segment_count: int) -> FloatArray:
+    """Return, by segment, the stores in the row that a store's evidence has lately ended up in, on average."""
+    rows = table[-POOLING_ROWS_PER_SEGMENT * segment_count :]
+    segment, size = rows["segment_index"].astype(np.intp), rows["effective_store_count"].astype(np.float64)
+    square_sum, size_sum = (sum_by_index(segment, values, segment_count)[:segment_count] for values in (size**2, size))
+    return (square_sum + INITIAL_POOLED_STORE_COUNT**2) / (size_sum + INITIAL_POOLED_STORE_COUNT)

@@ -3,7 +3,7 @@
 Arrays are as in `situation`. journal/sharing.md gives what the constants here and in `needs` gain.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -41,11 +41,13 @@ SETTLED_OFFER_COUNT = 6.0
 DENSE_STORE_COUNT = 1300.0
 PENDING_STORE_COUNT = 250.0
 
-COHORT_BUDGET_SHARE = 1.0
-COHORT_FILL = 1.0
-MAX_POOLED_STORE_COUNT = 16.0
-MAX_POOLED_SPREAD_GROWTH = 0.2
-COHORT_DEADLINE_SHARE = 0.5
+COHORT_SIZE = 500
+MAX_POOLED_STORE_COUNT = 12.0
+MAX_POOLED_SPREAD_GROWTH = 0.05
+COHORT_DEADLINE_SHARE = 0.3
+MAX_COHORT_CHECKOUT_COUNT = 2000.0
+MAX_COHORT_WAIT_S = 3 * 3600.0
+NEW_OFFER_VARIANCE = 0.03
 OTHER_SEGMENT_WEIGHT = 0.03
 SEGMENT_ROTATION_COUNT = 4
 
@@ -67,11 +69,10 @@ class ChainDemand:
 class _Plans:
     inclusion_probability: FloatArray
     start_probability: FloatArray
-    length: FloatArray
 
 
 def create_empty_demand(offer_count: int, segment_count: int, budget_limit: int) -> ChainDemand:
-    demand = Demand(0.0, _get_increment_cost(budget_limit, INCREMENT_BUDGET_SHARE), *np.zeros((4, offer_count)))
+    demand = Demand(0.0, _get_increment_cost(budget_limit), *np.zeros((4, offer_count)))
     return ChainDemand(
         [demand] * segment_count, [CohortRule(1, 0.0)] * segment_count, np.zeros((offer_count, segment_count))
     )
@@ -79,10 +80,10 @@ def create_empty_demand(offer_count: int, segment_count: int, budget_limit: int)
 
 def compute_demand(situation: Situation) -> ChainDemand:
     chain, standing = situation.chain, situation.standing
-    cost = _get_increment_cost(chain.budget_limit, INCREMENT_BUDGET_SHARE)
-    supply, pooled_count = _get_supply(situation, cost), 1.0
+    cost = _get_increment_cost(chain.budget_limit)
+    supply, cohort_rules = _get_supply(situation, cost), [CohortRule(1, 0.0)] * len(situation.store_count)
     if chain.is_aggregated:
-        cost, supply, pooled_count = _pool_supply(situation, supply)
+        supply, cohort_rules = _pool_supply(situation, supply)
     need = add_check_need(add_spread_need(compute_mean_need(situation, supply), situation, supply), situation, supply)
     plans = _size_plans(situation, need, supply)
     plan_offer_count = np.maximum(plans.inclusion_probability.sum(axis=0), 1)
@@ -97,57 +98,55 @@ def compute_demand(situation: Situation) -> ChainDemand:
         Demand(float(probability), cost, *columns[:, :, index])
         for index, probability in enumerate(plans.start_probability)
     ]
-    cohort_rules = _choose_cohort_rules(situation, plans, pooled_count)
     return ChainDemand(demands, cohort_rules, _get_pending_variance(situation, need, supply))
 
 
-def _get_increment_cost(budget_limit: int, share: float) -> int:
-    return max(2, int(min(budget_limit, MAX_INCREMENT_COST) * share))
+def _get_increment_cost(budget_limit: int) -> int:
+    return max(2, int(min(budget_limit, MAX_INCREMENT_COST) * INCREMENT_BUDGET_SHARE))
 
 
 def _get_supply(situation: Situation, cost: int) -> Supply:
     chain = situation.chain
     spendable = ROUND_BUDGET_SHARE * chain.budget_left_fraction * situation.pace**PACE_EXPONENT * chain.budget_limit
     increment_count = situation.store_count * spendable / cost + 1e-12
-    return Supply(compute_noise_variance(cost), increment_count, situation.store_count[None, :])
+    variance, store_count = compute_noise_variance(cost), situation.store_count
+    return Supply(np.full(len(store_count), variance), variance, increment_count, store_count[None, :], store_count)
 
 
-def _pool_supply(situation: Situation, single: Supply) -> tuple[int, Supply, float]:
-    """Return the cost of an increment, the supply, and the number of stores that share the noise of a cohort's row.
+def _pool_supply(situation: Situation, supply: Supply) -> tuple[Supply, list[CohortRule]]:
+    """Return the supply under secure aggregation, and the cohort rules that give it.
 
-    A cohort covers one segment, so chain-wide evidence is pooled best in one segment at a time. The turn passes on as
-    the budget is spent.
+    A cohort covers one segment, so chain-wide evidence is pooled best where one segment gathers it: each its own offers
+    at launch, and later one segment at a time. The turn passes on as the budget is spent. While the spread is being
+    measured, the next segment has cohorts of one store.
     """
-    chain, segment_count = situation.chain, len(situation.store_count)
-    single = replace(single, noise_variance=single.noise_variance * COHORT_DOSE_COUNT)
-    turn = int((1 - chain.budget_left_fraction) * SEGMENT_ROTATION_COUNT * segment_count) % segment_count
-    weight = single.segment_weight * np.where(np.arange(segment_count) == turn, 1, OTHER_SEGMENT_WEIGHT)
-    row_count = compute_mean_need(situation, replace(single, segment_weight=weight)).row_count
-    pooled_count = min(COHORT_FILL * float((row_count**2).sum() / (row_count.sum() + 1e-12)), MAX_POOLED_STORE_COUNT)
-    if pooled_count < COHORT_DOSE_COUNT or compute_spread_growth(situation) > MAX_POOLED_SPREAD_GROWTH:
-        return _get_increment_cost(chain.budget_limit, INCREMENT_BUDGET_SHARE), single, 1.0
-    cost = _get_increment_cost(chain.budget_limit, COHORT_BUDGET_SHARE)
-    supply = _get_supply(situation, cost)
-    noise_variance = supply.noise_variance * (COHORT_DOSE_COUNT / pooled_count + STORE_DOSE_SHARE)
-    return cost, Supply(noise_variance, supply.increment_count, weight), pooled_count
-
-
-def _choose_cohort_rules(situation: Situation, plans: _Plans, pooled_count: float) -> list[CohortRule]:
-    """A cohort fills when its typical row covers `pooled_count` stores, and waits for part of a plan's duration."""
-    inclusion = plans.inclusion_probability
-    typical_inclusion = ((inclusion**2).sum(axis=0) + 1e-12) / (inclusion.sum(axis=0) + 1e-12)
-    sizes = np.ceil(pooled_count / typical_inclusion) if pooled_count > 1 else np.ones_like(typical_inclusion)
-    deadlines_s = COHORT_DEADLINE_SHARE * np.minimum(plans.length / situation.checkouts_per_s, situation.age_s.min())
-    return [CohortRule(int(min(size, 10**4)), float(wait_s)) for size, wait_s in zip(sizes, deadlines_s, strict=True)]
+    segments = np.arange(len(situation.store_count))
+    turn = int((1 - situation.chain.budget_left_fraction) * SEGMENT_ROTATION_COUNT * len(segments))
+    is_single = (segments == (turn + 1) % len(segments)) & (compute_spread_growth(situation) > MAX_POOLED_SPREAD_GROWTH)
+    is_new = situation.standing.chain_variance > NEW_OFFER_VARIANCE
+    is_preferred = segments == (turn + np.flatnonzero(situation.is_open)[:, None] * is_new) % len(segments)
+    pooled_count = np.where(is_single, 1, np.minimum(situation.pooled_store_count, MAX_POOLED_STORE_COUNT))
+    wait_s = COHORT_DEADLINE_SHARE * min(situation.age_s.min(), MAX_COHORT_CHECKOUT_COUNT / situation.checkouts_per_s)
+    pooled = Supply(
+        noise_variance=supply.noise_variance * (COHORT_DOSE_COUNT / pooled_count + STORE_DOSE_SHARE),
+        single_noise_variance=supply.single_noise_variance * COHORT_DOSE_COUNT,
+        increment_count=supply.increment_count,
+        segment_weight=supply.segment_weight * np.where(is_preferred, 1, OTHER_SEGMENT_WEIGHT),
+        spread_weight=supply.spread_weight * is_single,
+        wait_s=float(min(wait_s, MAX_COHORT_WAIT_S)),
+    )
+    return pooled, [CohortRule(1 if single else COHORT_SIZE, pooled.wait_s) for single in is_single]
 
 
 def _size_plans(situation: Situation, need: Need, supply: Supply) -> _Plans:
     row_count = need.row_count.sum(axis=0) + 1e-12
     mix = need.row_count / row_count
     # One offer per plan answers soonest. Several cancel the store level and share one budget charge.
-    urgency = _compute_shared_fraction(situation, need, mix, row_count, (mix * need.trigger_count).sum(axis=0))
+    urgency = _compute_shared_fraction(situation, need, supply, mix, row_count, (mix * need.trigger_count).sum(axis=0))
     offer_count = np.maximum(
-        np.clip(CALM_SHARE / (urgency + 1e-12), need.min_offer_count, SETTLED_OFFER_COUNT),
+        np.clip(
+            CALM_SHARE / (urgency + 1e-12), np.minimum(need.min_offer_count, SETTLED_OFFER_COUNT), SETTLED_OFFER_COUNT
+        ),
         np.maximum(
             row_count / supply.increment_count,
             np.sqrt(DENSE_STORE_COUNT / situation.store_count.sum()) / situation.pace,
@@ -156,14 +155,19 @@ def _size_plans(situation: Situation, need: Need, supply: Supply) -> _Plans:
     inclusion = np.minimum(np.minimum(offer_count, MAX_PLAN_OFFER_COUNT) * mix, 1)
     increment_count = np.minimum(row_count / np.maximum(inclusion.sum(axis=0), 1e-12), supply.increment_count)
     length = (inclusion * need.trigger_count).sum(axis=0)
-    fraction = _compute_shared_fraction(situation, need, mix, increment_count, length)
+    fraction = _compute_shared_fraction(situation, need, supply, mix, increment_count, length)
     # Busy stores spend their budget first, so the traffic that can take part falls faster than the budget.
     fraction /= max(situation.chain.budget_left_fraction, 0.1) ** 1.5
-    return _Plans(inclusion, np.minimum(fraction / (length + 1) / np.maximum(1 - fraction, 0.02), 1), length)
+    return _Plans(inclusion, np.minimum(fraction / (length + 1) / np.maximum(1 - fraction, 0.02), 1))
 
 
 def _compute_shared_fraction(
-    situation: Situation, need: Need, mix: FloatArray, increment_count: FloatArray, plan_length: FloatArray
+    situation: Situation,
+    need: Need,
+    supply: Supply,
+    mix: FloatArray,
+    increment_count: FloatArray,
+    plan_length: FloatArray,
 ) -> FloatArray:
     """Return the fraction f of the checkouts to share, by segment.
 
@@ -171,7 +175,7 @@ def _compute_shared_fraction(
     decisions are wasted on plans that the view overtakes. The best f balances the two.
     """
     standing, store_count = situation.standing, situation.store_count
-    latency = plan_length + situation.checkouts_per_s * situation.delay_s + 1
+    latency = plan_length + situation.checkouts_per_s * (situation.delay_s + supply.wait_s) + 1
     load = increment_count * plan_length / store_count / latency
     # A long plan also postpones what the store would have learned by itself.
     learned = plan_length / (plan_length + LOCAL_LEARNING_COUNT)

@@ -11,11 +11,9 @@ from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
 from fedbandit.learning.hedging import hedge_small_chain
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
-from fedbandit.learning.prior import DAY_S, FloatArray, Prior
+from fedbandit.learning.prior import FloatArray, Prior
 from fedbandit.learning.situation import describe_situation
 
-DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
-TRAFFIC_ROW_COUNT = 5_000
 DOWNLOAD_INTERVAL_PER_AGE = 0.1
 STORE_DRIFT_SHARE = 0.1
 
@@ -36,9 +34,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
     fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
     interval_s = _suggest_download_interval_s(offers, chain.now_s)
-    if situation := describe_situation(
-        chain, fit, offers, rows.eligibility, _estimate_checkouts_per_s(table), interval_s
-    ):
+    if situation := describe_situation(chain, fit, offers, rows.eligibility, table, interval_s):
         demand = compute_demand(situation)
     else:
         demand = create_empty_demand(len(offers.number), len(store_count), chain.budget_limit)
@@ -92,13 +88,6 @@ def _build_priors(fit: Fit, pending_variance: FloatArray) -> list[Prior]:
             log_rate.T, variance.T, pending_variance.T, strict=True
         )
     ]
-
-
-def _estimate_checkouts_per_s(table: EvidenceTable) -> float:
-    """Stores take part in proportion to their traffic, so the chain's mean lies below the median of the rows."""
-    reported = table["checkouts_per_day"][-TRAFFIC_ROW_COUNT:]
-    reported = reported[reported > 0]
-    return (float(np.quantile(reported, 0.35)) if len(reported) else DEFAULT_CHECKOUTS_PER_DAY) / DAY_S
 
 
 def _suggest_download_interval_s(offers: OfferColumns, now_s: float) -> float:

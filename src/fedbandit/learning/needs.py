@@ -16,6 +16,7 @@ MIN_GAP = 0.07
 PACE_PRICE_EXPONENT = 2.0
 KEEP_FACTOR = 1.6
 
+PACE_RUN_EXPONENT = 0.3
 RUN_SCALE = 0.95
 TRIGGER_STORE_COUNT = 800.0
 VALUE_SCALE = 0.85
@@ -45,14 +46,20 @@ class Supply:
     """What rows cost and how many can be had.
 
     Attributes:
-        noise_variance: The privacy noise in one store's row, or that row's part of a cohort's noise.
+        noise_variance: By segment, the privacy noise in one store's row, or that row's part of a cohort's noise.
+        single_noise_variance: The noise in a row that covers one store.
         increment_count: By segment, the increments that the budget allows for this round.
         segment_weight: The preference among the segments for evidence that any of them could give.
+        spread_weight: The same for evidence on the spread, which must come from single stores.
+        wait_s: The time that an increment waits for its cohort.
     """
 
-    noise_variance: float
+    noise_variance: FloatArray
+    single_noise_variance: float
     increment_count: FloatArray
     segment_weight: FloatArray
+    spread_weight: FloatArray
+    wait_s: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,7 +77,7 @@ class Need:
     relative_loss: FloatArray
     run_length: FloatArray
     trigger_count: FloatArray
-    min_offer_count: float = 1.0
+    min_offer_count: FloatArray
 
 
 def compute_mean_need(situation: Situation, supply: Supply) -> Need:
@@ -83,11 +90,11 @@ def compute_mean_need(situation: Situation, supply: Supply) -> Need:
     # An increment's other rows cancel most of the store level.
     row_spread = spread.store_variance + spread.level_variance / 3
 
-    def get_row_precision(redemptions: FloatArray | float) -> FloatArray:
+    def get_row_precision(redemptions: FloatArray) -> FloatArray:
         return np.asarray(1 / ((supply.noise_variance / redemptions + 1) / redemptions + row_spread))
 
     # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
-    full_redemptions = RUN_SCALE * float(np.sqrt(supply.noise_variance / row_spread))
+    full_redemptions = RUN_SCALE / situation.pace**PACE_RUN_EXPONENT * np.sqrt(supply.noise_variance / row_spread)
     run_length = full_redemptions / standing.design_rate / situation.eligibility
     price = _get_decision_cost(situation) * run_length / get_row_precision(full_redemptions)
     share = supply.segment_weight / price**2
@@ -112,15 +119,16 @@ def compute_mean_need(situation: Situation, supply: Supply) -> Need:
         relative_loss=(standing.density * removed).sum(axis=0) / 2,
         run_length=run_length,
         trigger_count=run_length * redemptions / full_redemptions,
+        min_offer_count=np.ones_like(situation.store_count),
     )
 
 
 def add_spread_need(need: Need, situation: Situation, supply: Supply) -> Need:
     """Stores explore in proportion to the spread, so it must be known before they have done so."""
     standing, growth = situation.standing, compute_spread_growth(situation)
-    share = standing.density * situation.store_count
-    is_contender = standing.density > CONTENDER_DENSITY * standing.density.max(axis=0)
-    row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / share.sum()
+    share = standing.density * supply.spread_weight
+    is_contender = (standing.density > CONTENDER_DENSITY * standing.density.max(axis=0)) & (supply.spread_weight > 0)
+    row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
     spread_share = row_count / (need.row_count + row_count + 1e-12)
     return Need(
         row_count=need.row_count + row_count,
@@ -128,7 +136,8 @@ def add_spread_need(need: Need, situation: Situation, supply: Supply) -> Need:
         relative_loss=need.relative_loss + SPREAD_LOSS * growth,
         run_length=need.run_length,
         trigger_count=need.trigger_count + spread_share * (need.run_length - need.trigger_count),
-        min_offer_count=1 + SPREAD_OFFER_COUNT * float(row_count.sum() / ((need.row_count + row_count).sum() + 1e-12)),
+        min_offer_count=1
+        + SPREAD_OFFER_COUNT * row_count.sum(axis=0) / ((need.row_count + row_count).sum(axis=0) + 1e-12),
     )
 
 
@@ -142,7 +151,7 @@ def compute_spread_growth(situation: Situation) -> float:
 def add_check_need(need: Need, situation: Situation, supply: Supply) -> Need:
     """Checks every T seconds cost `cost / T`, and leave a jump unnoticed for T / 2: the best T bounds its odds."""
     standing, fit = situation.standing, situation.fit
-    length = CHECK_SCALE * np.sqrt(supply.noise_variance) / standing.contender_rate / situation.eligibility
+    length = CHECK_SCALE * np.sqrt(supply.single_noise_variance) / standing.contender_rate / situation.eligibility
     cost = (_get_decision_cost(situation) * length).mean(axis=1, keepdims=True)
     loss_per_s = JUMP_LOSS * situation.checkouts_per_s * situation.store_count @ standing.best_revenue
     threshold = np.sqrt(2 * cost * fit.jumps_per_day / DAY_S / loss_per_s) + cost / (loss_per_s * situation.remaining_s)

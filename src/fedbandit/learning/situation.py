@@ -8,11 +8,14 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.evidence import ChainDescription
+from fedbandit.learning.cohorts import estimate_pooled_store_counts
+from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.prior import DAY_S, FloatArray
 
 DEFAULT_HORIZON_S = 28 * DAY_S
+DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
+TRAFFIC_ROW_COUNT = 5_000
 TAIL_WIDTH = 1.1
 TAIL_SHRINKAGE = 0.45
 OPTIMISM_SD = 1.2
@@ -52,6 +55,7 @@ class Situation:
         is_open: For all of the fit's offers, whether shared decisions made now would still be of use.
         store_count: By segment.
         checkouts_per_s: The mean over the stores.
+        pooled_store_count: By segment, the stores that have lately shared a row, and so its noise.
         eligibility: The probability that a shared decision contributes.
         age_s: The time since the offer started, when stores next see the view.
         remaining_s: The time for which the offer's evidence can be used.
@@ -65,6 +69,7 @@ class Situation:
     is_open: NDArray[np.bool_]
     store_count: FloatArray
     checkouts_per_s: float
+    pooled_store_count: FloatArray
     eligibility: FloatArray
     age_s: FloatArray
     remaining_s: FloatArray
@@ -77,7 +82,7 @@ def describe_situation(
     fit: Fit,
     offers: OfferColumns,
     eligibility: FloatArray,
-    checkouts_per_s: float,
+    table: EvidenceTable,
     download_interval_s: float,
 ) -> Situation | None:
     """Return None if no offer is open or the chain has no segment."""
@@ -92,7 +97,8 @@ def describe_situation(
         standing=_rank_offers(fit, offers.value, is_open),
         is_open=is_open,
         store_count=chain.get_store_counts(),
-        checkouts_per_s=checkouts_per_s,
+        checkouts_per_s=_estimate_checkouts_per_s(table),
+        pooled_store_count=estimate_pooled_store_counts(table, len(chain.segment_store_counts)),
         eligibility=eligibility[is_open, None],
         age_s=(start_s - offers.start_s)[is_open, None] + download_interval_s,
         remaining_s=remaining_s[is_open, None],
@@ -137,6 +143,13 @@ def _find_threshold(log_revenue: FloatArray, sd: FloatArray) -> FloatArray:
         is_too_low = (1 + np.tanh(0.85 * (log_revenue - middle) / sd)).sum(axis=0) > 2
         low, high = np.where(is_too_low, middle, low), np.where(is_too_low, high, middle)
     return low
+
+
+def _estimate_checkouts_per_s(table: EvidenceTable) -> float:
+    """Stores take part in proportion to their traffic, so the chain's mean lies below the median of the rows."""
+    reported = table["checkouts_per_day"][-TRAFFIC_ROW_COUNT:]
+    reported = reported[reported > 0]
+    return (float(np.quantile(reported, 0.35)) if len(reported) else DEFAULT_CHECKOUTS_PER_DAY) / DAY_S
 
 
 def _get_horizon_s(chain: ChainDescription) -> float:
