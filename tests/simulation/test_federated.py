@@ -46,3 +46,7 @@ def test_downloads_can_be_held_to_one_in_ten_minutes():
     statistics = simulate(min_download_interval_s=600.0, end_s=6000.0).statistics
     assert statistics["uploads_per_store"] > 0
     assert statistics["max_megabytes_per_store_day"] < 0.1
+
+
+def test_secure_aggregation_beats_local_only():
+    assert simulate(privacy="distributed").regret.mean() < 0.85 * simulate("local-only").regret.mean()

@@ -1,0 +1,41 @@
+import numpy as np
+import pytest
+
+from fedbandit.learning.cohorts import COHORT_DOSE_COUNT, STORE_DOSE_SHARE, pool_cohort_rows
+from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.evidence import COHORT_STORE_INDEX, create_evidence_table
+from tests.learning.evidence_samples import SEGMENT_COUNT, SampleChain, describe_chain, estimate_first_model
+
+
+def test_a_cohort_has_one_row_per_offer():
+    rows = create_evidence_table(
+        store_index=[7, 7, 9],
+        offer_number=[5, 2, 5],
+        time_s=[10, 10, 50],
+        decision_count=[30, 20, 10],
+        noised_sum=[3, 2, -1],
+        count_cost=[10, 10, 8],
+        sum_cost=[90, 90, 95],
+    )
+    alone, pooled = pool_cohort_rows(rows)
+    assert (alone["offer_number"], alone["store_index"], alone["effective_store_count"]) == (2, 7, 1)
+    assert (pooled["store_index"], pooled["decision_count"], pooled["noised_sum"]) == (COHORT_STORE_INDEX, 40, 2)
+    assert (pooled["count_cost"], pooled["sum_cost"]) == (8, 90)
+    assert pooled["time_s"] == pytest.approx(20)
+    assert pooled["effective_store_count"] == pytest.approx(40**2 / (30**2 + 10**2))
+    assert pooled["noise_dose_count"] == pytest.approx(COHORT_DOSE_COUNT + 2 * STORE_DOSE_SHARE)
+
+
+def test_a_pooled_row_weighs_as_much_as_its_stores():
+    chain = SampleChain.create(10)
+    table = chain.draw_rows(800, offers_per_store=1, decision_count=5000)
+    cohorts = [pool_cohort_rows(table[table["segment_index"] == segment]) for segment in range(SEGMENT_COUNT)]
+    model = estimate_first_model(np.concatenate(cohorts), describe_chain(10, 3600.0, is_aggregated=True))
+    assert np.sqrt(model.prior.mean_variance[:-1]).max() < 0.1
+    assert np.abs(chain.compute_log_errors(model)).max() < 0.2
+
+
+def test_one_segment_has_cohorts_of_one_store_while_the_spread_is_unknown():
+    table = SampleChain.create(10).draw_rows(1000, offers_per_store=1)
+    rules = estimate_models(table, describe_chain(10, 3600.0, is_aggregated=True)).cohort_rules
+    assert [rule.size for rule in rules].count(1) == 1
