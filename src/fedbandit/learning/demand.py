@@ -7,49 +7,33 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedbandit.learning.cohorts import COHORT_DOSE_COUNT, STORE_DOSE_SHARE, CohortRule
+from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.model import Demand
-from fedbandit.learning.needs import (
-    Need,
-    Supply,
-    add_check_need,
-    add_spread_need,
-    compute_mean_need,
-    compute_spread_growth,
-)
+from fedbandit.learning.needs import Need, Supply, add_check_need, add_spread_need, compute_mean_need
 from fedbandit.learning.planner import MAX_PLAN_OFFER_COUNT
+from fedbandit.learning.pooling import pool_supply
 from fedbandit.learning.prior import FloatArray
 from fedbandit.learning.situation import Situation
 from fedbandit.privacy.budget import compute_noise_variance
 
-INCREMENT_BUDGET_SHARE = 1.0
+INCREMENT_BUDGET_SHARE = 1.0  # Splitting a budget adds more noise than the extra increments make up for.
 MAX_INCREMENT_COST = 10**8
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
-ROUND_BUDGET_SHARE = 0.3
+ROUND_BUDGET_SHARE = 0.3  # Of the budget left, what the plans in progress may spend at once.
 PACE_EXPONENT = 3.0
 
 SPEED = 1.25
 MIN_WASTE_GAP = 0.01
-LOCAL_LEARNING_COUNT = 1500.0
-MAX_OVERSHOOT = 6.0
+LOCAL_LEARNING_COUNT = 1500.0  # The decisions in which a store alone gains half of what it can.
+MAX_OVERSHOOT = 6.0  # A large chain starts this many more plans than it needs, and keeps the fastest.
 OVERSHOOT_STORE_COUNT = 250.0
-DEADLINE_PER_AGE = 0.45
-MAX_PLAN_TIME_SHARE = 0.1
+DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's age, at a gap of 1.
+MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 
-CALM_SHARE = 0.14
+CALM_SHARE = 0.14  # The shared fraction of checkouts below which plans name more than one offer.
 SETTLED_OFFER_COUNT = 6.0
-DENSE_STORE_COUNT = 1300.0
-PENDING_STORE_COUNT = 250.0
-
-COHORT_SIZE = 500
-MAX_POOLED_STORE_COUNT = 12.0
-MAX_POOLED_SPREAD_GROWTH = 0.05
-COHORT_DEADLINE_SHARE = 0.3
-MAX_COHORT_CHECKOUT_COUNT = 2000.0
-MAX_COHORT_WAIT_S = 3 * 3600.0
-NEW_OFFER_VARIANCE = 0.03
-OTHER_SEGMENT_WEIGHT = 0.03
-SEGMENT_ROTATION_COUNT = 4
+DENSE_STORE_COUNT = 1300.0  # The chain size below which they always do.
+PENDING_STORE_COUNT = 250.0  # The number of stores at which half of the error is left to the chain.
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,7 +67,7 @@ def compute_demand(situation: Situation) -> ChainDemand:
     cost = _get_increment_cost(chain.budget_limit)
     supply, cohort_rules = _get_supply(situation, cost), [CohortRule(1, 0.0)] * len(situation.store_count)
     if chain.is_aggregated:
-        supply, cohort_rules = _pool_supply(situation, supply)
+        supply, cohort_rules = pool_supply(situation, supply)
     need = add_check_need(add_spread_need(compute_mean_need(situation, supply), situation, supply), situation, supply)
     plans = _size_plans(situation, need, supply)
     plan_offer_count = np.maximum(plans.inclusion_probability.sum(axis=0), 1)
@@ -113,45 +97,14 @@ def _get_supply(situation: Situation, cost: int) -> Supply:
     return Supply(np.full(len(store_count), variance), variance, increment_count, store_count[None, :], store_count)
 
 
-def _pool_supply(situation: Situation, supply: Supply) -> tuple[Supply, list[CohortRule]]:
-    """Return the supply under secure aggregation, and the cohort rules that give it.
-
-    A cohort covers one segment, so chain-wide evidence is pooled best where one segment gathers it: each its own offers
-    at launch, and later one segment at a time. The turn passes on as the budget is spent. While the spread is being
-    measured, the next segment has cohorts of one store.
-    """
-    segments = np.arange(len(situation.store_count))
-    turn = int((1 - situation.chain.budget_left_fraction) * SEGMENT_ROTATION_COUNT * len(segments))
-    is_single = (segments == (turn + 1) % len(segments)) & (compute_spread_growth(situation) > MAX_POOLED_SPREAD_GROWTH)
-    is_new = situation.standing.chain_variance > NEW_OFFER_VARIANCE
-    is_preferred = segments == (turn + np.flatnonzero(situation.is_open)[:, None] * is_new) % len(segments)
-    pooled_count = np.where(is_single, 1, np.minimum(situation.pooled_store_count, MAX_POOLED_STORE_COUNT))
-    wait_s = COHORT_DEADLINE_SHARE * min(situation.age_s.min(), MAX_COHORT_CHECKOUT_COUNT / situation.checkouts_per_s)
-    pooled = Supply(
-        noise_variance=supply.noise_variance * (COHORT_DOSE_COUNT / pooled_count + STORE_DOSE_SHARE),
-        single_noise_variance=supply.single_noise_variance * COHORT_DOSE_COUNT,
-        increment_count=supply.increment_count,
-        segment_weight=supply.segment_weight * np.where(is_preferred, 1, OTHER_SEGMENT_WEIGHT),
-        spread_weight=supply.spread_weight * is_single,
-        wait_s=float(min(wait_s, MAX_COHORT_WAIT_S)),
-    )
-    return pooled, [CohortRule(1 if single else COHORT_SIZE, pooled.wait_s) for single in is_single]
-
-
 def _size_plans(situation: Situation, need: Need, supply: Supply) -> _Plans:
     row_count = need.row_count.sum(axis=0) + 1e-12
     mix = need.row_count / row_count
     # One offer per plan answers soonest. Several cancel the store level and share one budget charge.
     urgency = _compute_shared_fraction(situation, need, supply, mix, row_count, (mix * need.trigger_count).sum(axis=0))
-    offer_count = np.maximum(
-        np.clip(
-            CALM_SHARE / (urgency + 1e-12), np.minimum(need.min_offer_count, SETTLED_OFFER_COUNT), SETTLED_OFFER_COUNT
-        ),
-        np.maximum(
-            row_count / supply.increment_count,
-            np.sqrt(DENSE_STORE_COUNT / situation.store_count.sum()) / situation.pace,
-        ),
-    )
+    calm_count = np.minimum(np.maximum(CALM_SHARE / (urgency + 1e-12), need.min_offer_count), SETTLED_OFFER_COUNT)
+    scarce_count = np.sqrt(DENSE_STORE_COUNT / situation.store_count.sum()) / situation.pace
+    offer_count = np.maximum(calm_count, np.maximum(row_count / supply.increment_count, scarce_count))
     inclusion = np.minimum(np.minimum(offer_count, MAX_PLAN_OFFER_COUNT) * mix, 1)
     increment_count = np.minimum(row_count / np.maximum(inclusion.sum(axis=0), 1e-12), supply.increment_count)
     length = (inclusion * need.trigger_count).sum(axis=0)

@@ -31,10 +31,10 @@ MAX_KNOT_COUNT = 22
 
 OUTLIER_SD = 4.0
 PRIOR_SEGMENT_LEVEL_VARIANCE = 0.02
-SEGMENT_DRIFT_SHARE = 0.05
-VOLATILITY_PRIOR_WEIGHT = 1.0
+SEGMENT_DRIFT_SHARE = 0.05  # The drift of a segment effect, relative to that of the path.
+VOLATILITY_PRIOR_WEIGHT = 1.0  # In offers whose step in an interval is measured exactly.
 JUMP_VARIANCE = 1.0
-MIN_JUMP = 0.25
+MIN_JUMP = 0.25  # In log rate.
 PRIOR_JUMP_COUNT = 0.3
 PRIOR_JUMP_OFFER_DAYS = 600.0
 

@@ -12,32 +12,32 @@ from fedbandit.learning.hedging import compute_doubt
 from fedbandit.learning.prior import DAY_S, FloatArray
 from fedbandit.learning.situation import Situation
 
-MIN_GAP = 0.07
+MIN_GAP = 0.07  # Added to every gap, for the budget that a decision uses.
 PACE_PRICE_EXPONENT = 2.0
-KEEP_FACTOR = 1.6
+KEEP_FACTOR = 1.6  # A row in progress is finished until the precision is this many times its target.
 
 PACE_RUN_EXPONENT = 0.3
 RUN_SCALE = 0.95
-TRIGGER_STORE_COUNT = 800.0
+TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 VALUE_SCALE = 0.85
 DRIFT_VALUE_SCALE = 1.0
 LEARNED_EXPONENT = 1.5
-LOCAL_HORIZON = 15.0
+LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 NEGLECT_EXPONENT = 0.7
 HORIZON_PER_AGE = 4.5
-FIRST_ROUND_DECISION_COUNT = 400_000.0
-MAX_PRECISION_GROWTH = 7.0
+FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
+MAX_PRECISION_GROWTH = 7.0  # Per round, so that poor offers are dropped before the next one.
 
-MIN_RELEVANT_VARIANCE = 0.005
+MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
 SPREAD_ERROR_SCALE = 1.0
 SPREAD_ROW_SHARE = 0.3
 SPREAD_OFFER_COUNT = 4.0
 SPREAD_LOSS = 0.002
-CONTENDER_DENSITY = 0.1
+CONTENDER_DENSITY = 0.1  # Relative to the highest density.
 SETTLED_VARIANCE = 0.02
 
-JUMP_LOSS = 0.012
-CHECK_SCALE = 2.6
+JUMP_LOSS = 0.012  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
+CHECK_SCALE = 2.6  # The redemptions that a check expects from a contender, in standard deviations of noise.
 CHECK_ALARM_RANGE = (-3.0, 6.0)
 
 
