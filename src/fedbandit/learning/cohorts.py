@@ -12,7 +12,7 @@ COHORT_DOSE_COUNT = 2
 """The aggregator and the coordinator each add the full noise to every sum of a cohort."""
 STORE_DOSE_SHARE = 0.01
 """The part of the full noise variance that each store adds before masking."""
-INITIAL_POOLED_STORE_COUNT = 4.0
+INITIAL_POOLED_STORE_COUNT = 2.0
 POOLING_ROWS_PER_SEGMENT = 30
 
 

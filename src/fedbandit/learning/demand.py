@@ -19,10 +19,10 @@ from fedbandit.privacy.budget import compute_noise_variance
 INCREMENT_BUDGET_SHARE = 1.0  # Splitting a budget adds more noise than the extra increments make up for.
 MAX_INCREMENT_COST = 10**8
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
-ROUND_BUDGET_SHARE = 0.3  # Of the budget left, what the plans in progress may spend at once.
+ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may spend at once.
 PACE_EXPONENT = 3.0
 
-SPEED = 1.25
+SPEED = 1.1
 MIN_WASTE_GAP = 0.01
 LOCAL_LEARNING_COUNT = 1500.0  # The decisions in which a store alone gains half of what it can.
 MAX_OVERSHOOT = 6.0  # A large chain starts this many more plans than it needs, and keeps the fastest.

@@ -15,7 +15,7 @@ from fedbandit.learning.prior import FloatArray, Prior
 from fedbandit.learning.situation import describe_situation
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1
-STORE_DRIFT_SHARE = 0.1
+STORE_DRIFT_SHARE = 0.14
 
 
 @dataclass(frozen=True, slots=True)

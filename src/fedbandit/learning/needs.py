@@ -16,15 +16,15 @@ MIN_GAP = 0.07  # Added to every gap, for the budget that a decision uses.
 PACE_PRICE_EXPONENT = 2.0
 KEEP_FACTOR = 1.6  # A row in progress is finished until the precision is this many times its target.
 
-PACE_RUN_EXPONENT = 0.3
+PACE_RUN_EXPONENT = 0.5
 RUN_SCALE = 0.95
 TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 VALUE_SCALE = 0.85
 DRIFT_VALUE_SCALE = 1.0
 LEARNED_EXPONENT = 1.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
-NEGLECT_EXPONENT = 0.7
-HORIZON_PER_AGE = 4.5
+NEGLECT_EXPONENT = 0.6
+HORIZON_PER_AGE = 3.5
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
 MAX_PRECISION_GROWTH = 7.0  # Per round, so that poor offers are dropped before the next one.
 

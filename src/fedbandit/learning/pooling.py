@@ -7,13 +7,13 @@ from fedbandit.learning.needs import Supply, compute_spread_growth
 from fedbandit.learning.situation import Situation
 
 COHORT_SIZE = 500
-MAX_POOLED_STORE_COUNT = 12.0
+MAX_POOLED_STORE_COUNT = 8.0
 MAX_POOLED_SPREAD_GROWTH = 0.05
-COHORT_DEADLINE_SHARE = 0.3  # Of the newest offer's age, or of the time for the checkouts below.
-MAX_COHORT_CHECKOUT_COUNT = 2000.0
+COHORT_DEADLINE_SHARE = 0.2  # Of the newest offer's age, or of the time for the checkouts below.
+MAX_COHORT_CHECKOUT_COUNT = 1200.0
 MAX_COHORT_WAIT_S = 3 * 3600.0
 NEW_OFFER_VARIANCE = 0.03  # Above this chain-wide error variance, an offer has its own preferred segment.
-OTHER_SEGMENT_WEIGHT = 0.03
+OTHER_SEGMENT_WEIGHT = 0.15
 SEGMENT_ROTATION_COUNT = 4  # The turns that each segment gets per budget.
 
 
