@@ -127,7 +127,7 @@ def main(increment_count, stage_count, store_count, offer_count, segment_count, 
         with LocalCluster(deployment.replica_config_paths) as cluster:
             for first in range(1, stage_count * step + 1, step):
                 stages.append(_run_stage(deployment, cluster, range(first, first + step)))
-                click.echo("  ".join(f"{name} {value:,.1f}" for name, value in stages[-1].items()))
+                click.echo("  ".join(f"{name} {round(value, 1):,}" for name, value in stages[-1].items()))
     write_json(json_path, {"stages": stages})
 
 

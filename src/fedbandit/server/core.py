@@ -22,6 +22,7 @@ from fedbandit.server.children import run_child
 from fedbandit.server.config import ReplicaConfig, load_replica_config
 from fedbandit.server.http import HttpRequest, Respond, Response
 from fedbandit.server.https import Listener, check_listener
+from fedbandit.server.overload import reduce_garbage_collection
 from fedbandit.server.routes import PROBE_ROUTES, RouteContext, Routes, dispatch_request
 
 logger = logging.getLogger(__name__)
@@ -69,6 +70,7 @@ async def _run_replica(config_path: Path, create_service: ServiceFactory) -> Non
         return load_replica_config(config_path).replication.members
 
     config = load_replica_config(config_path)
+    reduce_garbage_collection()
     main_task = asyncio.current_task()
     assert main_task is not None
     for signal_number in (signal.SIGTERM, signal.SIGINT):

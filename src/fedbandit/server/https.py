@@ -24,9 +24,8 @@ from granian.rsgi import HTTPProtocol, Scope
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
+from fedbandit.server.overload import BACKLOG, limit_admission, reduce_garbage_collection
 
-BACKLOG = 512
-"""For each worker: about half a second of handshakes. A longer queue holds connections whose store has timed out."""
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
 BODY_TIMEOUT_S = 60.0
@@ -122,10 +121,12 @@ class _RequestQueue:
         read = self._reads[protocol] = _Read(time.monotonic() + BODY_TIMEOUT_S)
         read.abort = protocol.read(finish_read, functools.partial(self._abandon_read, protocol))
 
-    def abandon_late_reads(self) -> None:
-        for protocol, read in self._reads.copy().items():
-            if read.deadline_s < time.monotonic():
-                self._abandon_read(protocol)
+    async def abandon_late_reads(self) -> None:
+        while True:
+            await asyncio.sleep(BODY_TIMEOUT_CHECK_INTERVAL_S)
+            for protocol, read in self._reads.copy().items():
+                if read.deadline_s < time.monotonic():
+                    self._abandon_read(protocol)
 
     def _abandon_read(self, protocol: HTTPProtocol) -> None:
         if read := self._reads.pop(protocol, None):
@@ -156,13 +157,16 @@ async def serve_https(handle_request: RequestHandler, listener: Listener) -> Non
     file_limit = raise_file_limit()
     if sys.platform == "linux":  # A woken thread then does not preempt the one that feeds it, so work is batched.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    reduce_garbage_collection()
     queue = _RequestQueue(handle_request)
+    socket_holder = _granian.ListenerSpec(listener.address, listener.port, BACKLOG).build()
+    listening_socket = socket.socket(fileno=os.dup(socket_holder.get_fd()))
     # granian's public servers create a task for each request. These are the arguments that they pass to a worker in
     # granian/server/mp.py, whose version pyproject.toml pins.
     create_worker: Any = _granian.RSGIWorker  # Its type stub is out of date.
     worker = create_worker(
         1,  # worker_id
-        (_granian.ListenerSpec(listener.address, listener.port, BACKLOG), None),
+        (None, socket_holder),
         None,  # ipc
         1,  # runtime_threads
         1,  # runtime_blocking_threads
@@ -180,6 +184,4 @@ async def serve_https(handle_request: RequestHandler, listener: Listener) -> Non
     )
     application = _granian.App(queue.start_request, queue.start_request)
     worker.serve_str(application, asyncio.get_running_loop(), _granian.WorkerSignal())
-    while True:
-        await asyncio.sleep(BODY_TIMEOUT_CHECK_INTERVAL_S)
-        queue.abandon_late_reads()
+    await asyncio.gather(queue.abandon_late_reads(), limit_admission(listening_socket))

@@ -1,0 +1,16 @@
+import pytest
+
+from fedbandit.server.overload import BACKLOG, MAX_BUSY_CONNECTION_COUNT, OVERLOAD_BACKLOG, choose_backlog
+
+
+@pytest.mark.parametrize(
+    ("cpu_fraction", "connection_count", "expected_backlog"),
+    [
+        (1.0, MAX_BUSY_CONNECTION_COUNT + 1, OVERLOAD_BACKLOG),
+        (1.0, MAX_BUSY_CONNECTION_COUNT, BACKLOG),
+        (0.01, 10 * MAX_BUSY_CONNECTION_COUNT, BACKLOG),
+    ],
+    ids=["overloaded", "busy", "stalled-connections"],
+)
+def test_backlog_is_short_only_when_busy_with_many_connections(cpu_fraction, connection_count, expected_backlog):
+    assert choose_backlog(cpu_fraction, connection_count) == expected_backlog
