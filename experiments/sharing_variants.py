@@ -3,8 +3,8 @@
     python experiments/sharing_variants.py --workloads week drift --seeds 0 1 \
         --variants default demand.VALUE_SCALE=2 demand.RUN_SCALE=0.5,epsilon=4 learner=centralized
 
-A name without a module is a field of `Settings`, or `learner`, `stores` or `clock_s` (see `ClockPlanner`). Each run
-prints one line of JSON.
+A name without a module is a field of `Settings`, or `learner`, `stores`, `clock_s` (see `ClockPlanner`) or `sample`
+(see `sample_private_decisions`). Each run prints one line of JSON.
 """
 
 import argparse
@@ -20,6 +20,7 @@ import numpy as np
 from fedbandit.learning.planner import Planner
 from fedbandit.simulation.engine import Settings, summarize_regret
 from fedbandit.simulation.learners import federated, simulate_learner
+from fedbandit.simulation.population import StorePopulation
 from fedbandit.simulation.scenarios import STANDARD_SCENARIOS, generate_workload
 
 
@@ -44,6 +45,23 @@ class ClockPlanner(Planner):
         return np.setdiff1d(np.flatnonzero(is_due), discarding), discarding
 
 
+def sample_private_decisions(stride):
+    """Simulate private decisions at every `stride`-th store only, and scale their regret.
+
+    The chain never sees a private decision, so it learns as before. Only `regret_per_store` stays meaningful.
+    """
+    run_private_decisions = StorePopulation.run_private_decisions
+
+    def run_sample(population, step):
+        step.decision_count[np.arange(len(step.decision_count)) % stride > 0] = 0
+        regret_before = step.customers.regret.copy()
+        outcomes = run_private_decisions(population, step)
+        step.customers.regret += (stride - 1) * (step.customers.regret - regret_before)
+        return outcomes
+
+    StorePopulation.run_private_decisions = run_sample
+
+
 def parse_value(text):
     try:
         return ast.literal_eval(text)
@@ -63,6 +81,8 @@ def run_variant(job):
             options[name] = parse_value(text)
     if "clock_s" in options:
         federated.Planner, ClockPlanner.clock_s = ClockPlanner, options.pop("clock_s")
+    if "sample" in options:
+        sample_private_decisions(options.pop("sample"))
     start_s = time.process_time()
     workload = generate_workload(workload_name, options.pop("stores"), seed)
     result = simulate_learner(workload, options.pop("learner"), Settings(seed=seed, **options))

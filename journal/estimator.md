@@ -14,7 +14,7 @@ often negative. Rates drift, jump, and differ by segment and by store.
 | A Kalman filter with its state in the log | Late rows from outages arrive out of order, and excluding a store cannot undo its rows. |
 | A refit from the table on knots that are geometric in age (chosen) | Order does not matter, and exclusion is exact. Eliminating the segment effects leaves one system of at most 23 unknowns per offer. |
 
-A warm pass takes about 16 ms at 10,000 rows and 80 ms at 100,000. A cold start makes ten passes and takes 0.6 s at 100,000.
+A warm call makes one pass and a cold start ten; docs/sharing.md has the times.
 The warm start is not logged, so it needs no format.
 
 ## Wrong guesses and bugs

@@ -1,0 +1,82 @@
+# What stores share, and when
+
+## Problem
+
+Shared decisions cost regret, uploads cost budget, and every second before the first useful view costs about 0.09 per store
+at launch, against a centralized total of 40 to 80. The first working version had twice the centralized regret on
+`launch-day`.
+
+## What each choice gains by itself
+
+Federated over centralized regret at 12,000 stores and ε = 1, as the geometric mean of seeds 0 to 2, with one choice undone in
+each row. Private decisions ran at every third store, so differences under about 5% (15% for `similar-stores`) are noise.
+A last round of tuning followed these runs; docs/regret.md has the current figures.
+
+    python experiments/sharing_variants.py --seeds 0 1 2 --variants sample=3 sample=3,OVERRIDE learner=centralized
+
+| Variant | Override | launch-day | similar-stores | store-types | drift |
+|---|---|---|---|---|---|
+| Default | | 1.19 | 2.55 | 1.44 | 1.38 |
+| Clock in place of the trigger | `clock_s=600` | 1.65 | 11.8 | 1.94 | 2.27 |
+| Always one offer per increment | `demand.MAX_PLAN_OFFER_COUNT=1` | 1.17 | 6.89 | 1.98 | 1.76 |
+| Always 12 offers | `demand.DENSE_STORE_COUNT=2e6` | 2.36 | 11.5 | 1.67 | 1.77 |
+| 4 uploads per budget | `demand.INCREMENT_BUDGET_SHARE=0.25` | 1.40 | 4.74 | 1.57 | 1.54 |
+| 16 uploads per budget | `demand.INCREMENT_BUDGET_SHARE=0.0625` | 1.93 | 10.5 | 1.79 | 1.83 |
+| Half of the cost for the counts | `planner.COUNT_COST_SHARE=0.5` | 1.27 | 3.73 | 1.76 | 1.45 |
+| No pacing of the budget | the three `PACE_` exponents at 0 | 1.16 | 2.80 | 1.50 | 1.97 |
+| No demand for the spread | `needs.SPREAD_ERROR_SCALE=1e3` | 1.18 | 3.18 | 1.87 | 1.39 |
+| No factors | `factors.MIN_SIGNIFICANCE_SD=1e6` | 1.19 | 2.55 | 1.67 | 1.34 |
+| No pending variance | `demand.PENDING_STORE_COUNT=1e9` | 1.20 | 2.66 | 1.66 | 1.41 |
+| No deadline | `demand.DEADLINE_PER_AGE=1e6` | 1.17 | 2.86 | 1.54 | 1.42 |
+| Full horizon from the start | `needs.HORIZON_PER_AGE=1e6` | 1.13 | 3.13 | 1.56 | 1.39 |
+| No thinning of plans | `planner.RETENTION=1e6,planner.MIN_PLAN_FILL=0` | 1.17 | 2.61 | 1.50 | 1.38 |
+| No longer horizon for unexplored offers | `needs.NEGLECT_EXPONENT=0` | 1.16 | 2.23 | 1.65 | 1.36 |
+| Runs sized at the mean rate | `situation.OPTIMISM_SD=0` | 1.16 | 2.49 | 1.51 | 1.36 |
+| No volatility | `fit.VOLATILITY_PRIOR_WEIGHT=1e6` | 1.17 | 2.43 | 1.50 | 1.38 |
+
+The large gains are the trigger, one upload per budget, plans that go from sparse to dense, and pacing. The last four rows
+show no gain at this size beyond noise, except on `store-types`. Optimism stays because it lowered regret by about 12% at 50
+to 500 stores, from 0.5 to 1.3 standard errors. Thinning was added when leftover single-offer plans from the launch spent
+half of the chain's budget in half an hour, with the constants of that time.
+
+On `sudden-change`, regret per store was 617 by default and 3,127 without checks (`needs.JUMP_LOSS=1e-9`). It was 517 without
+the explicit jump in the fit (`fit.JUMP_VARIANCE=0`), because ten offers jump at once there and volatility absorbs them. The
+explicit jump stays for the case of one offer, which that workload does not isolate, so its gain is unmeasured.
+
+## Tuning
+
+Four rounds of 550 to 1,000 runs each set every constant to a high or a low value at random, and regressed log regret on
+them. Most constants moved regret by under 2% over a factor of 3. Reading traces of budget, rows and error over time found
+more than the regressions did.
+
+## Wrong guesses
+
+- **Making plans dense whenever the budget was short.** At launch this put five offers in each plan and delayed the first
+  view from 25 s to 130 s. Runs now get longer first, and plans denser only after that.
+- **An error matters only until the store has explored.** That is false for an offer that the store never explores. On
+  `launch-day` seed 0, ten stores that had never shown their best offer had a fifth of the late regret. The longer
+  horizon took that run from 64 to 47 at the time, but the table above no longer shows a gain on that workload.
+- **Pending variance for the chain-wide error only.** Stores then explored the segments' errors one by one, and two days of
+  `week` cost 188 in place of 106. The store's index was retuned later, and most of that gain went with it.
+- **Checking often is cheap.** A check of every offer costs 0.06 per store, but twelve a day doubled the regret where one
+  offer dominates. `JUMP_LOSS` fell from 0.2 to 0.012, and the learned jump rate raises the frequency after a first jump.
+- **Secure aggregation would close the gap.** It did not:
+
+| Geometric mean over the seven standard workloads | Local | Distributed |
+|---|---|---|
+| ε = 1 | 1.42 | 1.56 |
+| ε = 0.25 | 1.87 | 2.09 |
+
+A cohort's row covers one segment and one offer, and carries two doses of noise. The demand is spread over 480 such rows and
+stops as soon as it is met, so a row covered 1.3 to 2 stores at launch in the first design, and checks and the spread need single stores
+anyway. That design assumed the pooling that the demand would allow, and gave 2.28 at ε = 0.25. The second uses the
+pooling really reached. Cohorts that span segments would pool eight times as many stores, but need a change to the
+protocol's totals. That is the next thing to try.
+
+## What is left
+
+| Workload | Where the excess is |
+|---|---|
+| `similar-stores` | In two of three seeds one offer dominates and the centralized learner loses only 2 to 4. Launch alone costs about 2. |
+| `store-types` | The factors are learned hours later and less completely than from all private decisions. |
+| `drift` | The launch spends 45% of the budget, which leaves about 4% a day for tracking. |
