@@ -54,8 +54,8 @@ more than the regressions did.
 - **Making plans dense whenever the budget was short.** At launch this put five offers in each plan and delayed the first
   view from 25 s to 130 s. Runs now get longer first, and plans denser only after that.
 - **An error matters only until the store has explored.** That is false for an offer that the store never explores. On
-  `launch-day` seed 0, ten stores that had never shown their best offer had a fifth of the late regret. The longer
-  horizon took that run from 64 to 47 at the time, but the table above no longer shows a gain on that workload.
+  `launch-day` seed 0, ten stores had a fifth of the late regret, and those inspected had never shown their best offer.
+  The longer horizon took that run from 64 to 47 at the time, but the table above no longer shows a gain on that workload.
 - **Pending variance for the chain-wide error only.** Stores then explored the segments' errors one by one, and two days of
   `week` cost 188 in place of 106. The store's index was retuned later, and most of that gain went with it.
 - **Checking often is cheap.** A check of every offer costs 0.06 per store, but twelve a day doubled the regret where one
