@@ -3,9 +3,10 @@
 import numpy as np
 
 from fedbandit.learning.prior import DAY_S, FloatArray
-from fedbandit.simulation.engine import BoolArray
 
 JUMP_DEVIANCE = 19.0
+SUSPECTED_DEVIANCE = 7.0
+MAX_SUSPECTED_VARIANCE = 0.5
 JUMP_PSEUDO_COUNT = 2.0
 JUMP_WINDOW_REDEMPTIONS = (0.0, 1.5, 6.0, 24.0)
 LARGE_JUMP = 0.45
@@ -35,8 +36,9 @@ class DriftFilter:
         """Return the change of each log rate, given its likelihood's `score` and `information` at no change."""
         step_variance = self.drift_variance_per_day * elapsed_s / DAY_S
         predicted = self.variance + step_variance
-        is_jump, jump_ratio, jump_variance = self._test_windows(score, information, predicted)
-        self.variance = np.where(is_jump, jump_variance, predicted / (1 + predicted * information))
+        deviance, observed, expected = self._test_windows(score, information, predicted)
+        is_jump, jump_ratio = deviance > JUMP_DEVIANCE, (observed + JUMP_PSEUDO_COUNT) / (expected + JUMP_PSEUDO_COUNT)
+        self.variance = np.where(is_jump, 1 / (observed + JUMP_PSEUDO_COUNT), predicted / (1 + predicted * information))
         shift: FloatArray = np.log(np.where(is_jump, jump_ratio, np.maximum(1 + self.variance * score, 0.05)))
         self._window_score = ~is_jump * (self._window_score - self._window_information * np.expm1(shift))
         self._window_information *= ~is_jump * np.exp(shift)
@@ -51,18 +53,20 @@ class DriftFilter:
         # Offers seldom change alone. A higher variance makes the chain probe the others in the same row.
         has_large_jump = (is_large_jump & (predicted < PRECISE_JUMP_VARIANCE)).any(axis=1, keepdims=True)
         self.variance = np.maximum(self.variance, VARIANCE_AFTER_LARGE_JUMP * (has_large_jump & ~is_jump))
+        # A suspected jump, or the part of one that the pseudo-counts held back, is left to probes to confirm.
+        unconfirmed = np.log(observed / (expected + 1e-9) + 1e-9) - shift
+        is_suspected = (deviance > SUSPECTED_DEVIANCE) & (unconfirmed > 0)
+        self.variance = np.maximum(self.variance, is_suspected * np.minimum(unconfirmed**2, MAX_SUSPECTED_VARIANCE))
         return shift
 
     def _test_windows(
         self, score: FloatArray, information: FloatArray, predicted_variance: FloatArray
-    ) -> tuple[BoolArray, FloatArray, FloatArray]:
-        """Return whether the most significant recent window shows a jump, its rate ratio and that ratio's variance."""
+    ) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Return the deviance and the observed and expected redemptions of the most significant recent window."""
         retention = np.minimum(np.maximum(self._window_size - information, 0) / (self._window_information + 1e-9), 1)
         self._window_score = retention * self._window_score + score
         self._window_information = expected = retention * self._window_information + information
         ratio = np.maximum(1 + self._window_score / (expected + 1e-9), 0.05)
         deviance = 2 * expected * (ratio * np.log(ratio) - ratio + 1) / (1 + predicted_variance * expected)
         window = deviance.argmax(axis=0)
-        ratio, expected = window.choose(ratio), window.choose(expected)
-        observed = expected * ratio + JUMP_PSEUDO_COUNT
-        return deviance.max(axis=0) > JUMP_DEVIANCE, observed / (expected + JUMP_PSEUDO_COUNT), 1 / observed
+        return deviance.max(axis=0), window.choose(ratio * expected), window.choose(expected)

@@ -1,0 +1,41 @@
+import numpy as np
+import pytest
+
+from fedbandit.learning.prior import DAY_S
+from fedbandit.simulation.learners.centralized.drift import DriftFilter
+
+STEP_S = 1200.0
+
+
+def track_log_rates(log_rates, expected_count, seed=0):
+    """Feed Poisson counts for each row of `log_rates`. Return the filter and its estimates."""
+    rng, drift_filter = np.random.default_rng(seed), DriftFilter((1, log_rates.shape[1]))
+    estimate, estimates = np.zeros((1, log_rates.shape[1])), []
+    for row in log_rates:
+        expected = expected_count * np.exp(estimate)
+        score = rng.poisson(expected_count * np.exp(row)) - expected
+        estimate = estimate + drift_filter.estimate_shift(score, expected, STEP_S)
+        estimates.append(estimate[0])
+    return drift_filter, np.array(estimates)
+
+
+def test_daily_steps_are_tracked_and_their_variance_is_learned():
+    daily_steps = np.random.default_rng(1).normal(0, 0.1, (14, 30))
+    log_rates = np.repeat(daily_steps.cumsum(axis=0), int(DAY_S / STEP_S), axis=0)
+    drift_filter, estimates = track_log_rates(log_rates, 5000.0)
+    assert np.abs(estimates[-1] - log_rates[-1]).max() < 0.04
+    # The estimate is high when the drift comes in steps, because the filter also follows noise between them.
+    assert 0.007 < drift_filter.drift_variance_per_day < 0.02
+
+
+def test_jump_of_a_rarely_shown_offer_is_found():
+    log_rates = np.zeros((300, 5))
+    log_rates[200:, 0] = np.log(4)
+    _, estimates = track_log_rates(log_rates, 0.3)
+    assert np.abs(estimates[199]).max() < 0.3
+    assert estimates[-1] == pytest.approx(log_rates[-1], abs=0.45)
+
+
+def test_two_lucky_redemptions_do_not_multiply_a_rate():
+    shift = DriftFilter((1, 1)).estimate_shift(np.full((1, 1), 2.0), np.full((1, 1), 0.001), STEP_S)
+    assert 0 < shift < np.log(2.1)
