@@ -18,7 +18,7 @@ from fedbandit.learning.prior import (
 HALF_DOUBT_STORE_COUNT = 1000.0
 DOUBTED_VARIANCE = 0.2
 DOUBTED_MISFIT_PROBABILITY = 0.6
-DOUBTED_OUTLIER_PROBABILITY = 5e-4
+DOUBTED_OUTLIER_PROBABILITY = 1e-3
 
 
 def compute_doubt(store_count: float) -> float:

@@ -12,6 +12,7 @@ JUMP_WINDOW_REDEMPTIONS = (0.0, 1.5, 6.0, 24.0)
 LARGE_JUMP = 0.45
 VARIANCE_AFTER_LARGE_JUMP = 0.2
 PRECISE_JUMP_VARIANCE = 0.02
+MIN_PRECISE_JUMP_COUNT = 10.0
 INITIAL_DRIFT_VARIANCE_PER_DAY = 1e-4
 INITIAL_WEIGHT_DAYS = 0.5
 MEMORY_S = 14 * DAY_S
@@ -26,6 +27,7 @@ class DriftFilter:
         self._window_size = np.array(JUMP_WINDOW_REDEMPTIONS)[:, None, None]
         self._window_score, self._window_information = np.zeros((2, len(JUMP_WINDOW_REDEMPTIONS), *shape))
         self._variation = self._observed_days = 0.0
+        self._has_seen_large_jump = False
 
     @property
     def drift_variance_per_day(self) -> float:
@@ -51,11 +53,15 @@ class DriftFilter:
         self._variation = memory * self._variation + (weight * variation).sum()
         self._observed_days = memory * self._observed_days + weight.sum() * elapsed_s / DAY_S
         # Offers seldom change alone. A higher variance makes the chain probe the others in the same row.
-        has_large_jump = (is_large_jump & (predicted < PRECISE_JUMP_VARIANCE)).any(axis=1, keepdims=True)
+        has_large_jump = (
+            is_large_jump & (predicted < PRECISE_JUMP_VARIANCE) & (expected > MIN_PRECISE_JUMP_COUNT)
+        ).any(axis=1, keepdims=True)
         self.variance = np.maximum(self.variance, VARIANCE_AFTER_LARGE_JUMP * (has_large_jump & ~is_jump))
         # A suspected jump, or the part of one that the pseudo-counts held back, is left to probes to confirm.
         unconfirmed = np.log(observed / (expected + 1e-9) + 1e-9) - shift
-        is_suspected = (deviance > SUSPECTED_DEVIANCE) & (unconfirmed > 0)
+        # False suspicions cost regret, so this starts only after a first large jump.
+        self._has_seen_large_jump |= bool(has_large_jump.any())
+        is_suspected = self._has_seen_large_jump & (deviance > SUSPECTED_DEVIANCE) & (unconfirmed > 0)
         self.variance = np.maximum(self.variance, is_suspected * np.minimum(unconfirmed**2, MAX_SUSPECTED_VARIANCE))
         return shift
 
