@@ -187,7 +187,10 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     moments = (rows, residual / np.sqrt(1 - leverage), sampling_variance, trust * (1 - 2 * leverage))
     spread = estimate_spread(*moments, fit.spread)
     fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread))
-    fit = replace(fit, outlier_probability=estimate_row_outlier_probability(rows, rate, between_variance, spread))
+    # An offer with a wider spread than the others has no outliers on that account.
+    excess_variance = np.maximum(np.expm1(fit.factors.total_variance) - spread.store_variance, 0)[rows.offer]
+    probability = estimate_row_outlier_probability(rows, rate, between_variance + excess_variance, spread)
+    fit = replace(fit, outlier_probability=probability)
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
