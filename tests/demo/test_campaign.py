@@ -52,16 +52,14 @@ def test_offers_with_infinite_or_empty_dates_are_always_or_never_active():
 
 
 def test_checkouts_are_poisson():
-    period = dataclasses.replace(
-        list_periods(campaign.generate_peak_workload("launch-day", 1, 0), 0)[0], decisions_per_s=10
-    )
+    period = dataclasses.replace(list_periods(campaign.generate_peak_workload(1, 0), 0)[0], decisions_per_s=10)
     gaps_s = np.diff(list(generate_checkout_times(period, random.Random(0))))
     assert len(gaps_s) == pytest.approx(10 * HOUR_S, abs=4 * (10 * HOUR_S) ** 0.5)
     assert gaps_s.std() == pytest.approx(0.1, rel=0.03)
 
 
 def test_peak_workload_averages_two_and_a_half_decisions_per_second():
-    workload = campaign.generate_peak_workload("launch-day", 50, seed=3)
+    workload = campaign.generate_peak_workload(50, seed=3)
     assert np.mean([list_periods(workload, index)[7].decisions_per_s for index in range(50)]) == pytest.approx(2.5)
 
 

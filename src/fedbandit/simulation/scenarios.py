@@ -68,9 +68,6 @@ SCENARIOS = {
     **STANDARD_SCENARIOS,
     **STRESS_SCENARIOS,
     "half-year": Scenario(180, 0.3, new_offers_per_day=1, value_sd=0.3, drift_sd=0.1, phase_count=60),
-    "small-chain": Scenario(
-        1, active_offer_count=40, segment_count=2, median_rate=0.08, offer_sd=0.3, segment_sd=0.08, store_offer_sd=0.1
-    ),
 }
 
 

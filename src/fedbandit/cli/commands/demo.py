@@ -38,7 +38,7 @@ from fedbandit.simulation.workload import DAY_S, Workload, load_workload
 )
 @click.option("--real-time", "is_real_time", is_flag=True, help="Do not accelerate the clock.")
 @click.option("--time-scale", type=click.FloatRange(1, 10_000), help="Clock speed. [default: fits this machine]")
-@click.option("--workload", "workload_path", type=click.Path(path_type=Path), help="[default: built in]")
+@click.option("--workload", "workload_path", type=click.Path(path_type=Path), help="[default: launch-day]")
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local", show_default=True)
 @click.option("--seed", type=click.IntRange(0, 2**32), default=0, show_default=True, help="Of rates and checkouts.")
 @click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
@@ -74,8 +74,8 @@ def command(
     for path in filter(None, (report_path, json_path)):
         _check_writable(path)
     replica_count = _choose_replica_count(replicas)
-    name = workload_path.name if workload_path else "launch-day" if is_real_time else "small-chain"
-    workload = _prepare_workload(workload_path, name, store_count, machine_count, seed)
+    name = workload_path.name if workload_path else planning.DEFAULT_WORKLOAD_NAME
+    workload = _prepare_workload(workload_path, store_count, machine_count, seed)
     core_count = count_available_cores() * (machine_count or 1)
     if workload_path:
         time_scale = 1.0 if is_real_time else time_scale or planning.choose_time_scale(workload, duration_s, core_count)
@@ -131,9 +131,7 @@ def _choose_replica_count(replicas: str | None) -> int:
     return 1
 
 
-def _prepare_workload(
-    path: Path | None, built_in_name: str, store_count: int | None, machine_count: int | None, seed: int
-) -> Workload:
+def _prepare_workload(path: Path | None, store_count: int | None, machine_count: int | None, seed: int) -> Workload:
     workload = load_workload(path) if path else None
     expected_count = store_count or (
         workload.store_count if workload else planning.choose_store_count(count_available_cores())
@@ -150,7 +148,7 @@ def _prepare_workload(
     elif machine_count > expected_count:
         raise InputError(f"--machines {machine_count} exceeds the {expected_count} stores")
     if workload is None:
-        return planning.generate_peak_workload(built_in_name, expected_count, seed)
+        return planning.generate_peak_workload(expected_count, seed)
     return workload.select_first_stores(expected_count)
 
 

@@ -12,7 +12,11 @@ from fedbandit.simulation.fleet.messages import StorePlan
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import Workload
 
+DEFAULT_WORKLOAD_NAME = "launch-day"
 DEFAULT_DURATION_S = 90.0
+DEFAULT_STORES_PER_CORE = 60
+MIN_DEFAULT_STORE_COUNT = 150
+MAX_DEFAULT_STORE_COUNT = 600
 MAX_TIME_SCALE = 240.0
 MORNING_TRAFFIC = (0.15, 0.3, 0.6)
 """Relative to the peak, by hour."""
@@ -52,7 +56,7 @@ class Campaign:
 
 
 def choose_store_count(core_count: float) -> int:
-    return int(np.clip(60 * core_count, 150, 600))
+    return int(np.clip(DEFAULT_STORES_PER_CORE * core_count, MIN_DEFAULT_STORE_COUNT, MAX_DEFAULT_STORE_COUNT))
 
 
 def _compute_sustainable_scale(workload: Workload, core_count: float) -> float:
@@ -66,11 +70,15 @@ def choose_time_scale(workload: Workload, real_duration_s: float, core_count: fl
     return max(1.0, min(MAX_TIME_SCALE, sustainable_scale, workload.duration_s / real_duration_s))
 
 
-def generate_peak_workload(name: str, store_count: int, seed: int) -> Workload:
-    """Return the built-in workload `name` with every hour at peak traffic, and without its outages."""
-    workload = generate_workload(name, store_count, seed)
+def generate_peak_workload(store_count: int, seed: int) -> Workload:
+    """Return the built-in workload with every hour at peak traffic, and without its outages."""
+    # The offers' rates depend on the generated store count, which is therefore the same for every default size.
+    generated = generate_workload(DEFAULT_WORKLOAD_NAME, max(store_count, MAX_DEFAULT_STORE_COUNT), seed)
+    workload = generated.select_first_stores(store_count)
+    traffic_correction = generated.peak_decisions_per_s.mean() / workload.peak_decisions_per_s.mean()
     return dataclasses.replace(
         workload,
+        peak_decisions_per_s=workload.peak_decisions_per_s * traffic_correction,
         traffic_profile=np.ones_like(workload.traffic_profile),
         outages=workload.outages[:0],
         coordinator_outages=workload.coordinator_outages[:0],
