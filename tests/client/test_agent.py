@@ -76,7 +76,7 @@ def test_decision_and_idempotent_outcome(agent):
     status, decision = agent.call_api("/v1/decisions", {"eligible_offer_ids": ["bread"], "customer_key": "card"})
     assert (status, decision["offer_id"], decision["view_version"]) == (200, "bread", None)
     assert [agent.record_outcome(decision["decision_id"]) for _ in range(2)] == ["recorded", "duplicate"]
-    assert agent.record_outcome("other") == "unknown"
+    assert agent.record_outcome("other") == agent.record_outcome(None) == "unknown"
     assert agent.call_api("/v1/decisions", {"eligible_offer_ids": []})[1]["offer_id"] is None
 
 
@@ -98,6 +98,9 @@ def test_outcome_of_an_offline_decision_may_precede_its_report(agent):
         ("/v1/outcomes", {"decision_id": "x", "redeemed": "no"}, {}, 400, "redeemed"),
         ("/v1/decisions", b"", {"Content-Length": "2000000"}, 413, "exceeds"),
         ("/v1/decisions", b"", {"Content-Length": "-1"}, 411, "Content-Length"),
+        ("/v1/decisions", b"2\r\n{}xx", {"Transfer-Encoding": "chunked"}, 400, "malformed"),
+        ("/v1/decisions", b"-1\r\n", {"Transfer-Encoding": "chunked"}, 400, "malformed"),
+        ("/v1/decisions", b"1\r\n{\r\n100000\r\n", {"Transfer-Encoding": "chunked"}, 413, "exceeds"),
         ("/v1/decisions", None, {}, 405, "POST"),
         ("/", None, {}, 404, "/v1/decisions"),
         ("/v1/decisions", b"", {"Origin": "https://page.test"}, 403, "Origin"),
@@ -110,6 +113,11 @@ def test_bad_request_changes_nothing(agent, path, body, headers, expected_status
     assert status == expected_status
     assert expected_error in reply["error"]
     assert agent.call_api("/v1/status")[1]["decision_count"] == decision_count
+
+
+def test_chunked_body(agent):
+    status, decision = agent.call_api("/v1/decisions", iter([b'{"eligible_offer', b'_ids": ["bread"]}']))
+    assert (status, decision["offer_id"]) == (200, "bread")
 
 
 def test_network_address_needs_a_token():
@@ -150,6 +158,46 @@ def test_terminal_outlives_a_killed_agent_and_reports_later(create_agent):
         agent.start_process()
         wait_until(lambda: terminal.get_status().is_connected and not terminal.get_status().queued_report_count)
     assert {agent.record_outcome(decision.decision_id) for decision in decisions} == {"duplicate"}
+
+
+def test_terminal_that_restarts_without_its_agent_keeps_its_ranking_and_reports(create_agent, tmp_path):
+    agent, state_path = create_agent().start_process(), tmp_path / "terminal.sqlite3"
+    with TerminalClient(agent.url, state_path=state_path) as terminal:
+        wait_until(lambda: terminal.get_status().is_connected)
+        agent.stop_process()
+        with pytest.raises(ConfigurationError, match="in use"):
+            TerminalClient(agent.url, state_path=state_path)
+    script = """
+import sys, time
+from fedbandit import TerminalClient
+terminal = TerminalClient(sys.argv[1], state_path=sys.argv[2])
+decision = terminal.select_offer(["cheese"])
+terminal.record_outcome(decision.decision_id, True)
+print(decision.decision_id, flush=True)
+time.sleep(600)
+"""
+    with subprocess.Popen([sys.executable, "-c", script, agent.url, state_path], stdout=subprocess.PIPE) as process:
+        try:
+            decision_id = process.stdout.readline().decode().strip()
+            journal_path = Path(f"{state_path}-journal")
+            wait_until(lambda: state_path.read_bytes().count(decision_id.encode()) >= 2)
+            wait_until(lambda: not any(journal_path.read_bytes()[:8]))  # SQLite commits by zeroing this header.
+        finally:
+            process.kill()
+    with TerminalClient(agent.url, state_path=state_path) as terminal:
+        assert terminal.get_status().queued_report_count == 2
+        agent.start_process()
+        wait_until(lambda: not terminal.get_status().queued_report_count)
+    assert agent.record_outcome(decision_id) == "duplicate"
+
+
+def test_terminal_decides_with_a_damaged_state_file(agent, tmp_path):
+    state_path = tmp_path / "terminal.sqlite3"
+    state_path.write_bytes(b"damaged" * 1_000)
+    with TerminalClient(agent.url, state_path=state_path) as terminal:
+        wait_until(lambda: terminal.select_offer().offer_id in OFFER_IDS)
+        assert "move it away" in terminal.get_status().last_error
+    assert state_path.read_bytes() == b"damaged" * 1_000
 
 
 def test_terminal_stops_using_a_frozen_agent_after_one_timeout(create_agent):

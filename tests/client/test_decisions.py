@@ -46,12 +46,19 @@ def test_no_eligible_offer(store):
 
 
 @pytest.mark.parametrize(
-    "arguments", [("apple", None), (7, None), ([["apple"]], None), (None, ""), (None, 4711)], ids=repr
+    "arguments",
+    [("apple", None), (7, None), ([7], None), ({7}, None), ([["apple"]], None), (None, ""), (None, 4711)],
+    ids=repr,
 )
 def test_invalid_arguments_change_nothing(store, arguments):
     with pytest.raises(InputError, match="must be"):
         store.client.select_offer(*arguments)
     assert store.status.decision_count == 0
+
+
+def test_decision_is_not_accepted_as_its_id(store):
+    with pytest.raises(InputError, match="decision_id"):
+        store.client.record_outcome(store.client.select_offer(), True)
 
 
 def test_outcome_must_be_a_boolean(store):

@@ -14,16 +14,21 @@ def check_checkout(eligible_offer_ids: Collection[str] | None, customer_key: str
     """Return `eligible_offer_ids` as a collection with constant-time look-up."""
     if customer_key is not None and not (isinstance(customer_key, str) and customer_key):
         raise InputError("customer_key must be a non-empty string or None")
-    if eligible_offer_ids is None or isinstance(eligible_offer_ids, set | frozenset):
-        return eligible_offer_ids
+    if eligible_offer_ids is None:
+        return None
     try:
         if not isinstance(eligible_offer_ids, str | bytes):
-            return dict.fromkeys(eligible_offer_ids)
+            is_set = isinstance(eligible_offer_ids, set | frozenset)
+            offer_ids = eligible_offer_ids if is_set else dict.fromkeys(eligible_offer_ids)
+            "".join(offer_ids)  # The fastest check that all are strings. A number would silently match no offer.
+            return offer_ids
     except TypeError:
         pass
     raise InputError(f"eligible_offer_ids must be a collection of strings or None, not {eligible_offer_ids!r:.100}")
 
 
-def check_outcome(redeemed: bool) -> None:
+def check_outcome(decision_id: str | None, redeemed: bool) -> None:
+    if decision_id is not None and not isinstance(decision_id, str):
+        raise InputError(f"decision_id must be the string `decision.decision_id` or None, not {decision_id!r:.100}")
     if redeemed not in (True, False):
         raise InputError(f"redeemed must be True or False, not {redeemed!r:.100}")

@@ -113,8 +113,8 @@ class StoreClient:
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
         """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second."""
-        check_outcome(redeemed)
-        if not isinstance(decision_id, str):
+        check_outcome(decision_id, redeemed)
+        if decision_id is None:
             return OutcomeResult.UNKNOWN
         return self._decider.record_outcome(decision_id, redeemed)
 

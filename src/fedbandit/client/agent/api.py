@@ -34,7 +34,9 @@ class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Outcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    decision_id: DecisionId
+    """`decision_id` is None for a decision without an offer, as in `StoreClient.record_outcome`."""
+
+    decision_id: DecisionId | None
     redeemed: bool
 
 

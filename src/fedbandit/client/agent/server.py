@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 MAX_CONNECTION_COUNT = 512
 FIRST_REQUEST_TIMEOUT_S = 5.0
+MAX_CHUNK_SIZE_LINE_BYTES = 18
+_CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]+)\r\n")
 _TOKEN_PATTERN = re.compile(r"[A-Za-z0-9_-]{16,128}")
 _LOOPBACK_HOST_HEADER = re.compile(r"(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?", re.IGNORECASE)
 
@@ -64,7 +66,8 @@ def _select_offer(client: StoreClient, body: bytes) -> Decision:
 
 def _record_outcome(client: StoreClient, body: bytes) -> api.OutcomeReply:
     outcome = msgspec.json.decode(body, type=api.Outcome)
-    return api.OutcomeReply(client.record_outcome(_resolve_id(client, outcome.decision_id), outcome.redeemed))
+    decision_id = None if outcome.decision_id is None else _resolve_id(client, outcome.decision_id)
+    return api.OutcomeReply(client.record_outcome(decision_id, outcome.redeemed))
 
 
 def _record_reports(client: StoreClient, body: bytes) -> dict[str, list[OutcomeResult | None]]:
@@ -192,15 +195,31 @@ class _Handler(BaseHTTPRequestHandler):
         return route
 
     def _read_body(self) -> bytes:
+        if self.headers.get("Transfer-Encoding", "").lower() == "chunked" and "Content-Length" not in self.headers:
+            return self._read_chunks()
         length_text = self.headers.get("Content-Length", "0")
         if "Transfer-Encoding" in self.headers or not re.fullmatch("[0-9]{1,18}", length_text):
-            raise _RequestError(HTTPStatus.LENGTH_REQUIRED, "a body needs a valid Content-Length")
-        length = int(length_text)
-        if length > api.MAX_BODY_BYTES:
+            raise _RequestError(HTTPStatus.LENGTH_REQUIRED, "a body needs either a valid Content-Length or chunks")
+        return self._read_bytes(int(length_text), api.MAX_BODY_BYTES)
+
+    def _read_chunks(self) -> bytes:
+        """Some HTTP clients stream JSON without a length. Chunk extensions and trailers are refused."""
+        body = bytearray()
+        while size_line := _CHUNK_SIZE_LINE.fullmatch(self.rfile.readline(MAX_CHUNK_SIZE_LINE_BYTES)):
+            length = int(size_line[1], 16)
+            body += self._read_bytes(length, api.MAX_BODY_BYTES - len(body))
+            if self.rfile.read(2) != b"\r\n":
+                break
+            if length == 0:
+                return bytes(body)
+        raise _RequestError(HTTPStatus.BAD_REQUEST, "the chunked body is malformed")
+
+    def _read_bytes(self, length: int, max_length: int) -> bytes:
+        if length > max_length:
             raise _RequestError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"the body exceeds {api.MAX_BODY_BYTES} bytes")
         body = self.rfile.read(length)
         if len(body) < length:
-            raise _RequestError(HTTPStatus.BAD_REQUEST, f"the body is shorter than Content-Length {length}")
+            raise _RequestError(HTTPStatus.BAD_REQUEST, f"the body is shorter than its stated length {length}")
         return body
 
     def _send_json(self, status: HTTPStatus, message: object) -> None:

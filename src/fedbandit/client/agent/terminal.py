@@ -6,18 +6,21 @@ Invariant: only the background thread connects. `select_offer` uses a connection
 
 import http.client
 import itertools
+import os
 import ssl
 import threading
 import time
 from collections import deque
 from collections.abc import Collection
 from contextlib import suppress
+from pathlib import Path
 from typing import Self, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
 
 from fedbandit.client.agent import api
+from fedbandit.client.agent.terminal_state import EMPTY_STATE, TerminalState, TerminalStateFile
 from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
 from fedbandit.client.offline_decisions import generate_id_stems
 from fedbandit.client.results import Decision
@@ -52,11 +55,18 @@ class TerminalClient:
         self,
         url: str = DEFAULT_URL,
         *,
+        state_path: str | os.PathLike[str] | None = None,
         token: str | None = None,
         ca_path: str | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        """Wait for one attempt to reach the agent. `ca_path` names the certificates that an https `url` must match."""
+        """Wait for one attempt to reach the agent.
+
+        Args:
+            state_path: A file of this terminal's own, which keeps the ranking and the queued reports across a restart.
+                Without it, a terminal that starts while the agent is down has no offer to serve.
+            ca_path: The certificates that an https `url` must match.
+        """
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname:
             raise ConfigurationError(f"url must look like {DEFAULT_URL}, not {url!r}")
@@ -73,10 +83,12 @@ class TerminalClient:
         self._decision_connection: http.client.HTTPConnection | None = None
         self._background_connection: http.client.HTTPConnection | None = None
         self._last_use_s = self._next_refresh_s = 0.0
-        self._ranking = (api.Ranking([], None, None), 0.0)
+        self._state_file = None if state_path is None else TerminalStateFile(Path(state_path))
+        state = EMPTY_STATE if self._state_file is None else self._state_file.state
+        self._ranking = (state.ranking, time.monotonic() - max(0.0, time.time() - state.ranking_unix_time_s))
         self._queue_lock = threading.Lock()
         self._id_stems = generate_id_stems()
-        self._queued_reports: deque[api.Report] = deque(maxlen=MAX_QUEUED_REPORT_COUNT)
+        self._queued_reports: deque[api.Report] = deque(state.reports, maxlen=MAX_QUEUED_REPORT_COUNT)
         self._recent_reports: deque[tuple[float, list[api.Report]]] = deque()
         self._last_error: str | None = None
         self._is_closed = False
@@ -110,7 +122,7 @@ class TerminalClient:
         """Queue the outcome for the background thread, which sends it as soon as the agent can be reached."""
         if self._is_closed:
             raise ClosedError
-        check_outcome(redeemed)
+        check_outcome(decision_id, redeemed)
         if decision_id is None:
             return
         if not _is_valid_id(decision_id, api.MAX_DECISION_ID_LENGTH):
@@ -121,10 +133,12 @@ class TerminalClient:
             self._wake_event.set()
 
     def get_status(self) -> TerminalStatus:
-        return TerminalStatus(self._decision_connection is not None, len(self._queued_reports), self._last_error)
+        storage_error = None if self._state_file is None else self._state_file.error
+        last_error = "; ".join(filter(None, (self._last_error, storage_error))) or None
+        return TerminalStatus(self._decision_connection is not None, len(self._queued_reports), last_error)
 
     def close(self) -> None:
-        """Make one last attempt to send the queued reports."""
+        """Make one last attempt to send the queued reports, and save the rest."""
         self._is_closed = True
         self._wake_event.set()
         self._thread.join()
@@ -155,7 +169,16 @@ class TerminalClient:
             self._wake_event.clear()
             is_last_pass = self._is_closed
             self._synchronize_agent()
+            if self._state_file is not None:
+                self._state_file.save_state(self._capture_state())
         self._disconnect_agent()
+        if self._state_file is not None:
+            self._state_file.close()
+
+    def _capture_state(self) -> TerminalState:
+        ranking, requested_s = self._ranking
+        with self._queue_lock:
+            return TerminalState(ranking, time.time() - (time.monotonic() - requested_s), list(self._queued_reports))
 
     def _synchronize_agent(self) -> None:
         start_s = time.monotonic()
