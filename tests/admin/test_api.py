@@ -38,6 +38,10 @@ def get_openapi(chain):
     return json.loads(send_request(chain, schema.OPENAPI_PATH, "no-token-needed")[1])
 
 
+def test_root_redirects_to_the_dashboard(chain):
+    assert send_request(chain, "/", "no-token-needed")[0] == 302
+
+
 def test_responses_match_the_openapi_description(chain):
     document = get_openapi(chain)
     validate(document)

@@ -9,9 +9,11 @@ import stat
 import pytest
 
 from fedbandit.admin.client import AdminClient
+from fedbandit.aggregator.deployment import create_aggregator_deployment
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.refusals import RefusedError
 from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.server.deployment import ClusterOptions
 from tests.admin.harness import run_chain, upload_increments, wait_for_sync
 from tests.coordinator.live import wait_until
 
@@ -148,12 +150,50 @@ def test_admin_token_rotation_completes_after_an_interruption(chain):
     old_client, config_path = chain.admin, chain.deployment.admin_config_path
     old_content = config_path.read_bytes()
     chain.run_command("token", "rotate")
-    with pytest.raises(RefusedError, match="unauthenticated"):
+    with pytest.raises(RefusedError, match="does not accept the token"):
         old_client.get_status()
     # The files as a crash leaves them between the cluster's answer and the rename.
     config_path.rename(config_path.with_name("admin.toml.pending"))
     config_path.write_bytes(old_content)
-    assert "unauthenticated" in chain.run_command("status", exit_code=1)
+    assert "repeat `fedbandit token rotate`" in chain.run_command("status", exit_code=1)
     chain.run_command("token", "rotate")
     assert AdminClient.open(config_path).get_status().stores.enrolled_count == 3
     assert chain.run_command("token", "admin").strip() == chain.admin.config.token != old_client.config.token
+
+
+def test_import_keeps_the_existing_spelling_of_a_segment(chain):
+    chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n001,City\n004,City\n"))
+    assert [record.segment for record in chain.admin.get_stores()] == ["city", "city", "rural", "city"]
+
+
+def test_import_refuses_an_offer_id_that_lost_its_leading_zeros(chain):
+    chain.run_command("offers", "add", "007", "--name", "Tea", "--value", "1")
+    path = chain.write_file("offers.csv", "id,name,value\n7,Tea,1\n")
+    assert "leading zeros" in chain.run_command("offers", "import", path, "--retire-missing", exit_code=1)
+    assert set(get_offers(chain)) == {"apple", "bread", "007"}
+
+
+def test_refusal_is_printed_without_its_code(chain):
+    output = chain.run_command("offers", "pause", "aple", "--config", chain.directory, exit_code=1)
+    assert output == "Error: offer_id 'aple' is unknown\n"
+
+
+def test_rotation_cannot_finish_before_it_starts(chain):
+    assert "no rotation to finish" in chain.run_command("certificates", "finish-rotation", exit_code=1)
+
+
+def test_privacy_mode_survives_new_files_and_tokens(chain, tmp_path):
+    def list_keys():
+        configs = (load_toml(chain.get_store_path(store_id), StoreConfig) for store_id in ("001", "002", "003"))
+        return [config.privacy.aggregator_key for config in configs]
+
+    assert "no aggregator" in chain.run_command("stores", "set-privacy", "distributed", exit_code=1)
+    key = create_aggregator_deployment(tmp_path / "aggregator", ClusterOptions(replica_count=1)).link.public_key
+    chain.run_command("aggregator", "connect", tmp_path / "aggregator" / "link.toml")
+    chain.run_command("stores", "set-privacy", "distributed")
+    chain.run_command("stores", "set-privacy", "local", "002")
+    assert list_keys() == [key, None, key]
+    chain.run_command("stores", "rotate-token", "001")
+    chain.run_command("stores", "write-configs")
+    assert list_keys() == [key, None, key]
+    assert load_toml(chain.get_store_path("002"), StoreConfig) == chain.deployment.store_configs["002"]

@@ -2,6 +2,9 @@
 
 import json
 
+from click.testing import CliRunner
+
+from fedbandit.cli.main import main
 from fedbandit.server.deployment import find_free_ports
 from tests.admin.harness import run_chain, run_load, wait_for_progress
 
@@ -42,3 +45,15 @@ def test_authority_rotation_with_rolling_restarts_cuts_off_no_store(tmp_path):
         chain.restart_replicas(range(3))
         assert old_client.config.ca_certificate not in chain.admin.config.ca_certificate
         assert old_client.get_status().epoch == chain.admin.get_status().epoch == 1
+
+
+def test_second_replica_on_a_host_needs_an_explicit_port(tmp_path):
+    def run_command(*arguments):
+        return CliRunner().invoke(main, [*arguments, "--config", str(tmp_path)])
+
+    CliRunner().invoke(main, ["init", str(tmp_path), "--host=a.test", "--host=b.test", "--host=c.test"])
+    assert "already runs replica-1" in run_command("replicas", "add", "--host=d.test", "--host=A.test").output
+    assert "already runs replica-4" in run_command("replicas", "add", "--host=d.test", "--host=d.test").output
+    assert "already runs replica-2" in run_command("replicas", "replace", "replica-1", "--host=b.test").output
+    assert not (tmp_path / "replica-4").exists()
+    assert run_command("replicas", "add", "--host=d.test", "--host=a.test", "--port=9000").exit_code == 0

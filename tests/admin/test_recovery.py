@@ -76,7 +76,7 @@ def test_forced_start_replaces_a_lost_admin_token(tmp_path):
         arguments = (chain.cluster.config_paths[0], "--changes", chain.write_file("empty.sqlite", ""))
         token_line = chain.run_command("replicas", "force-start", *arguments, "--new-admin-token").splitlines()[-1]
         chain.cluster.start_replica(0)
-        assert "unauthenticated" in chain.run_command("status", "--wait", 120, exit_code=1)
+        assert "does not accept the token" in chain.run_command("status", "--wait", 120, exit_code=1)
         text = chain.deployment.admin_config_path.read_text()
         chain.write_file("admin.toml", text.replace(f'token = "{chain.admin.config.token}"', token_line))
         assert chain.admin.get_catalogue().offers[1].is_paused

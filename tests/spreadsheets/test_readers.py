@@ -62,6 +62,7 @@ def test_other_encoding_needs_the_option(read_text, encoding):
         (["1.234", "0,5"], {}, [1234, 0.5]),
         (["1,234", "1,000,000"], {}, [1234, 1e6]),
         (["0.125", "1234.567"], {}, [0.125, 1234.567]),
+        (["\uff11\uff0e\uff18\uff10"], {}, [1.8]),
         (["1,234"], {"decimal_mark": ","}, [1.234]),
     ],
 )
@@ -150,10 +151,29 @@ def test_row_limit(read_text):
 
 def test_stores(read_text):
     assert read_text("Store ID;Segment\n007;city\n7;rural\n", read_stores) == {"007": "city", "7": "rural"}
-    with pytest.raises(InputError, match="line 3: segment 'City.' is another spelling of 'city'"):
-        read_text("id,segment\n1,city\n2,City.\n", read_stores)
     with pytest.raises(InputError, match="257 different segments"):
         read_text("id,segment\n" + "".join(f"{index},{index}\n" for index in range(257)), read_stores)
+
+
+def test_spellings_of_a_segment_are_unified(read_text, caplog):
+    segments = read_text("id,segment\n1,CITY\n2,city\n3,City.\n4,city\n5,\uff43ity\n", read_stores)
+    assert set(segments.values()) == {"city"}
+    assert "reading segment 'CITY' as 'city'" in caplog.text
+
+
+@pytest.mark.parametrize("cell", ["604,800", "604.800", "604 800", "604800.00"])
+def test_outcome_window_with_number_formatting(read_text, cell):
+    assert read_text(f"id;name;value;outcome_window_s\na;n;1;{cell}\n")[0].outcome_window_s == 604_800
+
+
+def test_outcome_window_with_two_whole_readings_is_refused(read_text):
+    with pytest.raises(InputError, match="not a duration"):
+        read_text("id;name;value;outcome_window_s\na;n;1;30.000\n")
+
+
+def test_workbook_is_named(read_text):
+    with pytest.raises(InputError, match="a workbook"):
+        read_text(b"PK\x03\x04\xff")
 
 
 @given(

@@ -56,6 +56,8 @@ class Authority:
 
     def distrust_predecessors(self, client: AdminClient) -> None:
         """Trust only the current authority, once every replica presents a certificate from it."""
+        if not self._chain_path.exists():
+            raise InputError("there is no rotation to finish; run `fedbandit certificates rotate-authority` first")
         config = msgspec.structs.replace(client.config, ca_certificate=self._credential.certificate_pem.decode())
         for report in probe_replicas(AdminClient(config)):
             if report.status is None:

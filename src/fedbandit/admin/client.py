@@ -18,7 +18,7 @@ from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import FedbanditError, ProtocolError
-from fedbandit.protocol.refusals import Refusal, RefusedError
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import ErrorBody
 
 T = TypeVar("T")
@@ -31,6 +31,18 @@ DEFAULT_RETRY_TIMEOUT_S = 15.0
 
 class UnavailableError(FedbanditError):
     """No replica gave a final answer. A change may still have taken effect."""
+
+
+class AdminRefusedError(RefusedError):
+    """A final refusal, worded for the operator: without the protocol's code."""
+
+    def __str__(self) -> str:
+        if self.refusal.code is RefusalCode.UNAUTHENTICATED:
+            return (
+                "the cluster does not accept the token in admin.toml; use the current admin.toml, "
+                "or repeat `fedbandit token rotate` if it was interrupted"
+            )
+        return self.refusal.message
 
 
 class AdminClient:
@@ -116,7 +128,7 @@ class AdminClient:
         refusal = decode_body(content, ErrorBody)
         if refusal.code.is_retryable:
             raise UnavailableError(refusal.message)
-        raise RefusedError(Refusal(refusal.code, refusal.message))
+        raise AdminRefusedError(Refusal(refusal.code, refusal.message))
 
 
 def decode_body(content: bytes, body_type: type[T]) -> T:

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 
 from fedbandit.admin.client import RETRY_DELAY_S, AdminClient, UnavailableError, decode_body
 from fedbandit.coordinator.admin.schema import REPLICA_PATH, ReplicaStatus
-from fedbandit.server.routes import READY_PATH
+from fedbandit.protocol.refusals import RefusedError
+from fedbandit.server.routes import HEALTH_PATH, READY_PATH
 
 PROBE_TIMEOUT_S = 5.0
 
@@ -15,6 +16,7 @@ PROBE_TIMEOUT_S = 5.0
 @dataclass(frozen=True)
 class ReplicaReport:
     url: str
+    is_running: bool
     status: ReplicaStatus | None
     error: str | None = None
 
@@ -40,13 +42,17 @@ def wait_for_replicas(client: AdminClient, timeout_s: float) -> list[ReplicaRepo
 
 def _probe_replica(client: AdminClient, url: str) -> ReplicaReport:
     send_request = functools.partial(client.send_to_replica, url, timeout_s=PROBE_TIMEOUT_S)
+    is_running = False
     try:
         try:
             content = send_request(REPLICA_PATH)
-        except UnavailableError:
-            # A replica without its state cannot check the token. Its readiness probe says what it waits for.
+        except (UnavailableError, RefusedError):
+            # A replica without its state cannot check the token, and one that is replaying its log checks it against
+            # an earlier token. The readiness probe either says what it waits for, or confirms that it has caught up.
+            send_request(HEALTH_PATH)
+            is_running = True
             send_request(READY_PATH)
             content = send_request(REPLICA_PATH)
     except UnavailableError as error:
-        return ReplicaReport(url, None, str(error))
-    return ReplicaReport(url, decode_body(content, ReplicaStatus))
+        return ReplicaReport(url, is_running, None, str(error))
+    return ReplicaReport(url, True, decode_body(content, ReplicaStatus))

@@ -21,13 +21,18 @@ Configs = Mapping[Path, ReplicaConfig]
 def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int | None) -> list[Path]:
     """Grow from three replicas to five, and return the configuration paths of the new ones."""
     configs = directory.read_replica_configs()
-    if len(configs) != 3 or len(hosts) != 2:
-        raise InputError(f"only 3 replicas can grow, by 2 hosts; got {len(configs)} replicas and {len(hosts)} hosts")
+    if len(configs) != 3:
+        raise InputError(
+            f"only a deployment of 3 replicas can grow, and this one has {len(configs)}; "
+            "to change a replica's host, use `fedbandit replicas replace NAME --host HOST`"
+        )
+    if len(hosts) != 2:
+        raise InputError(f"3 replicas grow to 5, so give --host twice; got {len(hosts)}")
     template, new_paths = next(iter(configs.values())), []
     for host in hosts:
         name = f"replica-{len(configs) + 1}"
         new_paths.append(directory.path / name / REPLICA_FILE_NAME)
-        member_port = _choose_port(configs, host, port or template.port)
+        member_port = _choose_port(configs, host, port, template.port)
         configs[new_paths[-1]] = _relocate_config(template, name, host, member_port)
     _write_configs(directory, _join_members(configs), new_paths)
     return new_paths
@@ -45,7 +50,7 @@ def replace_replica(directory: DeploymentDirectory, name: str, host: str | None,
     if host is not None or port is not None:
         others = {other_path: config for other_path, config in configs.items() if other_path != path}
         host = host or old.host
-        configs[path] = _relocate_config(old, name, host, _choose_port(others, host, port or old.port))
+        configs[path] = _relocate_config(old, name, host, _choose_port(others, host, port, old.port))
     joined = _join_members(configs)
     data_directory = DataDirectory(path.parent / old.replication.data_directory)
     with data_directory.lock():
@@ -54,8 +59,15 @@ def replace_replica(directory: DeploymentDirectory, name: str, host: str | None,
     return path
 
 
-def _choose_port(configs: Configs, host: str, port: int) -> int:
-    """Return `port`, or the next one whose range no replica on `host` uses."""
+def _choose_port(configs: Configs, host: str, port: int | None, default_port: int) -> int:
+    """Return `port` or `default_port`, or the next one whose range no replica on `host` uses."""
+    names_by_host = {config.host.casefold(): config.name for config in configs.values()}
+    if port is None and len(names_by_host) > 1 and host.casefold() in names_by_host:
+        raise InputError(
+            f"--host {host} already runs {names_by_host[host.casefold()]}, so one failure would stop two replicas; "
+            "pass --port if that is intended"
+        )
+    port = port or default_port
     while any(config.host == host and abs(config.port - port) < PORTS_PER_REPLICA for config in configs.values()):
         port += 1
     return port

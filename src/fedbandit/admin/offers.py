@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.spreadsheets.time_cells import format_time
@@ -45,6 +46,7 @@ def plan_import(offers: Sequence[Offer], catalogue: Catalogue, *, retires_others
             ]
         if details:
             differences.append(("add" if old is None else "update", offer.offer_id, ", ".join(details)))
+    check_respelled_ids("offer_id", (offer_id for action, offer_id, _ in differences if action == "add"), listed)
     if retires_others:
         differences += [("retire", offer.offer_id, offer.name) for offer in listed.values()]
     return OfferImport(UpsertOffers(tuple(upserted), retires_others), differences)

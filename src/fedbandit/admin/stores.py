@@ -4,12 +4,14 @@ Invariant: a store.toml is written only for a token that the cluster holds, from
 interrupted command therefore completes it.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
 from fedbandit.coordinator.admin.schema import StoreRecord
 from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
@@ -19,7 +21,6 @@ from fedbandit.coordinator.enrolment import (
     get_store_config_path,
     write_store_files,
 )
-from fedbandit.protocol.errors import InputError
 from fedbandit.server.http import generate_token, hash_token
 
 
@@ -45,19 +46,8 @@ def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) ->
         if old_segments.get(store_id, segment) != segment
     }
     absent_ids = [store_id for store_id in old_segments if store_id not in segments]
-    _check_respelled_ids(added, absent_ids)
+    check_respelled_ids("store_id", added, absent_ids)
     return StoreImport(added, moved, len(segments) - len(added) - len(moved), absent_ids)
-
-
-def _check_respelled_ids(added: Mapping[str, str], absent_ids: Sequence[str]) -> None:
-    """A spreadsheet program drops leading zeros. Enrolling 7 for 007 would give one store a second budget."""
-    absent_by_key = {store_id.lstrip("0").casefold(): store_id for store_id in absent_ids}
-    for store_id in added:
-        if enrolled_id := absent_by_key.get(store_id.lstrip("0").casefold()):
-            raise InputError(
-                f"store_id {store_id!r} differs from the enrolled {enrolled_id!r} only in leading zeros or case; "
-                "format the column as text and correct it, or list both if they are different stores"
-            )
 
 
 def run_import(session: AdminSession, plan: StoreImport, *, is_dry_run: bool) -> None:
@@ -87,6 +77,18 @@ def rotate_token(session: AdminSession, store_id: str) -> Path:
     return get_store_config_path(session.stores_directory, store_id)
 
 
+def set_aggregator_key(session: AdminSession, stores: Sequence[StoreRecord], aggregator_key: str | None) -> None:
+    """Record the privacy mode that every later store.toml of `stores` states. Tokens and budgets stay."""
+    hashes = _get_token_hashes(stores)
+    issued_tokens = session.tokens.find_tokens(hashes)
+    tokens_by_privacy = defaultdict(list)
+    for store_id, token_hash in hashes.items():
+        if (issued := issued_tokens.get(token_hash)) and issued.privacy.aggregator_key != aggregator_key:
+            tokens_by_privacy[issued.privacy].append((store_id, issued.token))
+    for privacy, tokens in tokens_by_privacy.items():
+        session.tokens.add_tokens(tokens, replace(privacy, aggregator_key=aggregator_key))
+
+
 def has_config_file(session: AdminSession, store_id: str) -> bool:
     """An empty file is what an interrupted write leaves."""
     path = get_store_config_path(session.stores_directory, store_id)
@@ -98,7 +100,7 @@ def write_configs(session: AdminSession, stores: Sequence[StoreRecord]) -> tuple
 
     Returns the number of files written, and the IDs of the stores whose token the operator's records lack.
     """
-    hashes = {store.store_id: bytes.fromhex(store.token_hash) for store in stores if store.token_hash is not None}
+    hashes = _get_token_hashes(stores)
     issued_tokens, catalogue = session.tokens.find_tokens(hashes), session.client.get_catalogue()
     configs, unknown_ids = [], []
     for store_id, token_hash in hashes.items():
@@ -109,3 +111,7 @@ def write_configs(session: AdminSession, stores: Sequence[StoreRecord]) -> tuple
             unknown_ids.append(store_id)
     write_store_files(session.stores_directory, configs)
     return len(configs), unknown_ids
+
+
+def _get_token_hashes(stores: Sequence[StoreRecord]) -> dict[str, bytes]:
+    return {store.store_id: bytes.fromhex(store.token_hash) for store in stores if store.token_hash is not None}

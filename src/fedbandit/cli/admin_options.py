@@ -5,12 +5,15 @@ from pathlib import Path
 import click
 
 from fedbandit.admin.session import AdminSession
+from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME
 from fedbandit.protocol.limits import MAX_ID_LENGTH
 
 CONFIG_VARIABLE = "FEDBANDIT_ADMIN_CONFIG"
 
 
 def _open_session(context: click.Context, _parameter: click.Parameter, path: Path) -> AdminSession:
+    if path.is_dir():
+        path /= ADMIN_FILE_NAME
     if not path.is_file():
         raise click.BadParameter(f"{path} is not a file; give the admin.toml that `fedbandit init` wrote")
     return AdminSession(path)
@@ -27,11 +30,11 @@ session_option = click.option(
     "--config",
     "session",
     type=click.Path(path_type=Path),
-    default="admin.toml",
+    default=ADMIN_FILE_NAME,
     show_default=True,
     envvar=CONFIG_VARIABLE,
     show_envvar=True,
     callback=_open_session,
-    help="The operator's configuration file.",
+    help="The operator's configuration file, or the directory that holds it.",
 )
 dry_run_option = click.option("--dry-run", "is_dry_run", is_flag=True, help="Show the changes without applying them.")

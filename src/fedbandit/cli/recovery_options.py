@@ -7,6 +7,7 @@ import click
 from fedbandit.admin.recovery import Recovery
 from fedbandit.cli.csv_options import INPUT_FILE
 from fedbandit.coordinator.admin.formatting import format_minute
+from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import generate_token
 
 replica_argument = click.argument("replica_path", metavar="REPLICA.toml", type=INPUT_FILE)
@@ -26,13 +27,14 @@ admin_token_option = click.option(
 )
 
 
-def print_recovery(recovery: Recovery, replica_path: Path, admin_token: str | None) -> None:
+def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str | None) -> None:
     for error in recovery.change_errors:
         click.echo(f"Skipped a recorded change: {error}", err=True)
     click.echo(
         f"Epoch {recovery.epoch} starts from the state of {format_minute(recovery.source_time_s)}, with "
         f"{recovery.merged_count:,} increments and {recovery.repeated_change_count:,} repeated operator changes.\n"
-        f"Start the replica of {replica_path}, then the others. Stores send the missing increments again by themselves."
+        f"It is in {Path(config.replication.data_directory).absolute()}, which must be on {config.host}.\n"
+        f"Start {config.name}, then the others. Stores send the missing increments again by themselves."
     )
     if admin_token is not None:
         click.echo(f'Put this line into admin.toml:\ntoken = "{admin_token}"')

@@ -9,7 +9,7 @@ import msgspec
 from fedbandit.coordinator import enrolment
 from fedbandit.coordinator.aggregation.connection import write_connection
 from fedbandit.coordinator.changes import UpsertStores
-from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME, AdminConfig
+from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME, STORES_DIRECTORY_NAME, AdminConfig
 from fedbandit.coordinator.genesis import create_state, encode_state
 from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.protocol.aggregation import AggregatorLink
@@ -22,7 +22,6 @@ from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import CA_CERTIFICATE_FILE_NAME, ClusterOptions, create_directory, create_replicas
 from fedbandit.server.http import generate_token, hash_token
 
-ADMIN_FILE_NAME = "admin.toml"
 DEFAULT_PRIVACY = PrivacyConfig(epsilon=1.0, delta=1e-6)
 
 

@@ -19,6 +19,7 @@ from fedbandit.server.http import hash_token
 
 SECONDS_PER_DAY = 86_400
 STORES_DIRECTORY_NAME = "stores"
+ADMIN_FILE_NAME = "admin.toml"
 STORE_FILE_NAME = "store.toml"
 
 

@@ -67,7 +67,7 @@ class TokenRecords(_RecordFile):
             connection.executemany("INSERT INTO tokens VALUES (?, ?, ?)", ((*pair, encoded_privacy) for pair in tokens))
 
     def find_tokens(self, store_ids: Iterable[str]) -> dict[bytes, IssuedToken]:
-        """Return every token that was issued to `store_ids`, by its hash."""
+        """Return every token that was issued to `store_ids`, by its hash. Of several records, the last counts."""
         decode_privacy = functools.cache(msgspec.json.Decoder(PrivacyConfig).decode)
         query = "SELECT token, privacy FROM tokens WHERE store_id IN (SELECT value FROM json_each(?)) ORDER BY rowid"
         with self._open_transaction() as connection:

@@ -8,7 +8,9 @@ _AMOUNT_PATTERNS = {
     ".": re.compile(r"[+-]?(?:(?:\d+|[1-9]\d{0,2}([, '\u2019])\d{3}(?:\1\d{3})*)(?:\.\d*)?|\.\d+)(?:[eE][+-]?\d+)?"),
     ",": re.compile(r"[+-]?(?:(?:\d+|[1-9]\d{0,2}([. '\u2019])\d{3}(?:\1\d{3})*)(?:,\d*)?|,\d+)(?:[eE][+-]?\d+)?"),
 }
+_FULL_WIDTH_MARKS = str.maketrans("\uff0e\uff0c", ".,")
 _DURATION_PATTERN = re.compile(r"(\d{1,12})(?:[.,]0{1,2})? ?([a-z]*)")
+_GROUPED_SECONDS_PATTERN = re.compile(r"[1-9]\d{0,2}([,. '\u2019])\d{3}(?:\1\d{3}){0,2}")
 _UNIT_SECONDS = {
     name: seconds
     for names, seconds in [
@@ -53,6 +55,9 @@ class AmountParser:
 
 
 def parse_duration_s(text: str) -> float:
+    """Seconds are whole, so a separator before three digits groups thousands, unless they are zeros as in 30.000."""
+    if (grouped := _GROUPED_SECONDS_PATTERN.fullmatch(text)) and not re.fullmatch(r"\d+[.,]000", text):
+        text = text.replace(grouped[1], "")
     match = _DURATION_PATTERN.fullmatch(text.casefold())
     if not match or match[2] not in _UNIT_SECONDS:
         raise ValueError("is not a duration; write whole seconds (30), or a whole number with a unit (15min, 2h, 7d)")
@@ -69,7 +74,7 @@ def _split_currency_symbol(text: str) -> tuple[str, str]:
 
 def _get_readings(text: str) -> dict[str, float]:
     """Return the value of `text` for each decimal mark under which it is a well-formed number."""
-    readings = {}
+    text, readings = text.translate(_FULL_WIDTH_MARKS), {}
     for mark, pattern in _AMOUNT_PATTERNS.items():
         if match := pattern.fullmatch(text):
             ungrouped = text.replace(match[1], "") if match[1] else text

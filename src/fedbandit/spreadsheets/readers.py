@@ -2,7 +2,8 @@
 
 import logging
 import unicodedata
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, tzinfo
 from pathlib import Path
@@ -28,13 +29,17 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_STORE_COLUMNS = (Column("store_id", ("id", "store", "store_number")), Column("segment"))
+_STORE_COLUMNS = (Column("store_id", ("id", "store", "store_number", "store_no")), Column("segment"))
 _OFFER_COLUMNS = (
     Column("offer_id", ("id",)),
     Column("name", ("offer_name",)),
     Column("value", ("offer_value",)),
     Column("start", ("start_date", "start_time", "starts", "valid_from"), is_required=False),
-    Column("end", ("end_date", "end_time", "ends", "valid_to", "valid_until"), is_required=False),
+    Column(
+        "end",
+        ("end_date", "end_time", "ends", "valid_to", "valid_until", "expires", "expiry", "expiry_date"),
+        is_required=False,
+    ),
     Column("outcome_window_s", ("outcome_window",), is_required=False),
 )
 
@@ -52,17 +57,29 @@ def read_stores(path: Path, options: CsvOptions) -> dict[str, str]:
     table = _read_columns(path, _STORE_COLUMNS, options, MAX_STORE_COUNT)
     keys = KeyColumn("store_id")
     segments = dict(table.parse_rows(lambda row: (keys.parse_key(row), row.parse_cell("segment", parse_identifier))))
-    spellings: dict[str, str] = {}
-    for row, segment in zip(table.rows, segments.values(), strict=True):
-        first_spelling = spellings.setdefault(unicodedata.normalize("NFKC", segment).casefold().rstrip("."), segment)
-        if first_spelling != segment:
-            raise InputError(
-                f"{path}, line {row.line_number}: segment {segment!r} is another spelling of {first_spelling!r}; "
-                "use one of them"
-            )
-    if len(spellings) > MAX_SEGMENT_COUNT:
-        raise InputError(f"{path}: {len(spellings):,} different segments; the limit is {MAX_SEGMENT_COUNT}")
+    segments = unify_segments(path, segments)
+    if (segment_count := len(set(segments.values()))) > MAX_SEGMENT_COUNT:
+        raise InputError(f"{path}: {segment_count:,} different segments; the limit is {MAX_SEGMENT_COUNT}")
     return segments
+
+
+def unify_segments(path: Path, segments: Mapping[str, str], existing: Collection[str] = ()) -> dict[str, str]:
+    """Give segments that differ only in case, width or a final period one spelling, so that they pool their evidence.
+
+    A spelling in `existing` is preferred, and otherwise the most frequent one.
+    """
+    spellings = [spelling for spelling, _ in Counter(segments.values()).most_common()]
+    preferred = {_normalize_segment(spelling): spelling for spelling in reversed([*sorted(existing), *spellings])}
+    replacements = {}
+    for spelling in spellings:
+        if spelling not in existing and (replacement := preferred[_normalize_segment(spelling)]) != spelling:
+            logger.warning("%s: reading segment %r as %r", path, spelling, replacement)
+            replacements[spelling] = replacement
+    return {store_id: replacements.get(segment, segment) for store_id, segment in segments.items()}
+
+
+def _normalize_segment(segment: str) -> str:
+    return unicodedata.normalize("NFKC", segment).casefold().rstrip(".")
 
 
 def read_offers(path: Path, options: CsvOptions) -> list[Offer]:

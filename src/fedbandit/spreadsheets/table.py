@@ -17,6 +17,7 @@ MAX_FILE_BYTES = 128 * 1024 * 1024
 MAX_LINES_BEFORE_HEADER = 30
 MAX_REPORTED_ERROR_COUNT = 10
 _DELIMITERS = ",;\t|"
+_WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 _ERROR_CELL = re.compile(r"#(N/A|(REF|VALUE|DIV/0|NUM|NULL|SPILL|CALC)!|NAME\?|###+)")
 
 
@@ -100,6 +101,8 @@ def _read_text(path: Path, encoding: str) -> str:
         data = file.read(MAX_FILE_BYTES + 1)
     if len(data) > MAX_FILE_BYTES:
         raise InputError(f"{path}: larger than the limit of {MAX_FILE_BYTES // 2**20} MiB")
+    if data.startswith(_WORKBOOK_SIGNATURES):
+        raise InputError(f'{path}: a workbook (.xlsx, .ods or .xls), not a CSV file; save its sheet as "CSV UTF-8"')
     try:
         return data.decode(encoding).removeprefix("\ufeff")
     except LookupError as error:
@@ -115,7 +118,8 @@ def _read_text(path: Path, encoding: str) -> str:
 def _find_header(path: Path, lines: Sequence[str], columns: Sequence[Column]) -> tuple[int, str]:
     """Return the header's line index and the delimiter under which it names every required column."""
     required = [column.name for column in columns if column.is_required]
-    fewest_missing, detail = len(required), "the file has no such line" if lines else "the file is empty"
+    fewest_missing = len(required)
+    detail = f"the file starts with {_shorten_text(lines[0].strip())!r}" if lines else "the file is empty"
     for line_index, line in enumerate(lines[: MAX_LINES_BEFORE_HEADER + 1]):
         for delimiter in _DELIMITERS:
             titles = next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True), [])

@@ -58,4 +58,4 @@ def connect_chain(link_path: Path, session: AdminSession) -> None:
     write_connection(directory.read_replica_configs(), link)
     directory.update_admin_config(privacy=replace(session.client.config.privacy, aggregator_key=link.public_key))
     click.echo("Copy each replica.toml to its host, and restart the replicas one at a time.")
-    click.echo(f'An enrolled store switches when [privacy] in its store.toml has: aggregator_key = "{link.public_key}"')
+    click.echo("Then switch the stores that are already enrolled with `fedbandit stores set-privacy distributed`.")

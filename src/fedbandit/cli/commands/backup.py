@@ -48,6 +48,5 @@ def restore_backup(path: Path, replica_path: Path, changes_path: Path, admin_tok
     The replica's present log moves to a superseded-* directory inside its data directory.
     """
     config = load_replica_config(replica_path)
-    print_recovery(
-        recovery.restore_backup(config, path, ChangeRecords(changes_path), admin_token), replica_path, admin_token
-    )
+    recovered = recovery.restore_backup(config, path, ChangeRecords(changes_path), admin_token)
+    print_recovery(recovered, config, admin_token)

@@ -135,6 +135,8 @@ def set_campaign(start: str, end: str, session: AdminSession) -> None:
     """Set the period over which exploration and the privacy budget are planned. Offers keep their own dates."""
     start_s, end_s = parse_period(start, end)
     start_s = start_s or session.client.get_catalogue().campaign_start_s
+    if end_s is not None and end_s <= start_s:
+        raise InputError(f"--end {end} is not after the campaign's start, {format_minute(start_s)}")
     session.apply_change(SetCampaign(start_s, end_s))
     click.echo(f"The campaign runs from {format_minute(start_s)} to {format_minute(end_s) if end_s else 'no end'}.")
 

@@ -58,7 +58,7 @@ def force_start(replica_path: Path, changes_path: Path, admin_token: str | None)
     Stop every replica, and run this on the host of the one with the newest log. Stores send again what that log lacks.
     """
     config = load_replica_config(replica_path)
-    print_recovery(recovery.force_start(config, ChangeRecords(changes_path), admin_token), replica_path, admin_token)
+    print_recovery(recovery.force_start(config, ChangeRecords(changes_path), admin_token), config, admin_token)
 
 
 def _print_steps(steps: list[str]) -> None:

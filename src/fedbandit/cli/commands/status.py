@@ -47,7 +47,7 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
 
 def _format_replica(report: ReplicaReport) -> list[object]:
     if (status := report.status) is None:
-        return [report.url, None, "down", None, None, report.error]
+        return [report.url, None, "waiting" if report.is_running else "down", None, None, report.error]
     state = "unavailable" if not status.is_available else "leader" if status.is_leader else "follower"
     detail = "" if status.is_available else status.detail
     return [report.url, status.name, state, status.position, format_minute(status.certificate_expiry_s), detail]

@@ -14,11 +14,12 @@ from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import format_duration
 from fedbandit.coordinator.changes import SetExcluded, SetStoreToken
 from fedbandit.protocol.errors import InputError
-from fedbandit.spreadsheets.readers import CsvOptions, read_stores
+from fedbandit.spreadsheets.readers import CsvOptions, read_stores, unify_segments
 
 MAX_PRINTED_CHANGE_COUNT = 20
 
 _store_id_argument = click.argument("store_id", type=parse_argument_id)
+_store_ids_argument = click.argument("store_ids", metavar="[STORE_ID]...", nargs=-1, type=parse_argument_id)
 
 
 @click.group()
@@ -41,7 +42,9 @@ def import_stores(
     none. Enrolled stores keep their token and their budget. Repeat the command if it was interrupted.
     """
     segments = read_stores(csv_path, CsvOptions(encoding))
-    plan = stores.plan_import(segments, session.client.get_stores())
+    enrolled = session.client.get_stores()
+    segments = unify_segments(csv_path, segments, {record.segment for record in enrolled})
+    plan = stores.plan_import(segments, enrolled)
     _print_changes(plan)
     write_json(json_path, plan)
     stores.run_import(session, plan, is_dry_run=is_dry_run)
@@ -71,14 +74,29 @@ def list_stores(session: AdminSession, outdated: bool, output_format: str) -> No
 
 
 @command.command("write-configs")
-@click.argument("store_ids", metavar="[STORE_ID]...", nargs=-1, type=parse_argument_id)
+@_store_ids_argument
 @session_option
 def write_configs(store_ids: tuple[str, ...], session: AdminSession) -> None:
     """Write store.toml again, by default for every store.
 
     The files get the current replica addresses, certificate authorities and offers, and keep their tokens.
     """
-    _write_configs(session, list(map(session.client.get_store, store_ids)) or session.client.get_stores())
+    _write_configs(session, _get_stores(session, store_ids))
+
+
+@command.command("set-privacy")
+@click.argument("mode", type=click.Choice(["local", "distributed"]))
+@_store_ids_argument
+@session_option
+def set_privacy(mode: str, store_ids: tuple[str, ...], session: AdminSession) -> None:
+    """Write store.toml with another privacy mode, by default for every store. Tokens and budgets stay."""
+    aggregator_key = session.client.config.privacy.aggregator_key if mode == "distributed" else None
+    if mode == "distributed" and aggregator_key is None:
+        raise InputError("the chain has no aggregator; run `fedbandit aggregator connect LINK.toml` first")
+    records = _get_stores(session, store_ids)
+    stores.set_aggregator_key(session, records, aggregator_key)
+    _write_configs(session, records)
+    click.echo(f"A store uses {mode} privacy once it has its new file and has restarted its client.")
 
 
 @command.command("rotate-token")
@@ -115,6 +133,11 @@ def include_store(store_id: str, session: AdminSession) -> None:
     """Undo `exclude`."""
     session.apply_change(SetExcluded(store_id, is_excluded=False))
     click.echo(f"Included store {store_id} in the estimates.")
+
+
+def _get_stores(session: AdminSession, store_ids: Sequence[str]) -> list[schema.StoreRecord]:
+    """Return every store if `store_ids` is empty."""
+    return list(map(session.client.get_store, store_ids)) or session.client.get_stores()
 
 
 def _print_changes(plan: stores.StoreImport) -> None:

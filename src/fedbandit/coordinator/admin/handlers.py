@@ -89,6 +89,10 @@ async def get_dashboard(coordinator: Coordinator, request: HttpRequest) -> Respo
     return _build_response(page, HTML_TYPE, ("content-security-policy", dashboard.CONTENT_SECURITY_POLICY))
 
 
+async def redirect_to_dashboard(coordinator: Coordinator, request: HttpRequest) -> Response:
+    return Response(302, b"", [("location", schema.DASHBOARD_PATH)])
+
+
 async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Response:
     if not coordinator.group_commit.has_state:
         raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, "the replica has not loaded its state"))

@@ -79,5 +79,8 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
     ),
 ]
 
-ROUTES: Routes[Coordinator] = {(operation.method, operation.path): route for route, operation in _TABLE}
+ROUTES: Routes[Coordinator] = {
+    ("GET", "/"): Route(handlers.redirect_to_dashboard, is_public=True, needs_quorum=False),
+    **{(operation.method, operation.path): route for route, operation in _TABLE},
+}
 _DOCUMENT = build_document([*STORE_OPERATIONS, *(operation for _, operation in _TABLE), *PROBE_OPERATIONS])

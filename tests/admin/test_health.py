@@ -1,0 +1,47 @@
+"""The replica probe, over a fake link."""
+
+import msgspec
+import pytest
+
+from fedbandit.admin.client import AdminClient, UnavailableError
+from fedbandit.admin.health import probe_replicas
+from fedbandit.coordinator.admin.schema import REPLICA_PATH, ReplicaStatus
+from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.server.routes import READY_PATH
+
+STATUS = ReplicaStatus(
+    name="replica-1", is_available=True, is_leader=False, detail="", epoch=1, position=9, certificate_expiry_s=0.0
+)
+
+
+class ReplayingReplicaClient(AdminClient):
+    """The replica's state predates a rotation of the admin token, until a readiness probe makes it catch up."""
+
+    def __init__(self, *, has_quorum, is_token_valid):
+        privacy = PrivacyConfig(epsilon=1.0, delta=1e-6)
+        options = {"token": "t", "ca_certificate": "", "upload_interval_s": 0, "privacy": privacy}
+        super().__init__(AdminConfig(format_version=1, replica_urls=("https://replica.test",), **options))
+        self.has_quorum, self.is_token_valid, self.has_caught_up = has_quorum, is_token_valid, False
+
+    def send_to_replica(self, replica_url, path, body=None, timeout_s=None):
+        if path == READY_PATH:
+            if not self.has_quorum:
+                raise UnavailableError("not ready: no quorum")
+            self.has_caught_up = True
+        if path == REPLICA_PATH and not (self.has_caught_up and self.is_token_valid):
+            raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, "the token is missing or wrong"))
+        return msgspec.json.encode(STATUS)
+
+
+def test_replica_with_an_earlier_token_is_waiting_until_it_catches_up():
+    (report,) = probe_replicas(ReplayingReplicaClient(has_quorum=False, is_token_valid=True))
+    assert (report.is_running, report.is_available, report.error) == (True, False, "not ready: no quorum")
+    (report,) = probe_replicas(ReplayingReplicaClient(has_quorum=True, is_token_valid=True))
+    assert report.status == STATUS
+
+
+def test_current_replica_refuses_a_wrong_token():
+    with pytest.raises(RefusedError):
+        probe_replicas(ReplayingReplicaClient(has_quorum=True, is_token_valid=False))
