@@ -65,14 +65,13 @@ class PeerLearner(Learner):
 
 
 PEERS = {
-    **{f"river {delta}": functools.partial(PeerLearner, RiverPolicy, delta) for delta in (0.07, 0.15, 0.3)},
+    **{f"river {delta}": functools.partial(PeerLearner, RiverPolicy, delta) for delta in (0.07, 0.1, 0.15)},
     **{
         f"vowpal-wabbit {arguments}": functools.partial(PeerLearner, VowpalWabbitPolicy, arguments)
         for arguments in (
-            "--epsilon 0.03 -l 0.01",
             "--epsilon 0.1 -l 0.01",
-            "--epsilon 0.1 -l 0.1",
-            "--bag 4 --epsilon 0.03 -l 0.03",
+            "--epsilon 0.1 --cb_type dm -l 0.2",
+            "--epsilon 0.05 --first 3000 -l 0.003",
         )
     },
 }

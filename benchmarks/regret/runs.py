@@ -14,7 +14,7 @@ from fedbandit.simulation.workload import DAY_S
 
 CHAIN_STORE_COUNT = 12_000
 SMALL_STORE_COUNTS = (500, 50)
-SAMPLE_STORE_COUNT = 12
+SAMPLE_STORE_COUNT = 8
 """The libraries run on this many of the chain's first stores."""
 CURVE_POINT_COUNT = 60
 LAST_MONTH_S = 30 * DAY_S
