@@ -76,8 +76,8 @@ class MemoryLog:
 
 
 @contextlib.asynccontextmanager
-async def run_replica(log, name, min_snapshot_interval_bytes=10**9):
-    replica = GroupCommit(log, ListMachine(), name, min_snapshot_interval_bytes)
+async def run_replica(log, name, min_snapshot_interval_bytes=10**9, quorum_timeout_s=60):
+    replica = GroupCommit(log, ListMachine(), name, min_snapshot_interval_bytes, quorum_timeout_s)
     async with asyncio.TaskGroup() as tasks:
         task = tasks.create_task(replica.run())
         yield replica
@@ -146,11 +146,11 @@ def test_requests_fail_without_a_quorum_and_succeed_after_it_returns():
     async def run():
         log = MemoryLog()
         log.has_quorum = False
-        async with run_replica(log, "a") as replica:
+        async with run_replica(log, "a", quorum_timeout_s=0.1) as replica:
             outcomes = await asyncio.gather(replica.commit(1), replica.confirm_state(), return_exceptions=True)
             assert [type(outcome) for outcome in outcomes] == [LogUnavailableError] * 2
             assert not replica.is_available
-            log.has_quorum = True
+            log.has_quorum, replica.quorum_timeout_s = True, 60
             await replica.commit(2)
             assert get_commands(replica) == [2]
 

@@ -105,4 +105,4 @@ async def _handle_batch_request(aggregator: Aggregator, request: HttpRequest) ->
 
 
 def create_aggregator(config: ReplicaConfig, log: Log) -> Aggregator:
-    return Aggregator(GroupCommit(log, AggregatorMachine(), config.name, config.min_snapshot_interval_bytes))
+    return Aggregator(config.create_group_commit(log, AggregatorMachine()))

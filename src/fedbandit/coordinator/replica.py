@@ -9,5 +9,5 @@ from fedbandit.server.config import ReplicaConfig
 
 
 def create_coordinator(config: ReplicaConfig, log: Log) -> Coordinator:
-    group_commit = GroupCommit(log, CoordinatorMachine(), config.name, config.min_snapshot_interval_bytes)
+    group_commit = config.create_group_commit(log, CoordinatorMachine())
     return Coordinator(config, group_commit, config.clock, ROUTES)

@@ -9,7 +9,7 @@ from fedbandit.coordinator.logged_time import to_milliseconds
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.limits import MAX_TIME_S
-from fedbandit.replication.group_commit import QUORUM_TIMEOUT_S, GroupCommit
+from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 
 MIN_TICK_INTERVAL_S = 0.1
@@ -76,5 +76,5 @@ class Timekeeper:
             now_s = time.monotonic()
             if now_s > self._next_tick_deadline_s:
                 self._ticking_since_s = now_s
-            self._next_tick_deadline_s = now_s + self._interval_s + QUORUM_TIMEOUT_S
+            self._next_tick_deadline_s = now_s + self._interval_s + self._group_commit.quorum_timeout_s
             await asyncio.sleep(self._interval_s if self.is_time_current else MIN_TICK_INTERVAL_S)

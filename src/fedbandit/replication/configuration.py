@@ -13,6 +13,7 @@ import msgspec
 from fedbandit.protocol.errors import ConfigurationError
 
 SUPPORTED_MEMBER_COUNTS = (1, 3, 5)
+DEFAULT_ELECTION_TIMEOUT_S = 0.5
 
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -69,7 +70,7 @@ class ReplicationConfiguration(
     """The three `listen_` settings default to this member's advertised values. Set them behind NAT or a proxy."""
     listen_peer_port: Port | None = None
     listen_control_port: Port | None = None
-    election_timeout_s: Annotated[float, msgspec.Meta(ge=0.1, le=50)] = 0.5
+    election_timeout_s: Annotated[float, msgspec.Meta(ge=0.1, le=50)] = DEFAULT_ELECTION_TIMEOUT_S
     """At least ten round trips between replicas. The heartbeat interval is a tenth of it."""
     request_timeout_s: Seconds = 2.0
     """Longest wait for a quorum. A change of leader fails a request sooner."""

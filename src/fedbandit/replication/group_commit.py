@@ -21,7 +21,6 @@ logger = logging.getLogger(__name__)
 
 ROUND_INTERVAL_S = 0.02
 """At most one round starts in each such interval, because a round costs milliseconds of CPU time whatever its size."""
-QUORUM_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.02
 TIMER_RESOLUTION_S = 0.001
 FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
@@ -42,8 +41,9 @@ def get_next_interval_start_s(interval_s: float, lead_s: float = 0.0) -> float:
 
 
 class GroupCommit(Generic[MachineT]):
-    def __init__(self, log: Log, machine: MachineT, replica_name: str, min_snapshot_interval_bytes: int) -> None:
+    def __init__(self, log: Log, machine: MachineT, replica_name: str, min_snapshot_interval_bytes: int, quorum_timeout_s: float) -> None:
         self.log = log
+        self.quorum_timeout_s = quorum_timeout_s
         self.replicated = ReplicatedState(machine)
         self.is_available = False
         """Whether the last round reached a quorum."""
@@ -86,7 +86,7 @@ class GroupCommit(Generic[MachineT]):
         outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self.enqueue(command, outcome.set_result)
         if not await asyncio.shield(outcome):
-            raise LogUnavailableError(f"no quorum answered within {QUORUM_TIMEOUT_S} s")
+            raise LogUnavailableError(f"no quorum answered within {self.quorum_timeout_s} s")
 
     async def confirm_state(self) -> None:
         """Wait until the local state includes everything that committed before this call."""
@@ -175,7 +175,7 @@ class GroupCommit(Generic[MachineT]):
 
     async def _reach_position(self, get_position: Callable[[], Awaitable[int]]) -> None:
         """Call `get_position` until it succeeds, and apply the log up to its result, or raise `TimeoutError`."""
-        async with asyncio.timeout(QUORUM_TIMEOUT_S):
+        async with asyncio.timeout(self.quorum_timeout_s):
             while True:
                 try:
                     return await self._wait_for_position(await get_position())

@@ -14,10 +14,15 @@ from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.limits import Seconds
 from fedbandit.replication.configuration import Port, ReplicationConfiguration, format_address
+from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.log import Log
+from fedbandit.replication.state_machine import MachineT
 from fedbandit.server.https import Listener
 
 DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
 MAX_DEFAULT_WORKER_COUNT = 4
+LOG_REQUESTS_PER_ROUND = 2.5
+"""A round of group commit fails after this many request timeouts of the log."""
 
 
 class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -61,6 +66,10 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     @property
     def listener(self) -> Listener:
         return Listener(self.listen_address, self.port, self.certificate_path, self.key_path)
+
+    def create_group_commit(self, log: Log, machine: MachineT) -> GroupCommit[MachineT]:
+        quorum_timeout_s = self.replication.request_timeout_s * LOG_REQUESTS_PER_ROUND
+        return GroupCommit(log, machine, self.name, self.min_snapshot_interval_bytes, quorum_timeout_s)
 
     def get_worker_count(self) -> int:
         return self.worker_count or max(1, min(len(os.sched_getaffinity(0)) - 1, MAX_DEFAULT_WORKER_COUNT))

@@ -16,7 +16,7 @@ from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import write_private_file
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.replication import certificates
-from fedbandit.replication.configuration import SUPPORTED_MEMBER_COUNTS, Member, ReplicationConfiguration
+from fedbandit.replication.configuration import DEFAULT_ELECTION_TIMEOUT_S, SUPPORTED_MEMBER_COUNTS, Member, ReplicationConfiguration
 from fedbandit.replication.lifecycle import initialize_data_directory
 from fedbandit.server.config import DEFAULT_SNAPSHOT_INTERVAL_BYTES, ReplicaConfig, load_replica_config
 
@@ -24,6 +24,7 @@ CA_CERTIFICATE_FILE_NAME = "ca.crt"
 CA_KEY_FILE_NAME = "ca.key"
 REPLICA_FILE_NAME = "replica.toml"
 PORTS_PER_REPLICA = 3
+ELECTION_TIMEOUTS_PER_REQUEST = 4
 FREE_PORT_RANGE = range(2_000, 16_384)
 """Below the ephemeral ports, which an outgoing connection can take before a replica binds. Some start at 16,384."""
 """Below Linux's ephemeral ports, which an outgoing connection could take while a replica is down."""
@@ -38,6 +39,7 @@ class ClusterOptions:
     """The replicas of a host take three consecutive ports each, from here: HTTPS, Raft, control. None: free ports."""
     clock: Clock = field(default_factory=Clock)
     worker_count: int | None = None
+    election_timeout_s: float = DEFAULT_ELECTION_TIMEOUT_S
     min_snapshot_interval_bytes: int = DEFAULT_SNAPSHOT_INTERVAL_BYTES
 
     def __post_init__(self) -> None:
@@ -126,6 +128,8 @@ def _build_configs(options: ClusterOptions) -> list[ReplicaConfig]:
                 cluster_id=cluster_id,
                 name=member.name,
                 data_directory="data",
+                election_timeout_s=options.election_timeout_s,
+                request_timeout_s=options.election_timeout_s * ELECTION_TIMEOUTS_PER_REQUEST,
                 members=members,
                 ca_path=CA_CERTIFICATE_FILE_NAME,
                 certificate_path="peer.crt",

@@ -30,6 +30,8 @@ from fedbandit.simulation.fleet.channel import TOKEN_VARIABLE
 from fedbandit.simulation.fleet.messages import Start
 from fedbandit.simulation.fleet.resources import GIB
 
+ELECTION_TIMEOUT_S = 2.0
+"""The replicas share their disk and cores with the stores, so an fsync can outlast the default."""
 SAMPLE_INTERVAL_S = 1.0
 SAMPLES_PER_MEMORY_MEASUREMENT = 5
 MAX_SAMPLE_COUNT = 400
@@ -103,6 +105,7 @@ class CampaignRun:
             privacy=setup.privacy,
             base_port=setup.port + 1 if setup.port else None,
             clock=self._clock,
+            election_timeout_s=ELECTION_TIMEOUT_S,
             aggregator=link,
         )
         segments = self._campaign.workload.segment.tolist()
