@@ -3,7 +3,6 @@
 from fedbandit.coordinator.admin.routes import ROUTES
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.service import Coordinator
-from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import Log
 from fedbandit.server.config import ReplicaConfig
 

@@ -41,7 +41,9 @@ def get_next_interval_start_s(interval_s: float, lead_s: float = 0.0) -> float:
 
 
 class GroupCommit(Generic[MachineT]):
-    def __init__(self, log: Log, machine: MachineT, replica_name: str, min_snapshot_interval_bytes: int, quorum_timeout_s: float) -> None:
+    def __init__(
+        self, log: Log, machine: MachineT, replica_name: str, min_snapshot_interval_bytes: int, quorum_timeout_s: float
+    ) -> None:
         self.log = log
         self.quorum_timeout_s = quorum_timeout_s
         self.replicated = ReplicatedState(machine)

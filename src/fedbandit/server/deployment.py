@@ -16,7 +16,12 @@ from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import write_private_file
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.replication import certificates
-from fedbandit.replication.configuration import DEFAULT_ELECTION_TIMEOUT_S, SUPPORTED_MEMBER_COUNTS, Member, ReplicationConfiguration
+from fedbandit.replication.configuration import (
+    DEFAULT_ELECTION_TIMEOUT_S,
+    SUPPORTED_MEMBER_COUNTS,
+    Member,
+    ReplicationConfiguration,
+)
 from fedbandit.replication.lifecycle import initialize_data_directory
 from fedbandit.server.config import DEFAULT_SNAPSHOT_INTERVAL_BYTES, ReplicaConfig, load_replica_config
 

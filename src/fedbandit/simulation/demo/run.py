@@ -71,7 +71,9 @@ class CampaignRun:
         """Run the campaign with the replicas' files in `directory`. No process is left on return or on any error."""
         aggregator = None
         if self._setup.has_aggregator:
-            options = ClusterOptions(replica_count=self._setup.replica_count, worker_count=1)
+            options = ClusterOptions(
+                replica_count=self._setup.replica_count, worker_count=1, election_timeout_s=ELECTION_TIMEOUT_S
+            )
             aggregator = create_aggregator_deployment(directory / "aggregator", options)
         deployment = self._create_deployment(directory, aggregator.link if aggregator else None)
         with (
