@@ -13,7 +13,7 @@ class Tuning(NamedTuple):
     journal/index.md and journal/store-drift.md give what each one gains.
     """
 
-    bonus_scale: float = 0.93
+    bonus_scale: float = 0.89
     horizon_scale: float = 0.6
     skew: float = 1.1
     drift_horizon_scale: float = 0.4
