@@ -56,4 +56,4 @@ Federated over `local-only` regret in the simulator, with the download interval 
 At ε = 1 a store affords about one increment, so 200 stores cannot measure 60 offers with rates near 3% reliably. The
 last row was briefly the default. Then the prior of small chains was widened (wrong-views.md), which removed the bad
 runs and most of that workload's advantage: 0.80 to 0.87 at 150 stores, against 0.74 to 0.82 for `launch-day`. The
-default is `launch-day` again, which was not chosen for its result.
+default is `launch-day` again.
