@@ -1,4 +1,7 @@
-"""Deliberate bugs, which show that the checkers can fail. They subclass or substitute parts of the product."""
+"""Deliberate bugs, which show that the checkers can fail. They subclass or substitute parts of the product.
+
+Server modules are imported inside the functions, so that the store processes do not load them.
+"""
 
 import asyncio
 from collections.abc import Callable
@@ -177,6 +180,11 @@ class PlantedBug:
     privacy_mode: str = "local"
 
 
+@dataclass(frozen=True)
+class CohortBug(PlantedBug):
+    privacy_mode: str = "distributed"
+
+
 PLANTED_BUGS = {
     "no-deduplication": PlantedBug("link_two_replicas", "check_totals", _skip_deduplication),
     "acknowledgement-before-commit": PlantedBug("kill_replica", "check_totals", _acknowledge_before_commit),
@@ -188,20 +196,12 @@ PLANTED_BUGS = {
         "link_lost_requests", "check_budget_is_charged_before_release", _charge_budget_late
     ),
     "ungated-start": PlantedBug("start_majority_without_newest_log", "check_totals", _start_without_gate),
-    **{
-        name: PlantedBug(*fields, privacy_mode="distributed")
-        for name, *fields in [
-            ("batch-noised-again", "replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
-            (
-                "overlap-unmasked",
-                "request_overlapping_cohort",
-                "check_overlapping_cohorts_are_refused",
-                _unmask_overlapping_cohorts,
-            ),
-            ("wrong-mask", "link_lost_replies", "check_cohorts_are_noised_sums", _expand_a_wrong_mask),
-            ("cohort-merged-twice", "link_lost_replies", "check_cohort_totals", _merge_cohorts_twice),
-        ]
-    },
+    "batch-noised-again": CohortBug("replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
+    "overlap-unmasked": CohortBug(
+        "request_overlapping_cohort", "check_overlapping_cohorts_are_refused", _unmask_overlapping_cohorts
+    ),
+    "wrong-mask": CohortBug("link_lost_replies", "check_cohorts_are_noised_sums", _expand_a_wrong_mask),
+    "cohort-merged-twice": CohortBug("link_lost_replies", "check_cohort_totals", _merge_cohorts_twice),
 }
 
 
