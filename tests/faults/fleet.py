@@ -17,7 +17,7 @@ from tests.faults.store_process import Load, StoreAssignment
 RESTART_INTERVAL_S = 0.2
 
 _context = multiprocessing.get_context("forkserver")
-_context.set_forkserver_preload([store_process.__name__])
+_context.set_forkserver_preload(["tests.faults.fork_server"])
 
 
 @dataclass(eq=False)

@@ -223,7 +223,7 @@ class SimulatedStore:
             self._directory,
             random_source,
             create_plan_id=lambda: next(simulation.ids),
-            may_seal=lambda: True,
+            may_plan=lambda: True,
             download_interval_s=UPLOAD_INTERVAL_S,
         )
         self.client = self._recorder.client = Client(

@@ -28,7 +28,7 @@ class EagerPlanner(StorePlanner):
         random_source: random.Random,
         *,
         create_plan_id: Callable[[], int],
-        may_seal: Callable[[], bool],
+        may_plan: Callable[[], bool],
         download_interval_s: float,
         must_survive_power_loss: bool = False,
     ) -> None:
@@ -38,13 +38,13 @@ class EagerPlanner(StorePlanner):
         self._open_flags = os.O_WRONLY | os.O_CREAT | (os.O_DSYNC if must_survive_power_loss else 0)
         self._random = random_source
         self._create_plan_id = create_plan_id
-        self._may_seal = may_seal
+        self._may_plan = may_plan
         self._download_interval_s = download_interval_s
         self._planned_offer_ids: list[str] = []
         self._is_plan_due = False
 
     def select_shared_offer(self) -> str | None:
-        if self._is_plan_due:
+        if self._is_plan_due and self._may_plan():
             self._start_plan()
         return self._planned_offer_ids.pop() if self._planned_offer_ids else None
 
@@ -55,7 +55,7 @@ class EagerPlanner(StorePlanner):
         if not any(status.shared_counts.values()):
             self._is_plan_due = True
             return None
-        if not (status.is_mature and status.now_s >= status.earliest_seal_s and self._may_seal()):
+        if not (status.is_mature and status.now_s >= status.earliest_seal_s):
             return None
         count_cost = BASE_COST + int.from_bytes(self._plan_id_path.read_bytes())
         sum_cost = BASE_COST

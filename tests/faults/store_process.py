@@ -12,7 +12,6 @@ from pathlib import Path
 
 import numpy as np
 
-import fedbandit.client.preload  # noqa: F401  The fork server imports it once for all stores.
 from fedbandit.privacy.noise import add_noise
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import StoreConfig
@@ -41,7 +40,7 @@ class Load:
     @classmethod
     def for_storms(cls, clock: Clock, planted_bug: str | None = None) -> "Load":
         """Light enough for thousands of processes on one machine."""
-        return cls(clock, 1.0, 60.0, True, planted_bug)
+        return cls(clock, 1.0, 300.0, True, planted_bug)
 
 
 @dataclass(frozen=True)
@@ -94,12 +93,15 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
         control["plan_count"] += 1
         return 2 * int(control["plan_count"]) + assignment.is_clone
 
+    def may_plan() -> bool:
+        return not load.seals_only_for_storms or (time.time() < control["hold_until_s"] and not control["is_held"])
+
     planner = EagerPlanner(
         [offer.offer_id for offer in config.catalogue.offers],
         assignment.state_directory,
         random_source,
         create_plan_id=create_plan_id,
-        may_seal=lambda: not load.seals_only_for_storms or time.time() < control["hold_until_s"],
+        may_plan=may_plan,
         download_interval_s=load.download_interval_s * load.clock.scale,
         must_survive_power_loss=load.must_survive_power_loss,
     )
