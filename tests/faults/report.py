@@ -66,7 +66,7 @@ def _measure_rounds(history: History, rounds: list[events.FaultsHealed]) -> list
     for event in rounds:
         if event.recovered_s is not None:
             inner_times_s = times_s[bisect.bisect(times_s, event.start_s) : bisect.bisect(times_s, event.recovered_s)]
-            edges_s = [event.start_s, *inner_times_s, *([] if inner_times_s else [event.recovered_s])]
+            edges_s = [event.start_s, *inner_times_s, event.recovered_s]
             measurements.append(
                 {
                     "faults": event.fault_names,

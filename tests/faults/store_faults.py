@@ -74,7 +74,7 @@ for _step in list(CrashStep)[1:]:
 @define_store_fault()
 def stall_connections(system, random_source):
     """Hold connections open that stop before the handshake, within the headers or within the body."""
-    config = system.fleet.stores[0].assignment.config
+    config = system.fleet.stores[-1].assignment.config  # Requests are limited per token, and the probes use the first.
     context = ssl.create_default_context(cadata=config.ca_certificate)
     request = f"POST {UPLOAD_PATH} HTTP/1.1\r\nHost: replica\r\nAuthorization: Bearer {config.token}\r\n"
     request += "Content-Length: 1000\r\n\r\nxx"
