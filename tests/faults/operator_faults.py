@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import shutil
 import time
 
 from fedbandit.admin import recovery
@@ -57,6 +58,13 @@ def _open_changes(system: System) -> ChangeRecords:
     return ChangeRecords(system.deployment_directory / CHANGES_FILE_NAME)
 
 
+def _delete_archives(system: System) -> None:
+    """Each new epoch archives the old log, about 130 MB, which only an operator deletes."""
+    for replica in system.cluster.replicas:
+        for directory in replica.data_directory.glob("superseded-*"):
+            shutil.rmtree(directory)
+
+
 def _record_epoch(system: System, source_version: ViewVersion, epoch: int) -> None:
     system.writer.write(events.BackupRestored(time.time(), source_version, epoch))
     system.epochs.append(epoch)
@@ -71,6 +79,7 @@ def restore_old_backup(system, random_source):
     replica = random_source.choice(system.cluster.replicas)
     yield f"of {tuple(version)} on {replica}"
     with enter_all(each.stop() for each in system.cluster.replicas):
+        _delete_archives(system)
         _record_epoch(system, version, recovery.restore_backup(replica.config, path, _open_changes(system)).epoch)
 
 
@@ -83,6 +92,7 @@ def force_start_from_lagging_replica(system, random_source):
         with enter_all(replica.stop() for replica in system.cluster.replicas):
             for replica in set(system.cluster.replicas) - {survivor}:
                 replica.wipe_disk()
+            _delete_archives(system)
             position = asyncio.run(read_log_offline(survivor.config.replication))[-1].position
             epoch = recovery.force_start(survivor.config, _open_changes(system)).epoch
             _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)
