@@ -177,6 +177,8 @@ class PlantedBug:
     """The checker that must report it."""
     substitute_in_replica: Callable[[], None] = lambda: None
     uploader_class: type[Uploader] = Uploader
+    replica_count: int = 1
+    """The fewest that expose the bug."""
     privacy_mode: str = "local"
 
 
@@ -188,14 +190,16 @@ class CohortBug(PlantedBug):
 PLANTED_BUGS = {
     "no-deduplication": PlantedBug("link_two_replicas", "check_totals", _skip_deduplication),
     "acknowledgement-before-commit": PlantedBug("kill_replica", "check_totals", _acknowledge_before_commit),
-    "stale-view": PlantedBug("pause_etcd", "check_replies_are_current", _serve_stale_views),
+    "stale-view": PlantedBug("pause_etcd", "check_replies_are_current", _serve_stale_views, replica_count=3),
     "noise-drawn-again": PlantedBug(
         "link_lost_replies", "check_increment_is_noised_once", uploader_class=RedrawingUploader
     ),
     "budget-charged-late": PlantedBug(
         "link_lost_requests", "check_budget_is_charged_before_release", _charge_budget_late
     ),
-    "ungated-start": PlantedBug("start_majority_without_newest_log", "check_totals", _start_without_gate),
+    "ungated-start": PlantedBug(
+        "start_majority_without_newest_log", "check_totals", _start_without_gate, replica_count=3
+    ),
     "batch-noised-again": CohortBug("replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
     "overlap-unmasked": CohortBug(
         "request_overlapping_cohort", "check_overlapping_cohorts_are_refused", _unmask_overlapping_cohorts

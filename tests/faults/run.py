@@ -98,10 +98,13 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
         create_backup(system)
     end_s = time.time() + options.duration_s
     for fault_round in schedule.draw_rounds(faults, options.seed, options.max_round_size) if faults else []:
-        if not schedule.run_round(system, fault_round):
+        if options.planted_bug:  # A broken product need not recover.
+            schedule.inject_round(system, fault_round)
+        elif not schedule.run_round(system, fault_round):
             break
         if time.time() > end_s:
-            schedule.settle_stores(system)
+            if not options.planted_bug:
+                schedule.settle_stores(system)
             break
     return skipped_names
 

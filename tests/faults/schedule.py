@@ -53,8 +53,8 @@ def draw_rounds(faults: Sequence[Fault], seed: int, max_size: int) -> Iterator[R
         yield Round(tuple(chosen), random_source.random() < 0.5, duration_s, random_source.getrandbits(64))
 
 
-def run_round(system: System, fault_round: Round) -> bool:
-    """Return whether the system recovered."""
+def inject_round(system: System, fault_round: Round) -> tuple[float, list[str]]:
+    """Inject, hold and heal the faults. Return the time of the injection and their descriptions."""
     random_source = random.Random(fault_round.seed)
     if fault_round.is_in_storm:
         system.fleet.hold_uploads(time.time() + STORM_HOLD_S)
@@ -65,7 +65,7 @@ def run_round(system: System, fault_round: Round) -> bool:
             descriptions.append(f"{fault.name} {stack.enter_context(fault.inject(system, random_source))}".strip())
         logger.info("%s%s", "in a storm: " * fault_round.is_in_storm, "; ".join(descriptions))
         time.sleep(fault_round.duration_s)
-    return wait_for_recovery(system, start_s, [fault.name for fault in fault_round.faults], descriptions)
+    return start_s, descriptions
 
 
 def wait_for_replicas(all_probes: Sequence[Probes], since_s: float) -> str:
@@ -82,8 +82,10 @@ def _wait_for_acknowledgement(system: System) -> bool:
     return wait_until(lambda: counts.sum() > initial_count, RECOVERY_TIMEOUT_S)
 
 
-def wait_for_recovery(system: System, start_s: float, names: Sequence[str], descriptions: Sequence[str]) -> bool:
-    healed_s = time.time()
+def run_round(system: System, fault_round: Round) -> bool:
+    """Return whether the system recovered."""
+    start_s, descriptions = inject_round(system, fault_round)
+    healed_s, names = time.time(), [fault.name for fault in fault_round.faults]
     # If the replicas run elsewhere, the harness does not know when their faults end, and does not wait for them.
     pairs = [(system.cluster, system.probes), (system.aggregator, system.aggregator_probes)]
     probes_by_cluster = {cluster: probes for cluster, probes in pairs if cluster}

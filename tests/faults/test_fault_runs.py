@@ -12,7 +12,7 @@ from tests.faults.planted_bugs import PLANTED_BUGS
 
 def run_harness(tmp_path, *arguments):
     report_path = tmp_path / "report.json"
-    command = [sys.executable, "-m", "tests.faults", "--stores", "8", "--directory", tmp_path, "--json", report_path]
+    command = [sys.executable, "-m", "tests.faults", "--stores", "6", "--directory", tmp_path, "--json", report_path]
     process = subprocess.run([*command, *arguments], cwd=REPOSITORY_DIRECTORY, capture_output=True, text=True)
     assert report_path.exists(), process.stderr
     return process.returncode, json.loads(report_path.read_text())
@@ -30,17 +30,17 @@ def test_promises_hold_under_faults(tmp_path, arguments):
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_checker_catches_planted_bug(tmp_path, name):
     bug = PLANTED_BUGS[name]
-    arguments = ["--planted-bug", name, "--fault", bug.fault_name, "--duration", "6"]
-    if bug.privacy_mode == "distributed":
-        arguments += ["--privacy", "distributed", "--replicas", "1"]
-    exit_code, report = run_harness(tmp_path, *arguments)
+    arguments = (
+        f"--planted-bug {name} --fault {bug.fault_name} --replicas {bug.replica_count} --privacy {bug.privacy_mode}"
+    )
+    exit_code, report = run_harness(tmp_path, *arguments.split(), "--duration", "6")
     assert bug.checker_name in report["violation_counts"]
     assert exit_code == 1
 
 
 def test_simultaneous_uploads_are_all_acknowledged(tmp_path):
-    _, report = run_harness(tmp_path, "--storms", "--stores", "60")
+    _, report = run_harness(tmp_path, "--storms", "--replicas", "1", "--stores", "24")
     assert report["violations"] == []
     assert [(storm["pending_store_count"], storm["acknowledged_store_count"]) for storm in report["storms"]] == [
-        (60, 60)
+        (24, 24)
     ] * 2

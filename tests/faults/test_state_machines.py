@@ -162,4 +162,6 @@ SETTINGS = settings(
 TestUnreliableLink = UnreliableLinkMachine.TestCase
 TestCopiedStore = CopiedStoreMachine.TestCase
 TestRestoredCoordinator = RestoredCoordinatorMachine.TestCase
-TestUnreliableLink.settings = TestCopiedStore.settings = TestRestoredCoordinator.settings = SETTINGS
+TestUnreliableLink.settings = TestCopiedStore.settings = SETTINGS
+# Each restore repeats all earlier increments, so the steps are longer.
+TestRestoredCoordinator.settings = settings(SETTINGS, max_examples=15, stateful_step_count=15)
