@@ -1,17 +1,18 @@
-"""Measures the replicated log alone: CPU per append, failover, a large snapshot, and restarts.
+"""Measures the replicated log alone: CPU per append, failover, a long history and large snapshots.
 
-Usage: python -m benchmarks.replicated_log [--members 3|5] [--election-timeout SECONDS] [--trials N]
+Usage: python -m benchmarks.replicated_log cpu|failover|history|snapshots [--members 3|5] [--election-timeout SECONDS]
 """
 
 import statistics
 import tempfile
 import time
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import click
 
-from tests.replication.cluster import Cluster, wait_until
+from tests.replication.cluster import Cluster
 
 
 def list_processes(cluster: Cluster) -> dict[str, list]:
@@ -56,11 +57,65 @@ def print_times(label: str, times_s: list[float]) -> None:
     print(f"{label}: median {statistics.median(times_s):.2f} s, range {min(times_s):.2f}-{max(times_s):.2f} s")
 
 
+def print_footprint(label: str, cluster: Cluster) -> None:
+    disk_mb = sum(file.stat().st_size for file in (cluster.directory / "a").rglob("*")) / 1e6
+    memory_mb = max(process.memory_full_info().uss for process in list_processes(cluster)["etcd"]) / 1e6
+    print(f"{label}: disk {disk_mb:.0f} MB, etcd memory {memory_mb:.0f} MB")
+    print_times("  restart of all", [measure_restart_s(cluster)])
+
+
+def report_cpu(cluster: Cluster) -> None:
+    print("CPU ms of all replicas, idle for 10 s:", measure_cpu_ms(cluster, lambda: time.sleep(10)))
+    for record_bytes in (400, 40_000):
+        cpu_ms = measure_cpu_ms(cluster, partial(cluster.call, "a", "append_padding", 1000, record_bytes))
+        print(f"CPU ms of all replicas, 1,000 appends of {record_bytes} bytes, one at a time:", cpu_ms)
+
+
+def report_failover(cluster: Cluster) -> None:
+    print_times("leader killed", [measure_failover_s(cluster, is_paused=False) for _ in range(10)])
+    print_times("leader paused", [measure_failover_s(cluster, is_paused=True) for _ in range(10)])
+    print_times("restart of all", [measure_restart_s(cluster) for _ in range(3)])
+
+
+def report_history(cluster: Cluster) -> None:
+    """Batches of 100 increments of 400 bytes, and a 5 MB snapshot after every 16 MB of them."""
+    for million_count in (1, 2, 3):
+        for _ in range(25):
+            cluster.call("a", "append_padding", 400, 40_000)
+            cluster.save_snapshot("a", 5_000_000)
+        print_footprint(f"after {million_count} million increments", cluster)
+
+
+def report_large_snapshots(cluster: Cluster) -> None:
+    times_s = []
+    for _ in range(8):
+        cluster.append("a")
+        start_time = time.monotonic()
+        cluster.save_snapshot("a", 100_000_000)
+        times_s.append(time.monotonic() - start_time)
+    print_times("save a 100 MB snapshot", times_s)
+    print_footprint("after 8 of them", cluster)
+    cluster.kill("c")
+    cluster.wipe_disk("c")
+    start_time = time.monotonic()
+    cluster.start("c")
+    cluster.assert_acknowledged_records()
+    print_times("replace a replica", [time.monotonic() - start_time])
+
+
+REPORTS = {
+    "cpu": report_cpu,
+    "failover": report_failover,
+    "history": report_history,
+    "snapshots": report_large_snapshots,
+}
+
+
 @click.command()
+@click.argument("report", type=click.Choice(list(REPORTS)))
 @click.option("--members", default=3)
 @click.option("--election-timeout", default=0.5)
-@click.option("--trials", default=10)
-def main(members: int, election_timeout: float, trials: int) -> None:
+def main(report: str, members: int, election_timeout: float) -> None:
     with (
         tempfile.TemporaryDirectory() as path,
         closing(Cluster(Path(path), members, election_timeout_s=election_timeout)) as cluster,
@@ -68,22 +123,7 @@ def main(members: int, election_timeout: float, trials: int) -> None:
         cluster.initialize()
         cluster.start(*cluster.members)
         cluster.assert_acknowledged_records()
-        print("CPU ms of all replicas, idle for 10 s:", measure_cpu_ms(cluster, lambda: time.sleep(10)))
-        for record_bytes in (400, 40_000):
-            cpu_ms = measure_cpu_ms(cluster, lambda size=record_bytes: cluster.call("a", "append_padding", 1000, size))
-            print(f"CPU ms of all replicas, 1,000 appends of {record_bytes} bytes, one at a time:", cpu_ms)
-        print_times("leader killed", [measure_failover_s(cluster, is_paused=False) for _ in range(trials)])
-        print_times("leader paused", [measure_failover_s(cluster, is_paused=True) for _ in range(trials)])
-        print_times("restart of all", [measure_restart_s(cluster) for _ in range(3)])
-        for _ in range(8):
-            cluster.append("a")
-            start_time = time.monotonic()
-            wait_until(lambda: cluster.call("a", "save_snapshot", 100_000_000) is None)
-            elapsed_s = time.monotonic() - start_time
-            disk_mb = sum(file.stat().st_size for file in Path(path, "a").rglob("*")) / 1e6
-            memory_mb = max(process.memory_full_info().uss for process in list_processes(cluster)["etcd"]) / 1e6
-            print(f"100 MB snapshot: {elapsed_s:.1f} s; disk {disk_mb:.0f} MB; etcd memory {memory_mb:.0f} MB")
-        print_times("restart of all with that snapshot", [measure_restart_s(cluster) for _ in range(3)])
+        REPORTS[report](cluster)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Model-checks start_rules.pml with Spin. The rules must hold, and each weaker variant must violate an assertion."""
 
+import argparse
 import re
 import shutil
 import subprocess
@@ -19,14 +20,17 @@ class Case(NamedTuple):
     weakening: str | None = None
 
 
+LONG_CASES = [Case(5, 3)]
 CASES = [
     Case(5, 2),
     Case(3, 4),
     *(
         Case(replica_count, 2, weakening)
         for replica_count in (3, 5)
-        for weakening in ("UNGATED", "NO_BARRIER", "MAJORITY_OF_REPORTS", "START_ALL")
+        for weakening in ("UNGATED", "NO_BARRIER", "START_ALL")
     ),
+    # With five replicas this needs two unreachable members, and the model has one.
+    Case(3, 2, "MAJORITY_OF_REPORTS"),
     *(
         Case(5, 2, weakening)
         for weakening in ("ADMISSION_KEEPS_TERM", "ONLY_BEST_LOG", "NO_TERM_SKIP", "SKIP_ONLY_REPORTED_TERMS")
@@ -64,7 +68,10 @@ def check_case(case: Case) -> bool:
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--long", action="store_true", help="also check more terms (about 12 minutes and 4 GB)")
+    cases = LONG_CASES + CASES if parser.parse_args().long else CASES
     if not (shutil.which("spin") and shutil.which("gcc")):
         sys.exit("the model check needs spin and gcc on PATH")
     with ThreadPoolExecutor(max_workers=4) as executor:
-        sys.exit(not all(list(executor.map(check_case, CASES))))
+        sys.exit(not all(list(executor.map(check_case, cases))))

@@ -7,7 +7,7 @@
  * Abstractions:
  * - A leader writes one entry per term, so a log is a set of terms, and a larger mask is a more up-to-date log.
  * - A running member may take no step for any time. That covers pauses, partitions and crashes with an intact disk.
- * - A cold start is one step. The supervisors get this from their start tokens.
+ * - A cold start has at most one unreachable member, and is one step. The supervisors' start tokens make it so.
  * - A replacement is one step that copies the leader's log. Changes to the set of voters are not modelled.
  *
  * Each WEAK_* macro removes one rule, and must lead to a violation.

@@ -139,8 +139,8 @@ class Cluster(Deployment):
             position = wait_until(lambda record=record: self.call(name, "append", record), self.describe)
             assert self.acknowledged.setdefault(position, record) == record, f"position {position} was reused"
 
-    def save_snapshot(self, name):
-        wait_until(lambda: self.call(name, "save_snapshot") is None, self.describe)
+    def save_snapshot(self, name, state_bytes=0):
+        wait_until(lambda: self.call(name, "save_snapshot", state_bytes) is None, self.describe)
 
     def assert_acknowledged_records(self, *names):
         """Every named replica (default: every running one) serves every acknowledged record at its position."""

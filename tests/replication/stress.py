@@ -20,7 +20,7 @@ from fedbandit.replication.log import LogUnavailableError
 from tests.replication.cluster import Cluster
 
 DISK_FAULTS = ("intact", "old", "empty", "corrupt")
-SLOW_RECOVERY_S = 6
+SLOW_RECOVERY_S = 15
 
 
 class FaultInjector:
@@ -125,7 +125,8 @@ def main(members, seed, duration, etcd_path):
                 print(cluster.describe())
             assert not conflicts, f"positions {conflicts} were acknowledged twice\n{cluster.describe()}"
             if generator.random() < 0.3:
-                cluster.save_snapshot(generator.choice(injector.names))
+                # A large snapshot makes etcd start a new WAL file and discard old ones.
+                cluster.save_snapshot(generator.choice(injector.names), generator.choice([0, 40_000_000]))
         stopped.set()
     print(f"{len(cluster.acknowledged)} acknowledged records, none lost")
     for fault, times in sorted(recovery_times.items()):

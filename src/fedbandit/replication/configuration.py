@@ -72,8 +72,8 @@ class ReplicationConfiguration(
     listen_control_port: Port | None = None
     election_timeout_s: Annotated[float, msgspec.Meta(ge=0.1, le=50)] = DEFAULT_ELECTION_TIMEOUT_S
     """At least ten round trips between replicas. The heartbeat interval is a tenth of it."""
-    request_timeout_s: Seconds = 2.0
-    """Longest wait for a quorum. A change of leader fails a request sooner."""
+    request_timeout_s: Seconds = 6.0
+    """Longest wait for etcd, which needs several fsyncs on a slow disk. A change of leader fails a request sooner."""
     grace_period_s: Seconds = 5.0
     """How long a start without a running quorum waits for all replicas before it accepts a majority plus one."""
 
@@ -98,6 +98,11 @@ class ReplicationConfiguration(
     @property
     def is_embedded(self) -> bool:
         return len(self.members) == 1
+
+    @property
+    def probe_timeout_s(self) -> float:
+        """Longest wait for what needs no disk: a connection to a supervisor, its report, or an election."""
+        return max(2.0, 4 * self.election_timeout_s)
 
     def resolve_paths(self, base_directory: Path) -> Self:
         """Return a copy whose relative paths start at `base_directory`."""

@@ -38,7 +38,7 @@ class EtcdClient:
         self._watch = rpc.WatchStub(self._channel)
         self._cluster = rpc.ClusterStub(self._channel)
         self._maintenance = rpc.MaintenanceStub(self._channel)
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._on_change = on_change
         self._call_start_times: dict[Any, float] = {}
         self._read_index_recovery_time = 0.0
@@ -117,7 +117,7 @@ class EtcdClient:
     async def move_leader(self, member_id: int) -> None:
         self._require_open()
         await _await_reply(
-            self._maintenance.MoveLeader(rpc.MoveLeaderRequest(targetID=member_id), timeout=self._timeout_s)
+            self._maintenance.MoveLeader(rpc.MoveLeaderRequest(targetID=member_id), timeout=self.timeout_s)
         )
         await self.refresh_status()
 
@@ -127,7 +127,7 @@ class EtcdClient:
 
     async def _call(self, method: Callable[..., Any], request: Any) -> Any:
         self._require_open()
-        call = method(request, timeout=self._timeout_s)
+        call = method(request, timeout=self.timeout_s)
         self._call_start_times[call] = time.monotonic()
         try:
             return await _await_reply(call)
@@ -152,7 +152,7 @@ class EtcdClient:
         try:
             self._require_open()
             status = await _await_reply(
-                self._maintenance.Status(rpc.StatusRequest(), timeout=self._timeout_s, wait_for_ready=True)
+                self._maintenance.Status(rpc.StatusRequest(), timeout=self.timeout_s, wait_for_ready=True)
             )
         except LogUnavailableError:
             self.leader_id = 0

@@ -163,8 +163,11 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
 
 def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int = 0) -> None:
     """Raise a stopped member's term and commit index to at least these values."""
-    path = list_wal_files(etcd_directory)[-1]
-    replay = _replay_wal([path])  # Every file begins with the CRC and the hard state.
+    paths = list_wal_files(etcd_directory)
+    # A file begins with the CRC, and with the hard state if that changed since etcd started.
+    replay = _replay_wal(paths[-1:])
+    if not replay.hard_state.term:
+        replay = _replay_wal(paths)
     previous = replay.hard_state
     data = _HardState(
         term=max(term, previous.term),
@@ -174,7 +177,7 @@ def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int
     record = _Record(type=_RecordType.STATE, crc=google_crc32c.extend(replay.crc, data), data=data).SerializeToString()
     padding = -len(record) % 8
     header = len(record) | ((_PADDING_FLAG | padding) << _LENGTH_BITS if padding else 0)
-    with path.open("r+b") as file:
+    with paths[-1].open("r+b") as file:
         file.truncate(replay.end_offset)
         file.seek(replay.end_offset)
         file.write(_FRAME_HEADER.pack(header) + record + bytes(padding))

@@ -32,12 +32,13 @@ class ControlTransport:
             cluster_id=self._configuration.cluster_id, epoch=epoch, recipient=member.name, request=request
         )
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(self._configuration.probe_timeout_s):
                 reader, writer = await asyncio.open_connection(
                     member.host, member.control_port, ssl=self._client_context
                 )
-                with closing(writer):
-                    _write_message(writer, envelope)
+            with closing(writer):
+                _write_message(writer, envelope)
+                async with asyncio.timeout(timeout_s):
                     reply: Reply = await _read_message(reader, Reply)
         except _TRANSPORT_ERRORS as error:
             raise LogUnavailableError(f"{member.name} is unreachable ({str(error) or 'timeout'})") from error

@@ -3,12 +3,15 @@
 Invariant: a voter is removed only from an odd number of voters, so the size of a quorum never shrinks.
 """
 
+import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 from fedbandit.replication.configuration import Member
 from fedbandit.replication.etcd import store
-from fedbandit.replication.etcd.client import EtcdClient
+from fedbandit.replication.etcd.client import BUSY_POLL_INTERVAL_S, EtcdClient
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.messages import Admit, Join, Resume
 
@@ -29,10 +32,18 @@ async def admit_member(
         return await _replace_member(client, members, request.member)
     # A leader remembers how much of the log each follower had. A new one asks again.
     await transfer_leadership()
-    term = await store.write_barrier(client, ADMISSION_BARRIER_NAME)
-    if term <= previous_term:
-        raise LogUnavailableError(f"the barrier committed in term {previous_term}, not in a new term")
-    return Resume(term)
+    return Resume(await _commit_barrier_after(client, previous_term))
+
+
+async def _commit_barrier_after(client: EtcdClient, previous_term: int) -> int:
+    """Return the barrier's term. The election cancels the first attempts, and a refusal would repeat the transfer."""
+    deadline = time.monotonic() + client.timeout_s
+    while time.monotonic() < deadline:
+        with suppress(LogUnavailableError):
+            if (term := await store.write_barrier(client, ADMISSION_BARRIER_NAME)) > previous_term:
+                return term
+        await asyncio.sleep(BUSY_POLL_INTERVAL_S)
+    raise LogUnavailableError(f"no barrier committed in a term after {previous_term}")
 
 
 async def _replace_member(client: EtcdClient, members: Sequence[Member], member: Member) -> Join:

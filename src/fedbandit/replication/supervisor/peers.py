@@ -14,7 +14,7 @@ BUSY_POLL_INTERVAL_S = 0.15
 # An available replica polls only to notice a higher epoch.
 IDLE_POLL_INTERVAL_S = 5.0
 # Stopping a member and admitting one each take several steps.
-OPERATION_TIMEOUT_FACTOR = 5
+OPERATION_TIMEOUT_FACTOR = 4
 
 ReplyType = TypeVar("ReplyType", bound=Message)
 
@@ -38,9 +38,8 @@ class Peers:
         member = next((member for member in configuration.members if member.name == name), None)
         if member is None:
             raise LogUnavailableError(f"{name} is no longer a member")
-        timeout_s = configuration.request_timeout_s * (
-            1 if isinstance(request, GetReport) else OPERATION_TIMEOUT_FACTOR
-        )
+        operation_timeout_s = configuration.request_timeout_s * OPERATION_TIMEOUT_FACTOR
+        timeout_s = configuration.probe_timeout_s if isinstance(request, GetReport) else operation_timeout_s
         reply = await self._transport.send(member, self._local.epoch, request, timeout_s)
         if not isinstance(reply, reply_type):
             raise LogUnavailableError(f"{name} replied with {type(reply).__name__}; expected {reply_type.__name__}")

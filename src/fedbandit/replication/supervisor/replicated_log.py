@@ -61,7 +61,7 @@ class ReplicatedLog:
         """Wait for an election or a start, so that a request proceeds as soon as it can."""
         if not self._local.is_available:
             try:
-                async with asyncio.timeout(self._local.configuration.request_timeout_s):
+                async with asyncio.timeout(self._local.configuration.probe_timeout_s):
                     while not (self._local.is_available or self._is_closed):
                         await self._local.wait_for_change()
             except TimeoutError:

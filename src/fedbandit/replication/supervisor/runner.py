@@ -57,7 +57,7 @@ async def open_supervised_log(
         peers.close()
         try:
             with suppress(LogUnavailableError, TimeoutError):
-                async with asyncio.timeout(configuration.request_timeout_s):
+                async with asyncio.timeout(configuration.probe_timeout_s):
                     await supervisor.transfer_leadership()
         finally:
             await local.close()

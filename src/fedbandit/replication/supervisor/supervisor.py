@@ -21,12 +21,11 @@ logger = logging.getLogger(__name__)
 
 STEP_INTERVAL_S = 0.05
 RETRY_INTERVAL_S = 0.3
-# Long enough for the reports that follow a cold start to arrive.
-COLD_START_INTERVAL_S = 1.0
 # These double with each consecutive attempt. A slow disk or a large transfer eventually has enough time, and a member
 # that keeps failing does not keep moving the leadership.
 INITIAL_ADMISSION_INTERVAL_S = 0.2
-INITIAL_ELECTION_WAIT_S = 5.0
+INITIAL_COLD_START_INTERVAL_S = 0.5
+INITIAL_ELECTION_WAIT_S = 4.0
 INITIAL_STALL_TIMEOUT_S = 20.0
 MAX_DOUBLING_COUNT = 5
 NO_LEADER_REASON = "the local etcd member is starting, or is cut off from a majority of the replicas"
@@ -143,7 +142,8 @@ class Supervisor:
 
     async def _advance_stopped_member(self, peers: list[Report]) -> str:
         now, report = time.monotonic(), self._get_report()
-        election_wait_s = _compute_backoff_s(INITIAL_ELECTION_WAIT_S, max(self._cold_start_count - 1, 0))
+        election_wait_s = _compute_backoff_s(INITIAL_ELECTION_WAIT_S, self._cold_start_count)
+        cold_start_interval_s = _compute_backoff_s(INITIAL_COLD_START_INTERVAL_S, self._cold_start_count)
         step = start_rules.plan_start(
             report,
             peers,
@@ -161,7 +161,7 @@ class Supervisor:
                 )
                 self._admission_count += 1
                 await self._request_admission(report, step.leader_name)
-            case start_rules.CoordinateColdStart() if now > self._cold_start_time + COLD_START_INTERVAL_S:
+            case start_rules.CoordinateColdStart() if now > self._cold_start_time + cold_start_interval_s:
                 await self._coordinate_cold_start(step.names)
         return "starting"
 
