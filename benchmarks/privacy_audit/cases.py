@@ -51,12 +51,12 @@ CASES = {
     "one-checkout": Case(_run_one_checkout, StoreClient, 20_000),
     "repeat-customer": Case(_run_repeat_customer, StoreClient, 8_000),
     "sampler-time": Case(real_time.run_sampler_trial, StoreClient, 400),
-    "learner-time": Case(real_time.run_learner_trial, StoreClient, 400),
+    "learner-time": Case(real_time.run_learner_trial, StoreClient, 1_200),
     "planted-private-upload": Case(_run_one_checkout, planted_clients.PrivateUploadClient, 400),
     "planted-quarter-noise": Case(_run_one_checkout, planted_clients.QuarterNoiseClient, 8_000),
     "planted-outcome-trigger": Case(_run_one_checkout, planted_clients.OutcomeTriggerClient, 400),
     "planted-sampler-time": Case(real_time.run_sampler_trial, planted_clients.UnpaddedClient, 400),
-    "planted-learner-time": Case(real_time.run_learner_trial, planted_clients.UnpaddedClient, 400),
+    "planted-learner-time": Case(real_time.run_learner_trial, planted_clients.UnpaddedClient, 1_200),
 }
 
 

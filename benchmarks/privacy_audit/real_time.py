@@ -11,16 +11,15 @@ import numpy as np
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
 from fedbandit.privacy.noise import Sampler
-from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import RESERVE_PATH
-from tests.client.harness import BUDGET, CATALOGUE, OFFER_IDS, Coordinator, FakeLink, create_config, wait_until
+from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, FakeLink, create_config, wait_until
 
-CLOCK_SCALE = 1_000.0
+SAMPLER_CLOCK_SCALE = 1_000.0
+LEARNER_CLOCK_SCALE = 20_000.0
 """A download is then always due, as it is for a coordinator that delays each reply by the download interval."""
 EXTRA_DRAW_COUNT = 20
-LARGE_OFFER_COUNT = 300
-GAP_COUNT = 2
+GAP_COUNT = 4
 
 
 class RealClock(Clock):
@@ -46,7 +45,7 @@ def open_store(
 
 def run_sampler_trial(client_class: type[StoreClient], sampler: Sampler, is_slow: bool) -> Features:
     """The secret is whether the sampler repeats its work, which far exceeds its natural variation."""
-    clock, start_times_s = RealClock(CLOCK_SCALE, time.time()), []
+    clock, start_times_s = RealClock(SAMPLER_CLOCK_SCALE, time.time()), []
 
     def add_noise_repeatedly(values, cost):
         start_times_s.append(clock.true_s)
@@ -54,7 +53,7 @@ def run_sampler_trial(client_class: type[StoreClient], sampler: Sampler, is_slow
             sampler(values, cost)
         return sampler(values, cost)
 
-    coordinator = Coordinator(clock, catalogue=CATALOGUE)
+    coordinator = Coordinator(clock)
     coordinator.publish_demand(cost=BUDGET, download_interval_s=600.0)
     with open_store(coordinator, client_class, add_noise_repeatedly) as (client, link):
         while not (reservations := [each for each in link.exchanges if each.path == RESERVE_PATH]):
@@ -68,10 +67,13 @@ def run_sampler_trial(client_class: type[StoreClient], sampler: Sampler, is_slow
 
 def run_learner_trial(client_class: type[StoreClient], sampler: Sampler, redeemed: bool) -> Features:
     """The secret is one outcome. The view's prior makes a redemption cost the learner extra Newton steps."""
-    clock, prior_size = RealClock(CLOCK_SCALE, time.time()), len(OFFER_IDS) + 1
-    catalogue = Catalogue(tuple(Offer(str(number), number) for number in range(LARGE_OFFER_COUNT)))
-    coordinator = Coordinator(clock, catalogue=catalogue)
-    prior_fields = {"mean_rate": np.full(prior_size, 1e-5), "loadings": np.full((4, prior_size), 1.0)}
+    clock, prior_size = RealClock(LEARNER_CLOCK_SCALE, time.time()), len(OFFER_IDS) + 1
+    coordinator = Coordinator(clock)
+    prior_fields = {
+        "mean_rate": np.full(prior_size, 0.01),
+        "store_variance": np.full(prior_size, 2.0),
+        "loadings": np.full((4, prior_size), 1.0),
+    }
     coordinator.publish_demand(cost=2**53, download_interval_s=5.0, **prior_fields)
     with open_store(coordinator, client_class, sampler) as (client, link):
         first_index = 4
@@ -85,4 +87,7 @@ def run_learner_trial(client_class: type[StoreClient], sampler: Sampler, redeeme
         link.rewrite_reply = serve_customer
         wait_until(lambda: len(link.exchanges) > first_index + GAP_COUNT)
     gaps_s = np.diff([each.time_s for each in link.exchanges[first_index:]])[:GAP_COUNT]
-    return {f"gap {index} between requests": clock.to_real_s(gap_s) for index, gap_s in enumerate(gaps_s)}
+    return {
+        "time from the reply to the next request": clock.to_real_s(gaps_s[0]),
+        "relative time to the next request": gaps_s[0] / np.median(gaps_s[1:]),  # Cancels the machine's speed.
+    }
