@@ -22,7 +22,7 @@ from fedbandit.protocol.limits import (
 )
 from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s
 from fedbandit.spreadsheets.table import Column, Row, Table, read_table
-from fedbandit.spreadsheets.text_cells import KeyColumn, parse_identifier, parse_text
+from fedbandit.spreadsheets.text_cells import KeyColumn, is_total_label, parse_identifier, parse_text
 from fedbandit.spreadsheets.time_cells import TimeParser
 
 logger = logging.getLogger(__name__)
@@ -146,4 +146,7 @@ def _read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, ma
     if table.ignored_columns:
         known_names = ", ".join(column.name for column in columns)
         logger.warning("%s: ignoring the columns %s; the known ones are %s", path, table.ignored_columns, known_names)
+    key, *other_cells = (table.rows[-1].cells.get(column.name, "") for column in columns if column.is_required)
+    if len(table.rows) > 1 and is_total_label(key) and not all(other_cells):  # A complete row may be data.
+        logger.warning("%s, line %d: ignoring the totals row", path, table.rows.pop().line_number)
     return table

@@ -29,6 +29,10 @@ def parse_identifier(text: str) -> str:
     return text
 
 
+def is_total_label(text: str) -> bool:
+    return _TOTAL_LABEL.fullmatch(text) is not None
+
+
 class KeyColumn:
     """A column of unique identifiers. Two that differ only in case count as duplicates."""
 
@@ -38,7 +42,7 @@ class KeyColumn:
 
     def parse_key(self, row: Row) -> str:
         key = row.parse_cell(self._name, parse_identifier)
-        if _TOTAL_LABEL.fullmatch(key):
+        if is_total_label(key):
             raise ValueError(f"{self._name} {key!r} marks a totals row; delete the row")
         first_line_number = self._line_numbers.setdefault(key.casefold(), row.line_number)
         if first_line_number != row.line_number:
