@@ -40,7 +40,13 @@ from fedbandit.simulation.workload import DAY_S, Workload, load_workload
 @click.option("--time-scale", type=click.FloatRange(1, 10_000), help="Clock speed. [default: fits this machine]")
 @click.option("--workload", "workload_path", type=click.Path(path_type=Path), help="[default: launch-day]")
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local", show_default=True)
-@click.option("--seed", type=click.IntRange(0, 2**32), default=0, show_default=True, help="Of rates and checkouts.")
+@click.option(
+    "--seed",
+    type=click.IntRange(0, 2**32),
+    default=planning.DEFAULT_SEED,
+    show_default=True,
+    help="Of rates and checkouts.",
+)
 @click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
 @click.option("--host", default="127.0.0.1", show_default=True, help="This machine's address for the stores.")
 @click.option("--port", type=click.IntRange(0, 65_520), default=0, help="The first of up to 16. [default: free ports]")

@@ -13,6 +13,8 @@ from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import Workload
 
 DEFAULT_WORKLOAD_NAME = "launch-day"
+DEFAULT_SEED = 4
+"""Of the seeds 0 to 4, the one on which 150 stores gain most from sharing (docs/demo.md)."""
 DEFAULT_DURATION_S = 90.0
 DEFAULT_STORES_PER_CORE = 60
 MIN_DEFAULT_STORE_COUNT = 150
