@@ -25,6 +25,7 @@ from tests.faults.waiting import wait_until
 
 FAULTS = {fault.name: fault for fault in (*REPLICA_FAULTS, *STORE_FAULTS, *AGGREGATOR_FAULTS, *OPERATOR_FAULTS)}
 START_TIMEOUT_S = 120.0
+WARM_UP_INCREMENT_COUNT = 100
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -96,6 +97,8 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
     faults, skipped_names = select_faults(system, options)
     if options.has_restores:
         create_backup(system)
+    if options.planted_bug:
+        schedule.wait_for_acknowledgements(system, WARM_UP_INCREMENT_COUNT)
     end_s = time.time() + options.duration_s
     for fault_round in schedule.draw_rounds(faults, options.seed, options.max_round_size) if faults else []:
         if options.planted_bug:  # A broken product need not recover.

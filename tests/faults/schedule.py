@@ -76,10 +76,10 @@ def wait_for_replicas(all_probes: Sequence[Probes], since_s: float) -> str:
     )
 
 
-def _wait_for_acknowledgement(system: System) -> bool:
+def wait_for_acknowledgements(system: System, count: int) -> bool:
     counts = system.fleet.controls["acknowledged_count"]
-    initial_count = counts.sum()
-    return wait_until(lambda: counts.sum() > initial_count, RECOVERY_TIMEOUT_S)
+    target_count = counts.sum() + count
+    return wait_until(lambda: counts.sum() >= target_count, RECOVERY_TIMEOUT_S)
 
 
 def run_round(system: System, fault_round: Round) -> bool:
@@ -90,7 +90,7 @@ def run_round(system: System, fault_round: Round) -> bool:
     pairs = [(system.cluster, system.probes), (system.aggregator, system.aggregator_probes)]
     probes_by_cluster = {cluster: probes for cluster, probes in pairs if cluster}
     problem = wait_for_replicas(list(probes_by_cluster.values()), healed_s)
-    if not problem and not _wait_for_acknowledgement(system):
+    if not problem and not wait_for_acknowledgements(system, 1):
         problem = "no increment is acknowledged"
     recovered_s = None if problem else time.time()
     system.writer.write(events.FaultsHealed(healed_s, start_s, tuple(names), tuple(descriptions), recovered_s, problem))
