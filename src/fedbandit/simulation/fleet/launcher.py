@@ -19,7 +19,6 @@ from typing import NoReturn
 
 import psutil
 
-from fedbandit.client.preload import preload
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.simulation.fleet.channel import Channel, ChannelClosedError
@@ -37,6 +36,7 @@ from fedbandit.simulation.fleet.messages import (
     StorePlan,
     StoreResult,
 )
+from fedbandit.simulation.fleet.preload import preload_store_code
 from fedbandit.simulation.fleet.resources import check_capacity, count_available_cores, measure_resources
 from fedbandit.simulation.fleet.store import SimulatedStore
 
@@ -86,7 +86,7 @@ class Launcher:
         for index in range(self._store_count):
             encoded_plan = self._channel.receive_frame()
             if index == 0:
-                preload(decode_message(encoded_plan, StorePlan).config)
+                preload_store_code(decode_message(encoded_plan, StorePlan).config)
                 immortalize_objects()
                 gc.freeze()  # A collection in a store would otherwise write to, and so copy, every inherited object.
             if pid := os.fork():

@@ -1,9 +1,9 @@
 """Prepares a parent process to fork many stores that share its memory.
 
 A child copies every page that it writes, and CPython writes a reference count in each object that it uses. Most of
-a store's private memory is therefore pages that hold one used object each. `preload` runs a throwaway store, which
-fills the lazy caches, and then copies the code that it ran to adjacent pages. journal/store-process-cost.md has the
-gain of each step.
+a store's private memory is therefore pages that hold one used object each. `preload_store_code` runs a temporary
+store, which fills the lazy caches, and then copies the code that it ran to adjacent pages.
+journal/store-process-cost.md has the gain of each step.
 """
 
 import gc
@@ -36,11 +36,11 @@ from fedbandit.protocol.view import Estimates, KnownSections, Totals, View, View
 _STEP_COUNT = 20
 _CHAIN_STORE_COUNT = 1_000
 _CONNECT_TIMEOUT_S = 0.3
-_BALLAST_SIZES = range(15, 480, 16)
+_FILLER_SIZES = range(15, 480, 16)
 """One length of `bytes` for each size class of CPython's small-object allocator."""
-_BALLAST_COUNT = 3_000
+_FILLER_COUNT = 3_000
 
-_ballast: list[object] = []
+_retained_objects: list[object] = []
 
 
 class _ViewTransport:
@@ -62,7 +62,7 @@ class _ViewTransport:
         pass
 
 
-def preload(config: StoreConfig) -> None:
+def preload_store_code(config: StoreConfig) -> None:
     """Call it in a process with one thread, and `gc.freeze` after it. It sends view requests to one replica."""
     budget = convert_to_nanorho(config.privacy.epsilon, config.privacy.delta)
     transport = _ViewTransport(budget)
@@ -121,7 +121,7 @@ def _trace_functions(run: Callable[[], None]) -> list[FunctionType]:
 def _compact_code(functions: list[FunctionType]) -> None:
     gc.collect()
     # Fills the allocator's partly used pages, so that the copies and each child's objects go to new ones.
-    _ballast.extend(bytes(size) for size in _BALLAST_SIZES for _ in range(_BALLAST_COUNT))
+    _retained_objects.extend(bytes(size) for size in _FILLER_SIZES for _ in range(_FILLER_COUNT))
     for function in functions:
-        _ballast.append(function.__code__)
+        _retained_objects.append(function.__code__)
         function.__code__ = marshal.loads(marshal.dumps(function.__code__))
