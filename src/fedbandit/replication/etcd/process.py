@@ -29,8 +29,6 @@ _COMMON_SETTINGS = {
     "ETCD_LOG_OUTPUTS": "stderr",
     "ETCD_LOG_LEVEL": "error",
     "ETCD_PRE_VOTE": "true",
-    # At most a few hundred writes a second arrive. Further Go scheduler threads only spin.
-    "GOMAXPROCS": "2",
     "ETCD_QUOTA_BACKEND_BYTES": str(8 << 30),
     # The Raft log since the last Raft snapshot stays in memory and is replayed at a start.
     "ETCD_SNAPSHOT_COUNT": "2000",
