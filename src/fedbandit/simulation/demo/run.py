@@ -164,7 +164,8 @@ class CampaignRun:
         self._cluster.wait_until_ready()
 
     def _sample_until(self, time_s: float) -> None:
-        interval_s = max(SAMPLE_INTERVAL_S * self._clock.scale, self._campaign.workload.duration_s / MAX_SAMPLE_COUNT)
+        duration_s = self._campaign.workload.duration_s
+        interval_s = min(max(SAMPLE_INTERVAL_S * self._clock.scale, duration_s / MAX_SAMPLE_COUNT), duration_s / 2)
         while (now_s := self._clock.get_time_s() - self._start_s) < time_s:
             next_sample_s = (self.samples[-1].time_s if self.samples else 0.0) + interval_s
             if now_s >= next_sample_s:
