@@ -30,6 +30,22 @@ The 1,663 includes about 100 from a false outlier alarm that was fixed in the sa
   0.0001. Stores that have had an alarm no longer count towards it.
 - Two redemptions where 0.01 were expected passed the jump test and made a poor offer the best for one step, in every
   store: similar-stores rose from about 2 to 109 on one seed. The estimate of a jump is now shrunk by two pseudo-counts.
+- That shrinkage made real jumps slow to follow: sudden-change had 940 (3,000 stores). Probing every suspected jump gave
+  326, but raised one seed of similar-stores from 3.4 to 29. Suspicion now starts after a first large jump: 509 and 3.4.
+
+## Against the prototype
+
+12,000 stores, seed 0, measured at `bonus_scale` 0.93 while the last changes above were made.
+
+| Workload | Prototype oracle-prior | centralized | Ratio |
+|---|---|---|---|
+| launch-day | 44 | 38 | 0.87 |
+| week | 105 | 89 | 0.85 |
+| rotation | 688 | 608 | 0.88 |
+| thin-traffic | 41 | 40 | 0.98 |
+| similar-stores | 80 | 81 | 1.02 |
+| store-types | 244 | 92 | 0.38 |
+| drift | 285 | 248 | 0.87 |
 
 ## The engine
 
@@ -42,3 +58,6 @@ numba's cache ignores changes to callees in other files, so the kernel's cache k
 The refresh is nearly all of the run time. Rotation and drift at 12,000 stores took over 10 minutes on one core while
 every store refreshed all offers at every step. Stores now refresh only the active offers, and skip a view that has
 hardly changed.
+
+Centralized on rotation is still the slowest standard run: 452 s on five threads of a loaded machine. It refits after
+every new offer, and the refit is single-threaded.

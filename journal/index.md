@@ -44,7 +44,8 @@ Geometric means over launch-day, week, thin-traffic and one more workload (simil
 - The skew term is what lets one setting serve both priors. Without it local-only rose from 766 to 1,240 (week,
   thin-traffic, drift, sudden-change), because a wide lognormal prior has a long right tail.
 - We chose p = 1/32, which is a logarithm in effect. A power lets floats, arrays and numba share one function.
-- `federated` wants the same scale: on launch-day, 77.3 at the default, 78.2 at 0.89 times it and 85.2 at 1.1 times it.
+- In the product's form of the formula, `federated` on launch-day had 78.2, 77.3 and 85.2 at a `bonus_scale` of 0.83, 0.93
+  and 1.02, and local-only on similar-stores 561, 595 and 644 at 0.86, 0.89 and 0.93. The default is 0.89.
 
 A default prior that knows nothing about value failed on price-ladder, where valuable offers are redeemed rarely:
 local-only had 3,234. One factor for the slope of log rate in log value brought that to 690.
