@@ -75,4 +75,5 @@ entries beyond a commit index that etcd never fsyncs.
   leader in 120 s. The same seed passed at normal priority. In all, about 400 random faults lost no record.
 - With 30 to 80 ms between replicas, the fault tests saw a restarted replica stay out for 110 s. The old leader learns of
   the new term and of the new leader in two steps, and the second cancelled the barrier; each retry moved the leadership
-  again. On loopback the steps coincide. The barrier is now retried without another transfer.
+  again. On loopback the steps coincide. The barrier is now retried without another transfer;
+  `tests/replication/test_slow_links.py` fails without that.

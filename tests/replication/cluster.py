@@ -48,7 +48,7 @@ class Deployment:
         self.members = {name: self.create_member(name) for name in "abcde"[:member_count]}
 
     def create_member(self, name):
-        return Member(name=name, host=self.host, peer_port=self._find_port(), control_port=self._find_port())
+        return Member(name=name, host=self.host, peer_port=self.find_port(), control_port=self.find_port())
 
     def get_configuration(self, name):
         return ReplicationConfiguration(
@@ -65,7 +65,7 @@ class Deployment:
         for name in self.members:
             initialize_data_directory(self.get_configuration(name), genesis_state)
 
-    def _find_port(self):
+    def find_port(self):
         for port in self._ports:
             with suppress(OSError), socket.create_server((self.host, port)):
                 return port
