@@ -13,9 +13,9 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.certificates import create_authority, issue_peer_certificate, write_bundle
 from fedbandit.replication.configuration import Member, ReplicationConfiguration
-from fedbandit.replication.files import write_atomically
 from fedbandit.replication.lifecycle import initialize_data_directory
 from fedbandit.replication.log import LogUnavailableError
 

@@ -6,7 +6,7 @@ import msgspec
 
 from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.codec import load_toml
-from fedbandit.replication.files import write_atomically
+from fedbandit.protocol.files import write_atomically
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.deployment import find_replica_configs
 

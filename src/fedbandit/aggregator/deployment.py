@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.aggregator.machine import FORMAT_VERSION, AggregatorMachine, Credentials
 from fedbandit.protocol.aggregation import AggregatorLink
-from fedbandit.protocol.codec import write_private_file
+from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.state_machine import encode_genesis
 from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import CA_CERTIFICATE_FILE_NAME, ClusterOptions, create_directory, create_replicas
@@ -39,5 +39,5 @@ def create_aggregator_deployment(directory: Path, options: ClusterOptions) -> Ag
             token=token,
             public_key=private_key.public_key().public_bytes_raw().hex(),
         )
-        write_private_file(directory / LINK_FILE_NAME, msgspec.toml.encode(link))
+        write_atomically(directory / LINK_FILE_NAME, msgspec.toml.encode(link))
     return AggregatorDeployment(config_paths, link, private_key)

@@ -14,8 +14,9 @@ from fedbandit.coordinator.genesis import create_state, encode_state
 from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.codec import decode_message, encode_message, write_private_file
+from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.files import write_atomically
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, Seconds
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.server.config import load_replica_config
@@ -87,7 +88,7 @@ def create_deployment(
             upload_interval_s=options.upload_interval_s,
             privacy=privacy,
         )
-        write_private_file(directory / ADMIN_FILE_NAME, msgspec.toml.encode(admin))
+        write_atomically(directory / ADMIN_FILE_NAME, msgspec.toml.encode(admin))
         TokenRecords(directory / TOKENS_FILE_NAME).add_tokens(tokens.items(), privacy)
         ChangeRecords(directory / CHANGES_FILE_NAME).create_file()
         store_configs = {

@@ -12,7 +12,7 @@ from fedbandit.coordinator.changes import Enrolment
 from fedbandit.coordinator.logged_time import to_milliseconds
 from fedbandit.privacy.budget import convert_to_nanorho
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.codec import write_private_file
+from fedbandit.protocol.files import write_private_file
 from fedbandit.protocol.limits import Seconds
 from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig, Token
 from fedbandit.server.http import hash_token

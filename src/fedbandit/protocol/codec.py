@@ -1,7 +1,6 @@
 """MessagePack for messages and TOML for configuration files, with errors that name the cause."""
 
 import functools
-import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -35,9 +34,3 @@ def load_toml(path: Path, config_type: type[T]) -> T:
         raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ConfigurationError(f"invalid configuration file {path}: {error}") from error
-
-
-def write_private_file(path: Path, data: bytes) -> None:
-    """Write a file that only its owner can read, because it holds a token or a key."""
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(data)

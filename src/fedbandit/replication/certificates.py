@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedbandit.protocol.errors import ConfigurationError
-from fedbandit.replication.files import write_atomically
+from fedbandit.protocol.files import write_atomically
 
 AUTHORITY_VALIDITY = timedelta(days=3650)
 CERTIFICATE_VALIDITY = timedelta(days=825)

@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import TypeVar
 
-from fedbandit.replication.files import sync_directory
+from fedbandit.protocol.files import sync_directory
 from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, StorageError, validate_record
 
 SCHEMA_VERSION = 1

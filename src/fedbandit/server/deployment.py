@@ -13,8 +13,8 @@ import msgspec
 from cryptography import x509
 
 from fedbandit.protocol.clock import Clock
-from fedbandit.protocol.codec import write_private_file
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.files import write_atomically
 from fedbandit.replication import certificates
 from fedbandit.replication.configuration import (
     DEFAULT_ELECTION_TIMEOUT_S,
@@ -80,7 +80,7 @@ def create_replicas(directory: Path, options: ClusterOptions, genesis_state: byt
     paths = [directory / config.name / REPLICA_FILE_NAME for config in configs]
     for path, config in zip(paths, configs, strict=True):
         path.parent.mkdir()
-        write_private_file(path, msgspec.toml.encode(config))
+        write_atomically(path, msgspec.toml.encode(config))
         resolved = load_replica_config(path)
         issue_certificates(authority, resolved)
         certificates.write_bundle(Path(resolved.replication.ca_path), [authority.certificate])

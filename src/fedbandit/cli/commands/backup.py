@@ -13,7 +13,7 @@ from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
 from fedbandit.coordinator.operator_records import ChangeRecords
 from fedbandit.protocol.errors import InputError
-from fedbandit.replication.files import write_atomically
+from fedbandit.protocol.files import write_atomically
 from fedbandit.server.config import load_replica_config
 
 

@@ -9,8 +9,8 @@ from fedbandit.coordinator.admin.metrics import derive_metrics_token
 from fedbandit.coordinator.changes import SetAdminToken
 from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.files import sync_directory, write_atomically
 from fedbandit.protocol.refusals import RefusedError
-from fedbandit.replication.files import sync_directory, write_atomically
 from fedbandit.server.http import generate_token, hash_token
 
 

@@ -23,8 +23,8 @@ from fedbandit.client.arguments import ClosedError
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.results import Decision, OutcomeResult
 from fedbandit.client.store_client import StoreClient
-from fedbandit.protocol.codec import write_private_file
 from fedbandit.protocol.errors import ConfigurationError, InputError
+from fedbandit.protocol.files import write_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +45,7 @@ class _RequestError(Exception):
 def load_token(path: Path) -> str:
     """Return the token in `path`. If the file does not exist, create it with a random one."""
     if not path.exists():
-        write_private_file(path, f"{secrets.token_hex(24)}\n".encode())
+        write_atomically(path, f"{secrets.token_hex(24)}\n".encode())
     token = path.read_text(encoding="utf-8-sig", errors="replace").strip()
     if not _TOKEN_PATTERN.fullmatch(token):
         raise ConfigurationError(f"{path} must hold one token of 16 to 128 letters, digits, '_' or '-'")

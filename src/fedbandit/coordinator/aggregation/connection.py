@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedbandit.protocol.aggregation import AggregatorConnection, AggregatorLink
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import ConfigurationError
-from fedbandit.replication.files import write_atomically
+from fedbandit.protocol.files import write_atomically
 from fedbandit.server.config import ReplicaConfig
 
 

@@ -1,4 +1,4 @@
-"""File operations that survive power loss."""
+"""File operations that survive power loss, and one that trades that for speed."""
 
 import os
 from pathlib import Path
@@ -22,6 +22,12 @@ def write_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
         os.fsync(file.fileno())
     temporary_path.replace(path)
     sync_directory(path.parent)
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Write a file that only its owner can read, without fsync. Use it only for files that can be generated again."""
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(content)
 
 
 def remove_durably(path: Path) -> None:
