@@ -7,13 +7,14 @@ import shutil
 from pathlib import Path
 
 from fedbandit import StoreClient
-from fedbandit.client.database import Database, StorageError
+from fedbandit.client.database import Database
 from fedbandit.client.transport import TransportError
 from fedbandit.coordinator import genesis, store_api
 from fedbandit.coordinator.commands import Tick
 from fedbandit.coordinator.enrolment import create_enrolment
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.server.http import hash_token
 from tests.faults import chain, events

@@ -7,8 +7,9 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 
+from fedbandit.protocol.errors import StorageError
 from fedbandit.replication.lifecycle import initialize_data_directory, open_log, read_log_offline
-from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, LogUnavailableError, Snapshot, StorageError, read_until
+from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, LogUnavailableError, Snapshot, read_until
 from tests.replication.cluster import Deployment
 
 GENESIS = Snapshot(0, b"genesis")

@@ -5,8 +5,8 @@ from contextlib import closing
 
 import pytest
 
+from fedbandit.protocol.errors import StorageError
 from fedbandit.replication.lifecycle import open_log
-from fedbandit.replication.log import StorageError
 from tests.replication.cluster import Deployment
 
 

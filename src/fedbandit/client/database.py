@@ -12,7 +12,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from fedbandit.client.records import Records, Table
-from fedbandit.protocol.errors import ConfigurationError, FedbanditError
+from fedbandit.protocol.errors import ConfigurationError, StorageError
 
 FORMAT_VERSION = 1
 FILE_NAME = "store.sqlite3"
@@ -26,10 +26,6 @@ _WRITER_PRAGMAS = (
     "cache_size = 32",
     "secure_delete = ON",
 )
-
-
-class StorageError(FedbanditError):
-    """The state cannot be read or written."""
 
 
 class Database:

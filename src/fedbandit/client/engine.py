@@ -16,7 +16,7 @@ from dataclasses import dataclass
 
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.blocklist import Blocklist
-from fedbandit.client.database import Database, StorageError
+from fedbandit.client.database import Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.failover import Failover
@@ -35,7 +35,7 @@ from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
 from fedbandit.privacy.padding import find_next_slot_s, pad_running_time
 from fedbandit.protocol.clock import Clock
-from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.protocol.store_config import StoreConfig
 
 PERSIST_INTERVAL_REAL_S = 0.9

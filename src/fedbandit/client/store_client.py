@@ -13,7 +13,7 @@ import numpy as np
 
 from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
 from fedbandit.client.blocklist import Blocklist
-from fedbandit.client.database import FILE_NAME, Database, StorageError
+from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
@@ -26,7 +26,7 @@ from fedbandit.learning.store_planner import StorePlanner
 from fedbandit.privacy.noise import Sampler, add_noise
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.errors import ProtocolError, StorageError
 from fedbandit.protocol.store_config import StoreConfig
 
 logger = logging.getLogger(__name__)

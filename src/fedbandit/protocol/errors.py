@@ -15,3 +15,7 @@ class InputError(FedbanditError):
 
 class ProtocolError(FedbanditError):
     """A message is malformed, too large or of an unsupported format version."""
+
+
+class StorageError(FedbanditError):
+    """Stored state cannot be read or written, is damaged, or has an unsupported format version."""

@@ -2,7 +2,7 @@
 
 import zlib
 
-from fedbandit.replication.log import StorageError
+from fedbandit.protocol.errors import StorageError
 
 CHECKSUM_BYTES = 9
 

@@ -13,9 +13,9 @@ from pathlib import Path
 
 import msgspec
 
+from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import remove_durably, sync_directory, write_atomically
 from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
-from fedbandit.replication.log import StorageError
 
 FORMAT_VERSION = 1
 

@@ -4,10 +4,11 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 
+from fedbandit.protocol.errors import StorageError
 from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
 from fedbandit.replication.etcd.offline import read_stopped_member
-from fedbandit.replication.log import Entry, Log, Snapshot, StorageError, read_until
+from fedbandit.replication.log import Entry, Log, Snapshot, read_until
 from fedbandit.replication.sqlite_log import create_database, open_sqlite_log
 from fedbandit.replication.supervisor.runner import open_supervised_log
 

@@ -17,10 +17,6 @@ class LogUnavailableError(FedbanditError):
     """No quorum answered in time. After `append`, the record may still commit."""
 
 
-class StorageError(FedbanditError):
-    """A data directory is uninitialized, damaged, in use, or belongs to another cluster or format version."""
-
-
 @dataclass(frozen=True, slots=True)
 class Entry:
     position: int

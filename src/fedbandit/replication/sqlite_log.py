@@ -9,8 +9,9 @@ from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import TypeVar
 
+from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import sync_directory
-from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, StorageError, validate_record
+from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, validate_record
 
 SCHEMA_VERSION = 1
 DATABASE_NAME = "log.sqlite3"

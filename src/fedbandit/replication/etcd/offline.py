@@ -6,6 +6,7 @@ import tempfile
 from contextlib import aclosing
 from pathlib import Path
 
+from fedbandit.protocol.errors import StorageError
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import DataDirectory
@@ -13,7 +14,7 @@ from fedbandit.replication.etcd import store
 from fedbandit.replication.etcd.client import BUSY_POLL_INTERVAL_S, EtcdClient
 from fedbandit.replication.etcd.process import EtcdProcess
 from fedbandit.replication.etcd.wal import advance_hard_state, read_raft_state
-from fedbandit.replication.log import Entry, LogUnavailableError, Snapshot, StorageError, read_until
+from fedbandit.replication.log import Entry, LogUnavailableError, Snapshot, read_until
 
 TIMEOUT_S = 120.0
 
