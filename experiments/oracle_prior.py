@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from fedbandit.learning.prior import DAY_S, Prior
+from fedbandit.learning.prior import Prior
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.engine import Learner
 from fedbandit.simulation.population import StorePopulation
 

@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 
 from benchmarks.regret.peers import PEERS
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.engine import Settings, run_learner, summarize_regret
 from fedbandit.simulation.learners import load_learner_factory
 from fedbandit.simulation.scenarios import STANDARD_SCENARIOS, STRESS_SCENARIOS, generate_workload
-from fedbandit.simulation.workload import DAY_S
 
 CHAIN_STORE_COUNT = 12_000
 SMALL_STORE_COUNTS = (500, 50)

@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.learning.prior import DAY_S
 from fedbandit.learning.store_planner import Seal
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply
 from fedbandit.protocol.store_config import PrivacyConfig

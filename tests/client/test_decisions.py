@@ -10,8 +10,8 @@ from fedbandit.client.arguments import ClosedError
 from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
 from fedbandit.client.open_decisions import MAX_BLOCK_COUNT
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
-from fedbandit.learning.prior import DAY_S
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from tests.client.harness import OFFER_IDS, START_S, FakeLink, FixedPlanner, Store, create_config
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedbandit.client.failover import Failover
-from fedbandit.learning.prior import DAY_S
+from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import REPLICA_URLS
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from fedbandit.coordinator.changes import UpsertOffers
-from fedbandit.learning.prior import DAY_S
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import START_S, SYNC_DURATION_S, Store
 
 WALL_ERRORS_S = [0, 900 * DAY_S, -900 * DAY_S]

@@ -5,12 +5,12 @@ import numpy as np
 import pytest
 
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.simulation.demo import campaign
 from fedbandit.simulation.fleet.checkouts import generate_checkout_times, generate_periods
 from fedbandit.simulation.fleet.messages import Start
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.workload import DAY_S, HOUR_S
 
 START_S = 1_800_000_000.0
 CONFIG = StoreConfig(

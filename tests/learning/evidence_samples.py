@@ -7,9 +7,9 @@ import numpy as np
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, create_evidence_table
 from fedbandit.learning.model import decode_model
-from fedbandit.learning.prior import DAY_S
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_nanorho
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import DAY_S
 
 BUDGET = convert_to_nanorho(1.0, 1e-6)
 COUNT_COST = BUDGET // 30

@@ -7,14 +7,13 @@ from hypothesis import strategies as st
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.model import decode_model
-from fedbandit.learning.prior import DAY_S
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.evidence_samples import SampleChain, create_catalogue, describe_chain, estimate_first_model
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
 OFFER_COUNT = 20
-HOUR_S = 3600.0
 
 
 def test_without_evidence_every_offer_is_in_demand():

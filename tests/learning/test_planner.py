@@ -14,8 +14,9 @@ from fedbandit.learning.planner import (
     SHARED_DECISION_BURST,
     Planner,
 )
-from fedbandit.learning.prior import DAY_S, create_default_prior
+from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import ProtocolError
 from tests.learning.evidence_samples import BUDGET, create_catalogue
 

@@ -10,8 +10,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.learning import store_learner
-from fedbandit.learning.prior import DAY_S, create_default_prior
+from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import ProtocolError
 
 OFFER_IDS = ["a", "b", "c", "d"]

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedbandit.learning.prior import DAY_S
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.learners.centralized.drift import DriftFilter
 
 STEP_S = 1200.0

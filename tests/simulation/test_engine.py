@@ -9,12 +9,13 @@ from scipy import stats
 from fedbandit.cli.main import main
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
+from fedbandit.protocol.clock import HOUR_S
 from fedbandit.simulation.engine import Learner, Settings, run_learner, summarize_regret
 from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
 from fedbandit.simulation.population import StorePopulation
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.workload import HOUR_S, save_workload
+from fedbandit.simulation.workload import save_workload
 
 
 def create_changing_prior(campaign, time_s):

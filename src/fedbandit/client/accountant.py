@@ -9,8 +9,8 @@ import math
 import msgspec
 
 from fedbandit.client.records import Records, Section
-from fedbandit.learning.prior import DAY_S
 from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.store_config import PrivacyConfig
 

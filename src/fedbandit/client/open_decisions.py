@@ -19,8 +19,8 @@ import msgspec
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.records import Records, Table
 from fedbandit.client.results import OutcomeResult
-from fedbandit.learning.prior import DAY_S
 from fedbandit.learning.store_learner import StoreLearner
+from fedbandit.protocol.clock import DAY_S
 
 RETENTION_S = 35 * DAY_S
 MAX_OPEN_DECISION_COUNT = 3_000_000

@@ -18,12 +18,13 @@ from fedbandit.client.timeline import Timeline
 from fedbandit.client.uploader import Release, ReleaseState, Uploader
 from fedbandit.client.views import DecodedView, decode_view, save_view
 from fedbandit.protocol import messages
+from fedbandit.protocol.clock import HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
-MAX_RETRY_AFTER_S = 3_600.0
+MAX_RETRY_AFTER_S = HOUR_S
 MIN_PENDING_POLL_INTERVAL_S = 1.0
 MAX_ERROR_LENGTH = 500
 _FINAL_CODES = (

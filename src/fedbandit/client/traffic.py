@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from fedbandit.learning.prior import DAY_S
+from fedbandit.protocol.clock import DAY_S
 
 MIN_OBSERVED_S = 60.0
 

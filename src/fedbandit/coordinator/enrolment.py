@@ -12,12 +12,12 @@ from fedbandit.coordinator.changes import Enrolment
 from fedbandit.coordinator.logged_time import to_milliseconds
 from fedbandit.privacy.budget import convert_to_nanorho
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.files import write_private_file
 from fedbandit.protocol.limits import Seconds
 from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig, Token
 from fedbandit.server.http import hash_token
 
-SECONDS_PER_DAY = 86_400
 STORES_DIRECTORY_NAME = "stores"
 ADMIN_FILE_NAME = "admin.toml"
 STORE_FILE_NAME = "store.toml"
@@ -35,7 +35,7 @@ class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
 
 def create_enrolment(store_id: str, segment: str, token: str, privacy: PrivacyConfig) -> Enrolment:
     renewal_days = privacy.renew_every_days
-    renewal_ms = None if renewal_days is None else max(1, to_milliseconds(renewal_days * SECONDS_PER_DAY))
+    renewal_ms = None if renewal_days is None else max(1, to_milliseconds(renewal_days * DAY_S))
     period_limit = convert_to_nanorho(privacy.epsilon, privacy.delta)
     return Enrolment(store_id, segment, hash_token(token), period_limit, renewal_ms)
 

@@ -17,9 +17,10 @@ from fedbandit.learning.factors import Factors, estimate_factors
 from fedbandit.learning.jumps import compute_jump_factors, compute_jump_odds
 from fedbandit.learning.observations import IndexArray, Observations, find_indexes, sum_by_index
 from fedbandit.learning.outliers import estimate_row_outlier_probability
-from fedbandit.learning.prior import DAY_S, DEFAULT_OUTLIER_PROBABILITY, FloatArray
+from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, FloatArray
 from fedbandit.learning.smoother import smooth_paths
 from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spread
+from fedbandit.protocol.clock import DAY_S
 
 COLD_PASS_COUNT = 10
 NEWTON_STEP_COUNT = 3

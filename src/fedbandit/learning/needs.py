@@ -9,8 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning.hedging import compute_doubt
-from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.learning.prior import FloatArray
 from fedbandit.learning.situation import Situation
+from fedbandit.protocol.clock import DAY_S
 
 MIN_GAP = 0.07  # Added to every gap, for the budget that a decision uses.
 PACE_PRICE_EXPONENT = 2.0

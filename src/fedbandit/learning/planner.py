@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, Demand
 from fedbandit.learning.observations import IndexArray
-from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.learning.prior import FloatArray
+from fedbandit.protocol.clock import DAY_S
 
 BoolArray = NDArray[np.bool_]
 IntArray = NDArray[np.int64]

@@ -5,13 +5,14 @@ import numpy as np
 from fedbandit.learning.cohorts import COHORT_DOSE_COUNT, STORE_DOSE_SHARE, CohortRule
 from fedbandit.learning.needs import Supply, compute_spread_growth
 from fedbandit.learning.situation import Situation
+from fedbandit.protocol.clock import HOUR_S
 
 COHORT_SIZE = 500
 MAX_POOLED_STORE_COUNT = 8.0
 MAX_POOLED_SPREAD_GROWTH = 0.05
 COHORT_DEADLINE_SHARE = 0.2  # Of the newest offer's age, or of the time for the checkouts below.
 MAX_COHORT_CHECKOUT_COUNT = 1200.0
-MAX_COHORT_WAIT_S = 3 * 3600.0
+MAX_COHORT_WAIT_S = 3 * HOUR_S
 NEW_OFFER_VARIANCE = 0.03  # Above this chain-wide error variance, an offer has its own preferred segment.
 OTHER_SEGMENT_WEIGHT = 0.15
 SEGMENT_ROTATION_COUNT = 4  # The turns that each segment gets per budget.

@@ -7,9 +7,10 @@ import numpy as np
 
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import Tuning, compute_index
-from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.learning.prior import FloatArray
 from fedbandit.learning.store_drift import age_evidence, detect_sudden_change, estimate_store_drift_per_s, measure_drift
 from fedbandit.learning.store_fit import MIN_DISPERSION, fit_log_rates
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 REFRESH_GROWTH = 0.15
 MIN_REFRESH_DECISIONS = 8.0
@@ -18,7 +19,7 @@ BUSY_REFRESH_INTERVAL_S = 900.0
 MAX_REFRESH_INTERVAL_S = 7200.0
 CHECKOUT_RATE_MEMORY_S = 7 * DAY_S
 MAX_HORIZON_S = 28 * DAY_S
-PENDING_LIFETIME_S = 3600.0
+PENDING_LIFETIME_S = HOUR_S
 # An outlier's rate has a Gamma prior with this shape, whose mean is this multiple of the predicted rate.
 OUTLIER_SHAPE = 0.4
 OUTLIER_RATIO = 3.0

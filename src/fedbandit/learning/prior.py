@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 
 FloatArray = NDArray[np.float64]
 
-DAY_S = 86_400.0
 MAX_RANK = 4
 
 DEFAULT_MEAN_RATE = 0.04

@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 from fedbandit.learning.cohorts import estimate_pooled_store_counts
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns
-from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.learning.prior import FloatArray
+from fedbandit.protocol.clock import DAY_S
 
 DEFAULT_HORIZON_S = 28 * DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0

@@ -4,7 +4,8 @@ import numpy as np
 
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import Tuning
-from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.learning.prior import FloatArray
+from fedbandit.protocol.clock import DAY_S
 
 BLOCK_S = 0.5 * DAY_S
 REFERENCE_BLOCK_VARIANCE = 0.005

@@ -14,8 +14,9 @@ import numpy as np
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
 from fedbandit.learning.posterior import get_checkouts_per_s, is_refresh_due, refresh_posterior
-from fedbandit.learning.prior import DAY_S, FloatArray, Prior, create_default_prior
+from fedbandit.learning.prior import FloatArray, Prior, create_default_prior
 from fedbandit.learning.ranking import INACTIVE, OfferCounters, Ranking
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import ProtocolError
 
 STATE_FORMAT_VERSION = 1

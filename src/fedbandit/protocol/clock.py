@@ -3,6 +3,9 @@
 import time
 from dataclasses import dataclass
 
+HOUR_S = 3_600.0
+DAY_S = 24 * HOUR_S
+
 
 @dataclass(frozen=True, slots=True)
 class Clock:

@@ -10,9 +10,9 @@ from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable, create_evidence_table
 from fedbandit.learning.fit import Fit
 from fedbandit.learning.model import SegmentModel, decode_model
-from fedbandit.learning.prior import DAY_S
 from fedbandit.privacy.budget import NANORHO_PER_RHO
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.engine import BoolArray, Campaign, Settings
 
 MAX_ROW_COUNT = 200_000

@@ -5,7 +5,8 @@ from dataclasses import replace
 import numpy as np
 from numpy.random import Generator
 
-from fedbandit.simulation.workload import DAY_S, HOUR_S, Workload
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.simulation.workload import Workload
 
 MAX_RATE = 0.9
 

@@ -14,8 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning.prior import FloatArray
+from fedbandit.protocol.clock import HOUR_S
 from fedbandit.simulation.outcomes import IntArray, create_streams, draw_batch_redemptions
-from fedbandit.simulation.workload import HOUR_S, Workload
+from fedbandit.simulation.workload import Workload
 
 BoolArray = NDArray[np.bool_]
 

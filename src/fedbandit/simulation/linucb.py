@@ -12,10 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning.prior import FloatArray
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.compilation import compile_kernel
 from fedbandit.simulation.engine import BoolArray, Campaign, Learner, Settings, Step
 from fedbandit.simulation.outcomes import IntArray, draw_redemptions
-from fedbandit.simulation.workload import DAY_S
 
 REGULARIZER = 1.0
 CHUNK_FRACTION = 0.02

@@ -5,9 +5,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation import distortions
-from fedbandit.simulation.workload import DAY_S, HOUR_S, Workload, build_workload
+from fedbandit.simulation.workload import Workload, build_workload
 
 # Traffic relative to the peak for each hour, starting at 09:00 local time.
 _HOURLY_TRAFFIC = (0.4, 0.55, 0.7, 0.9, 0.8, 0.7, 0.75, 0.9, 1, 1, 0.8, 0.5, 0.25, *[0] * 9, 0.1, 0.25)

@@ -13,11 +13,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
 
-HOUR_S = 3600.0
-DAY_S = 24 * HOUR_S
 MAX_UNPACKED_BYTES = 8 * 2**30
 MAX_DURATION_S = 3660 * DAY_S
 

@@ -11,6 +11,7 @@ import click
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.cli.signals import exit_on_termination
 from fedbandit.coordinator.deployment import DEFAULT_PRIVACY
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_STORE_COUNT
 from fedbandit.replication.configuration import is_etcd_available
@@ -22,7 +23,7 @@ from fedbandit.simulation.demo.result import DemoResult
 from fedbandit.simulation.demo.run import CampaignRun, Setup
 from fedbandit.simulation.demo.summary import summarize_campaign
 from fedbandit.simulation.fleet.resources import GIB, check_capacity, count_available_cores, measure_resources
-from fedbandit.simulation.workload import DAY_S, Workload, load_workload
+from fedbandit.simulation.workload import Workload, load_workload
 
 
 @click.command("demo")

@@ -9,9 +9,8 @@ import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.clock import HOUR_S, Clock
 from fedbandit.simulation.fleet.messages import Start, StorePlan
-from fedbandit.simulation.workload import HOUR_S
 
 MIN_WAIT_S = 0.03
 

@@ -8,8 +8,8 @@ import numpy as np
 
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.planner import Planner
-from fedbandit.learning.prior import DAY_S
 from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
 from fedbandit.simulation.engine import Campaign, Learner, Settings, Step

@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from fedbandit.learning.prior import DAY_S, FloatArray
+from fedbandit.learning.prior import FloatArray
+from fedbandit.protocol.clock import DAY_S
 
 JUMP_DEVIANCE = 19.0
 SUSPECTED_DEVIANCE = 7.0

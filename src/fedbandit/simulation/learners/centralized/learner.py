@@ -4,15 +4,16 @@ import numpy as np
 
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
-from fedbandit.learning.prior import DAY_S, DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, FloatArray, Prior
+from fedbandit.learning.prior import DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, FloatArray, Prior
 from fedbandit.learning.store_fit import linearize_likelihood
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.engine import BoolArray, Campaign, Learner, Settings, Step
 from fedbandit.simulation.learners.centralized.drift import DriftFilter
 from fedbandit.simulation.learners.centralized.hierarchy import Evidence, Hierarchy
 from fedbandit.simulation.population import Outcomes, StorePopulation
 
 REFIT_GROWTH = 0.15
-MAX_REFIT_INTERVAL_S = 4 * 3600.0
+MAX_REFIT_INTERVAL_S = 4 * HOUR_S
 CONTENDER_REACH = 0.5
 TARGET_ERROR_SHARE = 0.5
 MIN_TARGET_VARIANCE = 0.01
