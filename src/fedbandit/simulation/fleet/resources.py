@@ -97,7 +97,7 @@ def measure_resources(work_directory: Path) -> list[Resource]:
         Resource("processes and threads (pid_max, pids.max, ulimit -u)", count_available_tasks(), 300, per_store=2),
         Resource("open files (fs.file-max)", max_file_count - open_file_count, reserved=1000, per_store=8),
         Resource(f"MiB of disk in {work_directory}", shutil.disk_usage(work_directory).free / MIB, 600, per_store=1),
-        Resource("cores", count_available_cores(), reserved=0, per_store=0.001),
+        Resource("cores", count_available_cores(), reserved=0, per_store=0.002),
     ]
 
 
