@@ -15,7 +15,7 @@ outdated stores; token and authority rotation; the dashboard in headless Chromiu
 replica; growing to five; a restore; a forced start after losing three of five. No mistake produced a traceback.
 
 The hardest case was a restore after all five disks were deleted, from a backup older than the aggregator, an enrolment
-and two rotations of the admin token. All 7 increments (6 masked) returned within two minutes, each once.
+and two rotations of the admin token. All 7 increments (6 masked) had returned after about two minutes, each once.
 
 ## Wrong or silent results
 
@@ -53,7 +53,7 @@ The first one did not reproduce in two plain restarts: it needs a probe during t
 | An `.xlsx` file got advice on encodings; a file without any known column got "no such line" | Each names its cause |
 | A repeated `replicas add` said "only 3 replicas can grow, by 2 hosts; got 5 replicas and 2 hosts" | It points to `replicas replace` |
 | The epoch jumps from 1 to a ten-digit number, and a restarted replica has no `position` to compare before a forced start | Documented |
-| The dashboard's picture showed a budget that ran out in 49 minutes | Retaken 42 hours into a 67-hour demo of `week` with 400 stores |
+| The dashboard's picture showed a budget that ran out in 49 minutes | Retaken about 40 hours into a 67-hour demo of `week` with 400 stores |
 
 ## Spreadsheets
 
@@ -78,7 +78,7 @@ GIL. A save took 120-400 ms of the background thread at either size, on a machin
 
 ## Not changed
 
-- **The forecast extrapolates the launch.** In the demo above it said "runs out in 15 h" at hour 27, after at least 12
+- **The forecast extrapolates the launch.** In the demo above it said "runs out in 15 h" at about hour 25, after 10
   hours without any increment. It becomes useful once the launch is more than a day old.
 - **An import of 120,000 new stores still pauses the replicas for 1.3 s.** The time is spread over four steps that each
   hold the GIL ([admin-commands.md](admin-commands.md)), so a thread would not help, and batches would not be atomic.
