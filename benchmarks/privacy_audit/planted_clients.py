@@ -48,12 +48,12 @@ class PrivateUploadClient(StoreClient):
 
 
 class OutcomeTriggerClient(StoreClient):
-    """Contacts the coordinator if the number of new redemptions is odd. Its increments are correct."""
+    """Contacts the coordinator if the number of newly redeemed shared decisions is odd. Its increments are correct."""
 
     _redemption_count = 0
 
     def record_outcome(self, decision_id, redeemed):
-        self._redemption_count += redeemed and decision_id is not None
+        self._redemption_count += redeemed and decision_id in self._decider._shared.awaiting_indexes
         return super().record_outcome(decision_id, redeemed)
 
     def run_step(self):

@@ -61,7 +61,7 @@ def test_real_client_stays_within_the_claim(name):
 
 @pytest.mark.parametrize("name", ["planted-private-upload", "planted-outcome-trigger"])
 def test_planted_client_is_caught(name):
-    assert run_case(CASES[name], create_seeded_sampler(), 80).exceeds_claim
+    assert run_case(CASES[name], create_seeded_sampler(), 160).exceeds_claim
 
 
 def test_reduced_noise_is_caught():

@@ -1,0 +1,91 @@
+# Independent privacy review
+
+## Problem
+
+The arguments in `docs/privacy.md` and `docs/distributed-privacy.md` were written by the authors of the code. This review,
+by a model that wrote none of it, checked them against the code and against OpenDP's source, and built an audit that
+does not rely on them.
+
+## Findings that were fixed
+
+| # | Finding | Evidence before the fix | Fix |
+|---|---|---|---|
+| 1 | The store closed its connection, or sent a request that was due, directly after refreshing the learner. The number of Newton steps depends on outcomes, and the coordinator chooses the prior and the catalogue's size. The measurement costs no budget and can be repeated with every view. The docs called it "the order of a millisecond" | A refresh takes 2 ms at 60 offers and 25 ms at 10,000. `test_running_time.py` failed in 4 of 6 cases. Without padding, the audit finds ε above the claim from one outcome and one gap between requests | Every step is padded from a public time, and uses no later reading of the clock. A connection is closed at the start of a step |
+| 2 | An increment held the times of its first and last decision to the microsecond. They are read under the lock that the learner holds | `test_increment_does_not_hold_the_exact_time_of_a_checkout` failed | Rounded to 10 s |
+| 3 | A dishonest aggregator could collect memos of one increment under many batch numbers, each with new coordinator noise: a colluding store fills the cohort, the aggregator rejects that store, and another segment's cohort uses up the number. After one restore it could have all of them merged and average the noise away. The docs said "once more" | `test_restore_lets_at_most_one_unused_memo_be_merged`: 5 of 5 memos were merged | A memo names the one merged before it, and the state machine checks that |
+| 4 | Neither server hid its sampler's running time from the other, although stores do. The coordinator can ask for a cohort of one value | Median 132 µs for noise of at most 2, and 144 µs for at least 10. Padded: 1,239 and 1,238 µs | Each call is padded |
+| 5 | `TerminalClient` dropped its connection if an eligible ID was not UTF-8 or was very long. That checkout and the next second's were not counted, so public counts depended on eligibility | `test_terminal_reports_a_checkout_whatever_is_eligible` failed | Such IDs are left out, like other unknown ones |
+
+### Options for finding 1
+
+| Option | Result |
+|---|---|
+| Send on a fixed grid of times | The coordinator chooses when its reply arrives, so it can search for the grid's edge |
+| A fixed number of Newton steps | Slows the simulator, and leaves the other branches, such as whether a refresh is due |
+| Refresh the learner in another thread | It still holds the lock and the GIL, and costs each of 12,000 stores a thread |
+| **Pad from the reply** | Chosen. It covers commits and the sampler too, and replaced the separate send time. It adds about 20 ms to an exchange, and one wake-up to close a connection |
+
+## Findings that are now stated as limits
+
+| Finding | Why it stays |
+|---|---|
+| After a restore, a dishonest aggregator still gets up to two new draws: one unused memo, and one resent increment that it denies having used | The restored coordinator cannot know what it released. Refusing every increment that might have been merged would lose the pending ones of an honest run, and OpenDP's noise cannot be derived from a key |
+| A rolled-back aggregator answers a seed twice | Its log is the only record |
+| The coordinator's backups, and a store's audit export, let the aggregator unmask | They must hold the pending bytes |
+| "Everything that leaves a store" included the coupons, which depend on raw outcomes | That is the personalization |
+| The neighbour relation assumes that other customers' responses are fixed | No mechanism in the client can enforce it |
+| Head office writes `store.toml`, with ε and the aggregator's key. Its own key gives it ε = 13.2 | Only the store can check the file |
+| A step that overruns its padding shows it. With the sampler slowed 21 times, at a load average of 200, the audit gave 0, 0, 0.76 and 2.0 for the real client | Snapshots wait for the padding, and 0.9 s plus the padding should stay below a second. It already does not above about 3,000 offers |
+| A checkout can wait for the learner; power loss keeps snapshots by bytes written | Both need a second process and disk to close |
+
+## Checked without a finding
+
+| Area | How |
+|---|---|
+| Planner inputs, trigger, keys, windows, eviction, crashes | Read field by field. Only counts of calls reach the planner |
+| Sensitivity and accounting | In both audit scenarios the exact separation equals √(2ρ) of the whole budget |
+| Renewal, clocks, hostile ledgers | A ledger only raises costs or lowers limits. Periods use monotonic time |
+| Restored, wiped and cloned stores | Every order of grant, refusal and adoption discards the shared decisions before a second seal |
+| Views that make the learner raise an error for some outcomes only | This was the expected finding. 475 runs with extreme priors, values and times raised none. `test_extreme_views.py` keeps checking |
+| A malicious coordinator against the aggregator | Replays, overlaps, changed terms and forged members all leave a seed in one sum, with at least its own noise. Seeds, not envelopes, are compared |
+| Failovers | Only a committed reply leaves the aggregator, and only a committed merge reaches a view |
+| Downgrade | No reply is read when the mask is chosen |
+| Dashboard, metrics, admin API, logs | None reads `noised_values` or `envelope` of a pending increment, except the backup |
+
+### OpenDP
+
+Read in the repository's `rust/src`; the stored revisions are not necessarily those of the 0.17.0 wheel.
+
+| Assumption | Source |
+|---|---|
+| The map is (d / scale)² / 2, in rationals and rounded up | `measurements/noise/distribution/gaussian/mod.rs` |
+| Integers get the exact discrete Gaussian, and are saturated only at 64 bits | `measurements/noise/nature/integer/mod.rs`, `traits/samplers/cks20/mod.rs` |
+| The running time depends on the noise | `cks20/mod.rs` has rejection loops and a geometric loop. Rank correlation with the noise's magnitude: 0.11 for one value |
+| Random bits come from OpenSSL | `traits/samplers/mod.rs`, with the feature `use-openssl`. In the installed wheel, `fill_bytes` handles OpenSSL's error type and `RAND_bytes` is linked statically. A source build without that feature uses another generator |
+
+## The audit
+
+`docs/privacy.md` has the figures.
+
+- The adversary knows the store's other random numbers, so an honest client's metadata is constant and any dependence
+  gives the largest bound that the trial count allows.
+- The first one-checkout scenario put the customer in a round without shared decisions, so the honest bound was 0 for the
+  wrong reason. The audit now asserts that the customer moves the exact values.
+- The first planted trigger requested a download after every second redemption. It was not caught, and did not leak: some
+  redemption caused one in every round of both histories. The second used the parity of all redemptions, and stopped
+  leaking when a change to the learner made the two parities equal. It now counts shared decisions only.
+- Regressing the send time on the sampler's natural running time would mostly measure the machine's load. A coin decides
+  instead whether the sampler repeats its work 20 times.
+- How far one outcome steers the private decisions is chaotic: a separation of 1.6 for one set of other customers, and
+  under 1 if nobody else redeems. The adversary therefore picks the worst of 12 sets, for every client.
+- A quarter of the noise gave a bound of only 1.12 with 2,000 trials, too close to the claim for a verdict. It now has 8,000.
+- The first attack on the learner's running time (300 offers, prior rate 1e-5) gave 1.09 and 0.72 without padding, so the
+  audit failed once for lack of power. A search over 48 priors found one under which a redemption triples the refresh, from
+  0.7 to 2.2 ms. With 400 trials it gave 1.2 and 1.4 on the loaded machine, and the case now has 1,200.
+- The planted upload of private decisions changes only the noised values. One that changed the exact decision counts would
+  be caught without any statistics.
+
+## Second reading
+
+The changes to the planner, the model's encoding and `client/` during the review added no input to the planner and no
+field to a request. The model gained `misfit_probability`, which `test_extreme_views.py` now varies.
