@@ -1,7 +1,7 @@
 """Compare variants of the federated learner, each a list of overrides of module constants in `fedbandit.learning`.
 
     python experiments/sharing_variants.py --workloads week drift --seeds 0 1 \
-        --variants default demand.VALUE_SCALE=2 demand.RUN_SCALE=0.5,epsilon=4 learner=centralized
+        --variants default requirements.VALUE_SCALE=2 requirements.RUN_SCALE=0.5,epsilon=4 learner=centralized
 
 A name without a module is a field of `Settings`, or `learner`, `stores`, `clock_s` (see `ClockPlanner`) or `sample`
 (see `sample_private_decisions`). Each run prints one line of JSON.

@@ -24,14 +24,14 @@ A last round of tuning followed these runs; docs/regret.md has the current figur
 | 16 uploads per budget | `demand.INCREMENT_BUDGET_SHARE=0.0625` | 1.93 | 10.5 | 1.79 | 1.83 |
 | Half of the cost for the counts | `planner.COUNT_COST_SHARE=0.5` | 1.27 | 3.73 | 1.76 | 1.45 |
 | No pacing of the budget | the three `PACE_` exponents at 0 | 1.16 | 2.80 | 1.50 | 1.97 |
-| No demand for the spread | `needs.SPREAD_ERROR_SCALE=1e3` | 1.18 | 3.18 | 1.87 | 1.39 |
+| No demand for the spread | `requirements.SPREAD_ERROR_SCALE=1e3` | 1.18 | 3.18 | 1.87 | 1.39 |
 | No factors | `factors.MIN_SIGNIFICANCE_SD=1e6` | 1.19 | 2.55 | 1.67 | 1.34 |
 | No pending variance | `demand.PENDING_STORE_COUNT=1e9` | 1.20 | 2.66 | 1.66 | 1.41 |
 | No deadline | `demand.DEADLINE_PER_AGE=1e6` | 1.17 | 2.86 | 1.54 | 1.42 |
-| Full horizon from the start | `needs.HORIZON_PER_AGE=1e6` | 1.13 | 3.13 | 1.56 | 1.39 |
+| Full horizon from the start | `requirements.HORIZON_PER_AGE=1e6` | 1.13 | 3.13 | 1.56 | 1.39 |
 | No thinning of plans | `planner.RETENTION=1e6,planner.MIN_PLAN_FILL=0` | 1.17 | 2.61 | 1.50 | 1.38 |
-| No longer horizon for unexplored offers | `needs.NEGLECT_EXPONENT=0` | 1.16 | 2.23 | 1.65 | 1.36 |
-| Runs sized at the mean rate | `situation.OPTIMISM_SD=0` | 1.16 | 2.49 | 1.51 | 1.36 |
+| No longer horizon for unexplored offers | `requirements.UNEXPLORED_HORIZON_EXPONENT=0` | 1.16 | 2.23 | 1.65 | 1.36 |
+| Runs sized at the mean rate | `demand_inputs.OPTIMISM_SD=0` | 1.16 | 2.49 | 1.51 | 1.36 |
 | No volatility | `fit.VOLATILITY_PRIOR_WEIGHT=1e6` | 1.17 | 2.43 | 1.50 | 1.38 |
 
 The large gains are the trigger, one upload per budget, plans that go from sparse to dense, and pacing. The last four rows
@@ -39,7 +39,7 @@ show no gain at this size beyond noise, except on `store-types`. Optimism stays 
 to 500 stores, from 0.5 to 1.3 standard errors. Thinning was added when leftover single-offer plans from the launch spent
 half of the chain's budget in half an hour, with the constants of that time.
 
-On `sudden-change`, regret per store was 617 by default and 3,127 without checks (`needs.JUMP_LOSS=1e-9`). It was 517 without
+On `sudden-change`, regret per store was 617 by default and 3,127 without checks (`requirements.JUMP_LOSS=1e-9`). It was 517 without
 the explicit jump in the fit (`fit.JUMP_VARIANCE=0`), because ten offers jump at once there and volatility absorbs them. The
 explicit jump stays for the case of one offer, which that workload does not isolate, so its gain is unmeasured.
 

@@ -54,7 +54,7 @@ hedge below: heavy-tails had 886 and local-favourites 2,531 there.
 ## Small chains
 
 With 500 increments, the estimator took the spread between stores for one between offers. On unrelated-stores the true
-error variance was 0.39 and the view claimed 0.12, net of pending variance. `hedging` therefore floors the variance,
+error variance was 0.39 and the view claimed 0.12, net of pending variance. `prior_inflation` therefore floors the variance,
 removes the pending part, raises the probabilities of a misfit and of an outlier, and drops the factors.
 
 | 500 stores, seeds 0 and 1 | unrelated | many-segments | sudden-change | novelty | heavy-tails | week |

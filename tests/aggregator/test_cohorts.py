@@ -69,7 +69,7 @@ def test_increment_is_pending_until_its_cohort_is_merged():
     assert get_totals(coordinator) == {TEA: (2, 24, 17, 4), COFFEE: (1, 12, 9, -2)}
     rows = np.frombuffer(coordinator.state.evidence, EVIDENCE_ROW_DTYPE)
     assert rows["effective_store_count"].tolist() == [1, 2]
-    assert rows["noise_dose_count"].tolist() == pytest.approx([2.01, 2.02])
+    assert rows["noise_variance_factor"].tolist() == pytest.approx([2.01, 2.02])
 
 
 def test_one_chain_mixes_both_modes():
@@ -252,7 +252,7 @@ def test_unusable_aggregator_key_is_a_configuration_error():
         create_mask("00" * 32)
 
 
-def test_audit_catches_a_repeated_member_a_wrong_sum_and_a_missing_dose():
+def test_audit_catches_a_repeated_member_a_wrong_sum_and_a_missing_noise_draw():
     _, batch, sealed = close_two_member_batch()
     increments = {compute_digest(item.sealed_bytes): decode_message(item.sealed_bytes, Increment) for item in sealed}
     (cohort,) = request_batch(batch, InMemoryAggregator(add_noise), add_noise).cohorts
@@ -261,4 +261,4 @@ def test_audit_catches_a_repeated_member_a_wrong_sum_and_a_missing_dose():
     wrong_cohort = replace(cohort, values=b"\x00\x00\x10\x00" * 2)
     assert "differs from its members" in audit_cohorts([wrong_cohort], increments, PRIVATE_KEY).violations[0]
     cohorts = [request_batch(batch, InMemoryAggregator(), add_noise).cohorts[0] for _ in range(500)]
-    assert "times the variance of two doses" in audit_cohorts(cohorts, increments, PRIVATE_KEY).violations[-1]
+    assert "times the variance of two draws" in audit_cohorts(cohorts, increments, PRIVATE_KEY).violations[-1]

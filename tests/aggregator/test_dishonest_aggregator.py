@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
-from fedbandit.learning.cohorts import STORE_DOSE_SHARE, CohortRule
+from fedbandit.learning.cohorts import STORE_NOISE_SHARE, CohortRule
 from fedbandit.privacy.budget import convert_to_epsilon, convert_to_nanorho
 from fedbandit.privacy.noise import PADDING_PER_VALUE_S, add_noise_with_padding
 from fedbandit.protocol.aggregation import BatchReply
@@ -86,5 +86,5 @@ def test_servers_sampler_takes_at_least_its_padding():
 
 
 def test_documented_epsilon_if_both_servers_collude():
-    cost = round(convert_to_nanorho(1.0, 1e-6) / STORE_DOSE_SHARE)
+    cost = round(convert_to_nanorho(1.0, 1e-6) / STORE_NOISE_SHARE)
     assert convert_to_epsilon(cost, 1e-6) == pytest.approx(13.2, abs=0.05)

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedbandit.learning.cohorts import COHORT_DOSE_COUNT, STORE_DOSE_SHARE, pool_cohort_rows
+from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT, STORE_NOISE_SHARE, pool_cohort_rows
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, create_evidence_table
 from tests.learning.evidence_samples import SEGMENT_COUNT, SampleChain, describe_chain, estimate_first_model
@@ -23,7 +23,7 @@ def test_a_cohort_has_one_row_per_offer():
     assert (pooled["count_cost"], pooled["sum_cost"]) == (8, 90)
     assert pooled["time_s"] == pytest.approx(20)
     assert pooled["effective_store_count"] == pytest.approx(40**2 / (30**2 + 10**2))
-    assert pooled["noise_dose_count"] == pytest.approx(COHORT_DOSE_COUNT + 2 * STORE_DOSE_SHARE)
+    assert pooled["noise_variance_factor"] == pytest.approx(COHORT_NOISE_DRAW_COUNT + 2 * STORE_NOISE_SHARE)
 
 
 def test_a_pooled_row_weighs_as_much_as_its_stores():

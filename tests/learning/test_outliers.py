@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from fedbandit.learning.evidence import create_evidence_table
-from fedbandit.learning.hedging import hedge_small_chain
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.outliers import estimate_row_outlier_probability
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, create_default_prior
+from fedbandit.learning.prior_inflation import inflate_prior
 from fedbandit.learning.spread import Spread
 
 ROW_COUNT, OFFER_COUNT, RUN_LENGTH, RATE, VARIANCE, COST = 6000, 10, 200, 0.08, 0.08, 24_000_000
@@ -47,7 +47,7 @@ def test_chain_wide_jump_of_one_offer_is_no_outlier():
     assert estimate_from_factors(factor, 0) == DEFAULT_OUTLIER_PROBABILITY
 
 
-def test_only_a_small_chain_is_hedged():
+def test_only_a_small_chain_gets_an_inflated_prior():
     variance = np.full(3, 0.01)
     prior = replace(
         create_default_prior(np.ones(3), 0.0),
@@ -55,7 +55,7 @@ def test_only_a_small_chain_is_hedged():
         store_variance=variance,
         pending_variance=variance,
     )
-    small, large = (hedge_small_chain(prior, np.zeros(3), store_count) for store_count in (50, 12_000))
+    small, large = (inflate_prior(prior, np.zeros(3), store_count) for store_count in (50, 12_000))
     assert (small.store_variance > 0.15).all()
     assert small.pending_variance == pytest.approx(0, abs=1e-5)
     assert large.store_variance == pytest.approx(prior.store_variance)

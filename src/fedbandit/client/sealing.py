@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 
 from fedbandit.client.shared_decisions import Evidence
-from fedbandit.learning.cohorts import STORE_DOSE_SHARE
+from fedbandit.learning.cohorts import STORE_NOISE_SHARE
 from fedbandit.learning.store_planner import Seal
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.increment import Increment, pack_values
@@ -45,8 +45,8 @@ def build_increment(
     random_source: random.Random,
     mask: Mask | None,
 ) -> Increment:
-    """With `mask`, the store adds only its share of the noise, and both servers add a full dose to the cohort."""
-    cost_factor = 1 if mask is None else round(1 / STORE_DOSE_SHARE)
+    """With `mask`, the store adds only its share of the noise, and both servers add the full noise to the cohort."""
+    cost_factor = 1 if mask is None else round(1 / STORE_NOISE_SHARE)
     noised_counts = sampler(evidence.counts, cost_factor * seal.count_cost)
     noised_sums = sampler(evidence.sums, cost_factor * seal.sum_cost)
     increment = Increment(

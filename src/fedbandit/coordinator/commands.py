@@ -106,7 +106,7 @@ class CohortRow(LoggedCommand, frozen=True):
     time_ms: int
     checkouts_per_day: int
     effective_store_count: float
-    noise_dose_count: float
+    noise_variance_factor: float
 
 
 class Cohort(LoggedCommand, frozen=True):

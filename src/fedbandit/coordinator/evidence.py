@@ -19,7 +19,7 @@ EVIDENCE_COLUMNS = {
     "time_ms": "q",
     "checkouts_per_day": "q",
     "effective_store_count": "f",
-    "noise_dose_count": "f",
+    "noise_variance_factor": "f",
     "offer_number": "I",
     "decision_count": "I",
     "noised_count": "i",

@@ -8,9 +8,9 @@ from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable, creat
 from fedbandit.learning.observations import sum_by_index
 from fedbandit.learning.prior import FloatArray
 
-COHORT_DOSE_COUNT = 2
+COHORT_NOISE_DRAW_COUNT = 2
 """The aggregator and the coordinator each add the full noise to every sum of a cohort."""
-STORE_DOSE_SHARE = 0.01
+STORE_NOISE_SHARE = 0.01
 """The part of the full noise variance that each store adds before masking."""
 INITIAL_POOLED_STORE_COUNT = 2.0
 POOLING_ROWS_PER_SEGMENT = 30
@@ -46,7 +46,7 @@ def pool_cohort_rows(rows: EvidenceTable) -> EvidenceTable:
         sum_cost=rows["sum_cost"].min(),
         checkouts_per_day=sum_by_index(offer, rows["checkouts_per_day"].astype(np.float64)) / store_count,
         effective_store_count=total_weight**2 / sum_by_index(offer, weight**2),
-        noise_dose_count=COHORT_DOSE_COUNT + STORE_DOSE_SHARE * store_count,
+        noise_variance_factor=COHORT_NOISE_DRAW_COUNT + STORE_NOISE_SHARE * store_count,
     )
 
 

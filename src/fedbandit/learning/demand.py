@@ -1,6 +1,6 @@
-"""Turns the chain's needs into what stores are asked to do: how often to start a plan, and which offers to put in it.
+"""Turns the chain's requirements into the stores' demand: how often to start a plan, and which offers to put in it.
 
-Arrays are as in `situation`. journal/sharing.md gives what the constants here and in `needs` gain.
+Arrays are as in `demand_inputs`. journal/sharing.md gives what the constants here and in `requirements` gain.
 """
 
 from dataclasses import dataclass
@@ -8,12 +8,18 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.learning.cohorts import CohortRule
+from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.model import Demand
-from fedbandit.learning.needs import Need, Supply, add_check_need, add_spread_need, compute_mean_need
 from fedbandit.learning.planner import MAX_PLAN_OFFER_COUNT
 from fedbandit.learning.pooling import pool_supply
 from fedbandit.learning.prior import FloatArray
-from fedbandit.learning.situation import Situation
+from fedbandit.learning.requirements import (
+    Requirement,
+    Supply,
+    add_check_requirement,
+    add_spread_requirement,
+    compute_mean_requirement,
+)
 from fedbandit.privacy.budget import compute_noise_variance
 
 INCREMENT_BUDGET_SHARE = 1.0  # Splitting a budget adds more noise than the extra increments make up for.
@@ -30,7 +36,7 @@ OVERSHOOT_STORE_COUNT = 250.0
 DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's age, at a gap of 1.
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 
-CALM_SHARE = 0.14  # The shared fraction of checkouts below which plans name more than one offer.
+MULTI_OFFER_SHARE = 0.14  # The shared fraction of checkouts below which plans name more than one offer.
 SETTLED_OFFER_COUNT = 6.0
 DENSE_STORE_COUNT = 1300.0  # The chain size below which they always do.
 PENDING_STORE_COUNT = 250.0  # The number of stores at which half of the error is left to the chain.
@@ -62,61 +68,69 @@ def create_empty_demand(offer_count: int, segment_count: int, budget_limit: int)
     )
 
 
-def compute_demand(situation: Situation) -> ChainDemand:
-    chain, standing = situation.chain, situation.standing
+def compute_demand(inputs: DemandInputs) -> ChainDemand:
+    chain, comparison = inputs.chain, inputs.comparison
     cost = _get_increment_cost(chain.budget_limit)
-    supply, cohort_rules = _get_supply(situation, cost), [CohortRule(1, 0.0)] * len(situation.store_count)
+    supply, cohort_rules = _get_supply(inputs, cost), [CohortRule(1, 0.0)] * len(inputs.store_count)
     if chain.is_aggregated:
-        supply, cohort_rules = pool_supply(situation, supply)
-    need = add_check_need(add_spread_need(compute_mean_need(situation, supply), situation, supply), situation, supply)
-    plans = _size_plans(situation, need, supply)
+        supply, cohort_rules = pool_supply(inputs, supply)
+    requirement = add_check_requirement(
+        add_spread_requirement(compute_mean_requirement(inputs, supply), inputs, supply), inputs, supply
+    )
+    plans = _compute_plans(inputs, requirement, supply)
     plan_offer_count = np.maximum(plans.inclusion_probability.sum(axis=0), 1)
     deadline_s = np.minimum(
-        DEADLINE_PER_AGE * situation.age_s / (standing.gap**2 + 1e-6),
-        MAX_PLAN_TIME_SHARE * situation.remaining_s / plan_offer_count,
+        DEADLINE_PER_AGE * inputs.age_s / (comparison.gap**2 + 1e-6),
+        MAX_PLAN_TIME_SHARE * inputs.remaining_s / plan_offer_count,
     )
-    columns = np.zeros((4, *situation.fit.cell_variance.shape))
-    open_columns = np.array([plans.inclusion_probability, need.run_length, need.trigger_count, deadline_s])
-    columns[:, situation.is_open] = open_columns * need.is_useful
+    columns = np.zeros((4, *inputs.fit.cell_variance.shape))
+    open_columns = np.array(
+        [plans.inclusion_probability, requirement.run_length, requirement.trigger_count, deadline_s]
+    )
+    columns[:, inputs.is_open] = open_columns * requirement.is_useful
     demands = [
         Demand(float(probability), cost, *columns[:, :, index])
         for index, probability in enumerate(plans.start_probability)
     ]
-    return ChainDemand(demands, cohort_rules, _get_pending_variance(situation, need, supply))
+    return ChainDemand(demands, cohort_rules, _get_pending_variance(inputs, requirement, supply))
 
 
 def _get_increment_cost(budget_limit: int) -> int:
     return max(2, int(min(budget_limit, MAX_INCREMENT_COST) * INCREMENT_BUDGET_SHARE))
 
 
-def _get_supply(situation: Situation, cost: int) -> Supply:
-    chain = situation.chain
-    spendable = ROUND_BUDGET_SHARE * chain.budget_left_fraction * situation.pace**PACE_EXPONENT * chain.budget_limit
-    increment_count = situation.store_count * spendable / cost + 1e-12
-    variance, store_count = compute_noise_variance(cost), situation.store_count
+def _get_supply(inputs: DemandInputs, cost: int) -> Supply:
+    chain = inputs.chain
+    spendable = ROUND_BUDGET_SHARE * chain.budget_left_fraction * inputs.pace**PACE_EXPONENT * chain.budget_limit
+    increment_count = inputs.store_count * spendable / cost + 1e-12
+    variance, store_count = compute_noise_variance(cost), inputs.store_count
     return Supply(np.full(len(store_count), variance), variance, increment_count, store_count[None, :], store_count)
 
 
-def _size_plans(situation: Situation, need: Need, supply: Supply) -> _Plans:
-    row_count = need.row_count.sum(axis=0) + 1e-12
-    mix = need.row_count / row_count
+def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Supply) -> _Plans:
+    row_count = requirement.row_count.sum(axis=0) + 1e-12
+    mix = requirement.row_count / row_count
     # One offer per plan answers soonest. Several cancel the store level and share one budget charge.
-    urgency = _compute_shared_fraction(situation, need, supply, mix, row_count, (mix * need.trigger_count).sum(axis=0))
-    calm_count = np.minimum(np.maximum(CALM_SHARE / (urgency + 1e-12), need.min_offer_count), SETTLED_OFFER_COUNT)
-    scarce_count = np.sqrt(DENSE_STORE_COUNT / situation.store_count.sum()) / situation.pace
-    offer_count = np.maximum(calm_count, np.maximum(row_count / supply.increment_count, scarce_count))
+    urgency = _compute_shared_fraction(
+        inputs, requirement, supply, mix, row_count, (mix * requirement.trigger_count).sum(axis=0)
+    )
+    low_load_count = np.minimum(
+        np.maximum(MULTI_OFFER_SHARE / (urgency + 1e-12), requirement.min_offer_count), SETTLED_OFFER_COUNT
+    )
+    low_budget_count = np.sqrt(DENSE_STORE_COUNT / inputs.store_count.sum()) / inputs.pace
+    offer_count = np.maximum(low_load_count, np.maximum(row_count / supply.increment_count, low_budget_count))
     inclusion = np.minimum(np.minimum(offer_count, MAX_PLAN_OFFER_COUNT) * mix, 1)
     increment_count = np.minimum(row_count / np.maximum(inclusion.sum(axis=0), 1e-12), supply.increment_count)
-    length = (inclusion * need.trigger_count).sum(axis=0)
-    fraction = _compute_shared_fraction(situation, need, supply, mix, increment_count, length)
+    length = (inclusion * requirement.trigger_count).sum(axis=0)
+    fraction = _compute_shared_fraction(inputs, requirement, supply, mix, increment_count, length)
     # Busy stores spend their budget first, so the traffic that can take part falls faster than the budget.
-    fraction /= max(situation.chain.budget_left_fraction, 0.1) ** 1.5
+    fraction /= max(inputs.chain.budget_left_fraction, 0.1) ** 1.5
     return _Plans(inclusion, np.minimum(fraction / (length + 1) / np.maximum(1 - fraction, 0.02), 1))
 
 
 def _compute_shared_fraction(
-    situation: Situation,
-    need: Need,
+    inputs: DemandInputs,
+    requirement: Requirement,
     supply: Supply,
     mix: FloatArray,
     increment_count: FloatArray,
@@ -124,26 +138,26 @@ def _compute_shared_fraction(
 ) -> FloatArray:
     """Return the fraction f of the checkouts to share, by segment.
 
-    `work` decisions per store take work / f checkouts, during which the need costs regret. Another f * latency
+    `work` decisions per store take work / f checkouts, during which the missing rows cost regret. Another f * latency
     decisions are wasted on plans that the view overtakes. The best f balances the two.
     """
-    standing, store_count = situation.standing, situation.store_count
-    latency = plan_length + situation.checkouts_per_s * (situation.delay_s + supply.wait_s) + 1
+    comparison, store_count = inputs.comparison, inputs.store_count
+    latency = plan_length + inputs.checkouts_per_s * (inputs.delay_s + supply.wait_s) + 1
     load = increment_count * plan_length / store_count / latency
     # A long plan also postpones what the store would have learned by itself.
     learned = plan_length / (plan_length + LOCAL_LEARNING_COUNT)
-    gap = (mix * (standing.gap + learned * (standing.final_gap - standing.gap))).sum(axis=0) + MIN_WASTE_GAP
+    gap = (mix * (comparison.gap + learned * (comparison.final_gap - comparison.gap))).sum(axis=0) + MIN_WASTE_GAP
     overshoot = 1 + MAX_OVERSHOOT * store_count.sum() / (store_count.sum() + OVERSHOOT_STORE_COUNT)
-    fraction: FloatArray = np.minimum(SPEED * np.sqrt(need.relative_loss / gap * load), overshoot * load)
+    fraction: FloatArray = np.minimum(SPEED * np.sqrt(requirement.relative_loss / gap * load), overshoot * load)
     return fraction
 
 
-def _get_pending_variance(situation: Situation, need: Need, supply: Supply) -> FloatArray:
+def _get_pending_variance(inputs: DemandInputs, requirement: Requirement, supply: Supply) -> FloatArray:
     """What a large chain with budget left does not find worth measuring is not worth exploring for one store."""
-    fit, store_count = situation.fit, situation.store_count
-    row_supply = MAX_PLAN_OFFER_COUNT * supply.increment_count.sum() / (need.row_count.sum() + 1e-12)
+    fit, store_count = inputs.fit, inputs.store_count
+    row_supply = MAX_PLAN_OFFER_COUNT * supply.increment_count.sum() / (requirement.row_count.sum() + 1e-12)
     chain_variance = np.minimum(fit.chain_variance[:, None], fit.cell_variance)
     variance = chain_variance * store_count.sum() / (store_count.sum() + PENDING_STORE_COUNT)
     variance += (fit.cell_variance - chain_variance) * store_count / (store_count + PENDING_STORE_COUNT)
-    pending: FloatArray = min(1, row_supply, 3 * situation.pace) * variance * situation.is_open[:, None]
+    pending: FloatArray = min(1, row_supply, 3 * inputs.pace) * variance * inputs.is_open[:, None]
     return pending

@@ -6,13 +6,13 @@ import numpy as np
 
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand import compute_demand, create_empty_demand
+from fedbandit.learning.demand_inputs import build_demand_inputs
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
-from fedbandit.learning.hedging import hedge_small_chain
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.prior import FloatArray, Prior
-from fedbandit.learning.situation import describe_situation
+from fedbandit.learning.prior_inflation import inflate_prior
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1
 STORE_DRIFT_SHARE = 0.14
@@ -34,15 +34,15 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
     fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
     interval_s = _suggest_download_interval_s(offers, chain.now_s)
-    if situation := describe_situation(chain, fit, offers, rows.eligibility, table, interval_s):
-        demand = compute_demand(situation)
+    if inputs := build_demand_inputs(chain, fit, offers, rows.eligibility, table, interval_s):
+        demand = compute_demand(inputs)
     else:
         demand = create_empty_demand(len(offers.number), len(store_count), chain.budget_limit)
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
     log_value = np.append(offers.compute_centred_log_values(), 0)
     priors = [
-        hedge_small_chain(prior, log_value, store_count.sum()) for prior in _build_priors(fit, demand.pending_variance)
+        inflate_prior(prior, log_value, store_count.sum()) for prior in _build_priors(fit, demand.pending_variance)
     ]
     models = [
         encode_model(SegmentModel(offers.number, prior, segment_demand, chain.now_s - evidence_time_s, interval_s))

@@ -24,7 +24,7 @@ EVIDENCE_DTYPE = np.dtype(
         ("sum_cost", np.float64),
         ("checkouts_per_day", np.float32),
         ("effective_store_count", np.float32),
-        ("noise_dose_count", np.float32),
+        ("noise_variance_factor", np.float32),
     ]
 )
 
@@ -33,14 +33,14 @@ EvidenceTable = NDArray[np.void]
 
 A row of a securely aggregated cohort holds the sums over its stores. Its `store_index` is `COHORT_STORE_INDEX`, its
 `effective_store_count` is sum(n)^2 / sum(n^2) over the stores' decision counts n, and its noise variances are
-`noise_dose_count` times those that `count_cost` and `sum_cost` buy. Both are 1 in the row of a single store.
+`noise_variance_factor` times those that `count_cost` and `sum_cost` buy. Both are 1 in the row of a single store.
 """
 
 
 def create_evidence_table(**columns: ArrayLike) -> EvidenceTable:
     """Build a table from columns of equal length, or scalars. Without arguments the table is empty."""
     table = np.zeros(np.size(columns.get("offer_number", ())), dtype=EVIDENCE_DTYPE)
-    for name, column in {"effective_store_count": 1, "noise_dose_count": 1, **columns}.items():
+    for name, column in {"effective_store_count": 1, "noise_variance_factor": 1, **columns}.items():
         table[name] = column
     return table
 

@@ -59,8 +59,8 @@ def extract_observations(
     """Keep the rows of `offer_numbers` whose values an honest store could have produced."""
     offer = find_indexes(offer_numbers, table["offer_number"])
     decision_count = table["decision_count"]
-    dose_variance = NANORHO_PER_RHO / 2 * table["noise_dose_count"].astype(np.float64)
-    count_variance, sum_variance = dose_variance / table["count_cost"], dose_variance / table["sum_cost"]
+    unit_cost_variance = NANORHO_PER_RHO / 2 * table["noise_variance_factor"].astype(np.float64)
+    count_variance, sum_variance = unit_cost_variance / table["count_cost"], unit_cost_variance / table["sum_cost"]
     is_valid = (offer >= 0) & (table["segment_index"] < segment_count) & (decision_count > 0)
     for name, variance in (("noised_count", count_variance), ("noised_sum", sum_variance)):
         is_valid &= np.abs(table[name] - decision_count / 2) <= decision_count / 2 + PLAUSIBLE_NOISE_SD * variance**0.5

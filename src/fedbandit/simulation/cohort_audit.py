@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, interpret_reply
 from fedbandit.coordinator.commands import Cohort, MergeCohorts
-from fedbandit.learning.cohorts import COHORT_DOSE_COUNT
+from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.privacy.masking import expand_mask, open_envelope, subtract_values
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply, BatchRequest, MaskTerms
@@ -57,7 +57,7 @@ class CohortAudit:
 
 
 def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key: X25519PrivateKey) -> CohortAudit:
-    """Check that no increment is in two cohorts, and that each sum is its members' plus two doses of noise."""
+    """Check that no increment is in two cohorts, and that each sum is its members' plus two noise draws."""
     audit, squared_scores = CohortAudit(), []
     for cohort in cohorts:
         if cohort.is_spoiled or not all(digest in sealed for digest in cohort.digests):
@@ -68,7 +68,7 @@ def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key:
         costs = min(member.count_cost for member in members), min(member.sum_cost for member in members)
         for offer_id, pair in noise.items():
             for value, cost in zip(pair, costs, strict=True):
-                squared_scores.append(value**2 / (COHORT_DOSE_COUNT * compute_noise_variance(cost)))
+                squared_scores.append(value**2 / (COHORT_NOISE_DRAW_COUNT * compute_noise_variance(cost)))
                 if squared_scores[-1] > MAX_NOISE_SD_COUNT**2:
                     audit.violations.append(f"a cohort's sum for {offer_id} differs from its members' by {value}")
         for digest, member in zip(cohort.digests, members, strict=True):
@@ -80,7 +80,7 @@ def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key:
     if (size := len(squared_scores)) >= MIN_NOISE_SAMPLE_SIZE:
         ratio = sum(squared_scores) / size
         if ratio < 1 - MAX_NOISE_SD_COUNT * math.sqrt(2 / size):
-            audit.violations.append(f"the noise in {size} sums has {ratio:.2f} times the variance of two doses")
+            audit.violations.append(f"the noise in {size} sums has {ratio:.2f} times the variance of two draws")
     return audit
 
 

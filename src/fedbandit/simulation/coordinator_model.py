@@ -61,7 +61,7 @@ class CoordinatorModel:
             self._waiting_since_s[rows["store_index"]] = now_s
             rows = self._close_cohorts(now_s)
         for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):
-            variance = rows["noise_dose_count"] * NANORHO_PER_RHO / (2 * rows[cost])
+            variance = rows["noise_variance_factor"] * NANORHO_PER_RHO / (2 * rows[cost])
             rows[value] += np.rint(self._rng.normal(0, np.sqrt(variance)))
         if len(rows):
             self._table = np.concatenate([self._table, rows])[-MAX_ROW_COUNT:]

@@ -37,7 +37,7 @@ def check_overlapping_cohorts_are_refused(history: History) -> Iterator[str]:
 
 
 def check_cohorts_are_noised_sums(history: History) -> Iterator[str]:
-    """No increment is in two cohorts, and each cohort's sum is its members' sum plus each party's dose of noise."""
+    """No increment is in two cohorts, and each cohort's sum is its members' sum plus each party's noise."""
     yield from _audit_batches(history, _open_batches(history)).violations
 
 

@@ -139,7 +139,7 @@ def _describe_rows(members: Sequence[tuple[Account, PendingIncrement]], layout: 
             layout.offer_ids,
             *(np.rint(column).astype(np.int64).tolist() for column in integer_columns),
             pooled["effective_store_count"].tolist(),
-            pooled["noise_dose_count"].tolist(),
+            pooled["noise_variance_factor"].tolist(),
         )
     )
 
@@ -153,6 +153,6 @@ def _unmask_cohort(cohort: Cohort, mask_sum: bytes) -> Cohort:
         -margin <= value <= row.decision_count + margin < MAX_COHORT_DECISION_COUNT
         for row, pair in zip(cohort.rows, unpack_values(values), strict=True)
         for value, variance in zip(pair, variances, strict=True)
-        for margin in [MAX_NOISE_SD_COUNT * math.sqrt(row.noise_dose_count * variance)]
+        for margin in [MAX_NOISE_SD_COUNT * math.sqrt(row.noise_variance_factor * variance)]
     )
     return replace(cohort, values=values, is_spoiled=not is_plausible)

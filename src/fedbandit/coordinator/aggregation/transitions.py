@@ -60,7 +60,7 @@ def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
                 row.time_ms,
                 row.checkouts_per_day,
                 row.effective_store_count,
-                row.noise_dose_count,
+                row.noise_variance_factor,
                 number,
                 row.decision_count,
                 *values,

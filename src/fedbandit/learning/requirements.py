@@ -1,6 +1,6 @@
 """The three reasons to ask for evidence: an imprecise mean, an imprecise spread between stores, and a possible jump.
 
-Each is weighed against the regret of the shared decisions that it takes. Arrays are as in `situation`.
+Each is weighed against the regret of the shared decisions that it takes. Arrays are as in `demand_inputs`.
 """
 
 from dataclasses import dataclass
@@ -8,9 +8,9 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.hedging import compute_doubt
+from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.prior import FloatArray
-from fedbandit.learning.situation import Situation
+from fedbandit.learning.prior_inflation import compute_inflation_weight
 from fedbandit.protocol.clock import DAY_S
 
 MIN_GAP = 0.07  # Added to every gap, for the budget that a decision uses.
@@ -24,7 +24,7 @@ VALUE_SCALE = 0.85
 DRIFT_VALUE_SCALE = 1.0
 LEARNED_EXPONENT = 1.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
-NEGLECT_EXPONENT = 0.6
+UNEXPLORED_HORIZON_EXPONENT = 0.6
 HORIZON_PER_AGE = 3.5
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
 MAX_PRECISION_GROWTH = 7.0  # Per round, so that poor offers are dropped before the next one.
@@ -64,7 +64,7 @@ class Supply:
 
 
 @dataclass(frozen=True, slots=True)
-class Need:
+class Requirement:
     """The rows to gather in this round.
 
     Attributes:
@@ -81,13 +81,13 @@ class Need:
     min_offer_count: FloatArray
 
 
-def compute_mean_need(situation: Situation, supply: Supply) -> Need:
+def compute_mean_requirement(inputs: DemandInputs, supply: Supply) -> Requirement:
     """An error variance v costs about `stake * v`, and a unit of precision `price`: the target is sqrt(stake / price).
 
     There is one target for an offer's chain-wide error, which any segment's rows reduce, and one for each segment.
     """
-    standing, spread = situation.standing, situation.fit.spread
-    chain_variance, own_variance = standing.chain_variance, standing.own_variance
+    comparison, spread = inputs.comparison, inputs.fit.spread
+    chain_variance, own_variance = comparison.chain_variance, comparison.own_variance
     # An increment's other rows cancel most of the store level.
     row_spread = spread.store_variance + spread.level_variance / 3
 
@@ -95,12 +95,12 @@ def compute_mean_need(situation: Situation, supply: Supply) -> Need:
         return np.asarray(1 / ((supply.noise_variance / redemptions + 1) / redemptions + row_spread))
 
     # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
-    full_redemptions = RUN_SCALE / situation.pace**PACE_RUN_EXPONENT * np.sqrt(supply.noise_variance / row_spread)
-    run_length = full_redemptions / standing.design_rate / situation.eligibility
-    price = _get_decision_cost(situation) * run_length / get_row_precision(full_redemptions)
+    full_redemptions = RUN_SCALE / inputs.pace**PACE_RUN_EXPONENT * np.sqrt(supply.noise_variance / row_spread)
+    run_length = full_redemptions / comparison.design_rate / inputs.eligibility
+    price = _get_decision_cost(inputs) * run_length / get_row_precision(full_redemptions)
     share = supply.segment_weight / price**2
     share /= share.sum(axis=1, keepdims=True)
-    chain_target, own_target = _compute_target_precisions(situation, price, (share * price).sum(axis=1, keepdims=True))
+    chain_target, own_target = _compute_target_precisions(inputs, price, (share * price).sum(axis=1, keepdims=True))
 
     chain_growth = np.clip(chain_target * chain_variance - 1, 0, MAX_PRECISION_GROWTH)
     own_growth = np.clip(own_target * own_variance - 1, 0, 1) * own_variance / (own_variance + chain_variance)
@@ -109,103 +109,105 @@ def compute_mean_need(situation: Situation, supply: Supply) -> Need:
 
     # The trigger: a row is worth its budget when its precision is a set fraction of the view's.
     trigger_precision = np.maximum(
-        TRIGGER_STORE_COUNT / situation.store_count.sum() / chain_variance,
+        TRIGGER_STORE_COUNT / inputs.store_count.sum() / chain_variance,
         precision.sum(axis=0) / supply.increment_count,
     )
     noise_share = np.maximum(1 - trigger_precision * row_spread, 0.01)
     redemptions = np.minimum(np.sqrt(supply.noise_variance * trigger_precision / noise_share), full_redemptions)
-    return Need(
+    return Requirement(
         row_count=precision / get_row_precision(redemptions),
         is_useful=KEEP_FACTOR * np.maximum(chain_target * chain_variance, own_target * own_variance) > 1,
-        relative_loss=(standing.density * removed).sum(axis=0) / 2,
+        relative_loss=(comparison.density * removed).sum(axis=0) / 2,
         run_length=run_length,
         trigger_count=run_length * redemptions / full_redemptions,
-        min_offer_count=np.ones_like(situation.store_count),
+        min_offer_count=np.ones_like(inputs.store_count),
     )
 
 
-def add_spread_need(need: Need, situation: Situation, supply: Supply) -> Need:
+def add_spread_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
     """Stores explore in proportion to the spread, so it must be known before they have done so."""
-    standing, growth = situation.standing, compute_spread_growth(situation)
-    share = standing.density * supply.spread_weight
-    is_contender = (standing.density > CONTENDER_DENSITY * standing.density.max(axis=0)) & (supply.spread_weight > 0)
+    comparison, growth = inputs.comparison, compute_spread_growth(inputs)
+    share = comparison.density * supply.spread_weight
+    is_contender = (comparison.density > CONTENDER_DENSITY * comparison.density.max(axis=0)) & (
+        supply.spread_weight > 0
+    )
     row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
-    spread_share = row_count / (need.row_count + row_count + 1e-12)
-    return Need(
-        row_count=need.row_count + row_count,
-        is_useful=need.is_useful | is_contender & (KEEP_FACTOR * _get_spread_ratio(situation) > 1),
-        relative_loss=need.relative_loss + SPREAD_LOSS * growth,
-        run_length=need.run_length,
-        trigger_count=need.trigger_count + spread_share * (need.run_length - need.trigger_count),
+    spread_share = row_count / (requirement.row_count + row_count + 1e-12)
+    return Requirement(
+        row_count=requirement.row_count + row_count,
+        is_useful=requirement.is_useful | is_contender & (KEEP_FACTOR * _get_spread_ratio(inputs) > 1),
+        relative_loss=requirement.relative_loss + SPREAD_LOSS * growth,
+        run_length=requirement.run_length,
+        trigger_count=requirement.trigger_count + spread_share * (requirement.run_length - requirement.trigger_count),
         min_offer_count=1
-        + SPREAD_OFFER_COUNT * row_count.sum(axis=0) / ((need.row_count + row_count).sum(axis=0) + 1e-12),
+        + SPREAD_OFFER_COUNT * row_count.sum(axis=0) / ((requirement.row_count + row_count).sum(axis=0) + 1e-12),
     )
 
 
-def compute_spread_growth(situation: Situation) -> float:
+def compute_spread_growth(inputs: DemandInputs) -> float:
     """Return how far the spread's precision is below its target, from 0 to 1. It waits for the contenders' means."""
-    standing = situation.standing
-    mean_variance = (standing.density * standing.chain_variance).sum() / standing.density.sum()
-    return float(np.clip(_get_spread_ratio(situation) - 1, 0, 1) * np.exp(-mean_variance / SETTLED_VARIANCE))
+    comparison = inputs.comparison
+    mean_variance = (comparison.density * comparison.chain_variance).sum() / comparison.density.sum()
+    return float(np.clip(_get_spread_ratio(inputs) - 1, 0, 1) * np.exp(-mean_variance / SETTLED_VARIANCE))
 
 
-def add_check_need(need: Need, situation: Situation, supply: Supply) -> Need:
+def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
     """Checks every T seconds cost `cost / T`, and leave a jump unnoticed for T / 2: the best T bounds its odds."""
-    standing, fit = situation.standing, situation.fit
-    length = CHECK_SCALE * np.sqrt(supply.single_noise_variance) / standing.contender_rate / situation.eligibility
-    cost = (_get_decision_cost(situation) * length).mean(axis=1, keepdims=True)
-    loss_per_s = JUMP_LOSS * situation.checkouts_per_s * situation.store_count @ standing.best_revenue
-    threshold = np.sqrt(2 * cost * fit.jumps_per_day / DAY_S / loss_per_s) + cost / (loss_per_s * situation.remaining_s)
-    odds = fit.jump_odds[situation.is_open, None]
+    comparison, fit = inputs.comparison, inputs.fit
+    length = CHECK_SCALE * np.sqrt(supply.single_noise_variance) / comparison.contender_rate / inputs.eligibility
+    cost = (_get_decision_cost(inputs) * length).mean(axis=1, keepdims=True)
+    loss_per_s = JUMP_LOSS * inputs.checkouts_per_s * inputs.store_count @ comparison.best_revenue
+    threshold = np.sqrt(2 * cost * fit.jumps_per_day / DAY_S / loss_per_s) + cost / (loss_per_s * inputs.remaining_s)
+    odds = fit.jump_odds[inputs.is_open, None]
     alarm = np.clip(np.log(odds / threshold + 1e-12), *CHECK_ALARM_RANGE)
     is_due = alarm > CHECK_ALARM_RANGE[0]
     share = supply.segment_weight / supply.segment_weight.sum(axis=1, keepdims=True)
-    return Need(
-        row_count=np.maximum(need.row_count, np.logaddexp(0, 2 * alarm) / 2 * is_due * share),
-        is_useful=need.is_useful | is_due,
-        relative_loss=need.relative_loss + JUMP_LOSS * (np.minimum(odds, 1) * is_due).sum(),
-        run_length=np.where(need.is_useful, need.run_length, length),
-        trigger_count=np.where(need.is_useful, need.trigger_count, length),
-        min_offer_count=need.min_offer_count,
+    return Requirement(
+        row_count=np.maximum(requirement.row_count, np.logaddexp(0, 2 * alarm) / 2 * is_due * share),
+        is_useful=requirement.is_useful | is_due,
+        relative_loss=requirement.relative_loss + JUMP_LOSS * (np.minimum(odds, 1) * is_due).sum(),
+        run_length=np.where(requirement.is_useful, requirement.run_length, length),
+        trigger_count=np.where(requirement.is_useful, requirement.trigger_count, length),
+        min_offer_count=requirement.min_offer_count,
     )
 
 
-def _get_decision_cost(situation: Situation) -> FloatArray:
+def _get_decision_cost(inputs: DemandInputs) -> FloatArray:
     """Return the regret of one shared decision, marked up while the budget runs ahead of its period."""
-    standing = situation.standing
-    cost: FloatArray = (standing.final_gap + MIN_GAP) * standing.best_revenue / situation.pace**PACE_PRICE_EXPONENT
+    comparison = inputs.comparison
+    cost: FloatArray = (comparison.final_gap + MIN_GAP) * comparison.best_revenue / inputs.pace**PACE_PRICE_EXPONENT
     return cost
 
 
 def _compute_target_precisions(
-    situation: Situation, price: FloatArray, chain_price: FloatArray
+    inputs: DemandInputs, price: FloatArray, chain_price: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
     """An error matters until the store's own data overrule it, the offer ends, or drift supersedes it."""
-    standing = situation.standing
-    variance = standing.store_variance + standing.chain_variance + standing.own_variance
-    local_horizon = LOCAL_HORIZON / standing.contender_rate / variance
+    comparison = inputs.comparison
+    variance = comparison.store_variance + comparison.chain_variance + comparison.own_variance
+    local_horizon = LOCAL_HORIZON / comparison.contender_rate / variance
     # Stores explore an unlikely offer later or never, so an error in its mean lasts longer.
-    local_horizon /= (np.sqrt(2 * np.pi * variance) * standing.density + 1e-12) ** NEGLECT_EXPONENT
+    local_horizon /= (np.sqrt(2 * np.pi * variance) * comparison.density + 1e-12) ** UNEXPLORED_HORIZON_EXPONENT
     # Evidence that pays off only much later can wait until the spread is known and plans are dense.
-    age = situation.checkouts_per_s * situation.age_s + FIRST_ROUND_DECISION_COUNT / situation.store_count.sum()
-    remaining = np.minimum(situation.checkouts_per_s * situation.remaining_s, HORIZON_PER_AGE * age)
+    age = inputs.checkouts_per_s * inputs.age_s + FIRST_ROUND_DECISION_COUNT / inputs.store_count.sum()
+    remaining = np.minimum(inputs.checkouts_per_s * inputs.remaining_s, HORIZON_PER_AGE * age)
     horizon = 1 / (1 / local_horizon + 1 / remaining)
     # A small chain gathers evidence so slowly that its stores may have learned the same by themselves.
-    horizon *= (local_horizon / (local_horizon + situation.checkouts_per_s * situation.age_s)) ** (
-        LEARNED_EXPONENT * compute_doubt(situation.store_count.sum())
+    horizon *= (local_horizon / (local_horizon + inputs.checkouts_per_s * inputs.age_s)) ** (
+        LEARNED_EXPONENT * compute_inflation_weight(inputs.store_count.sum())
     )
-    stake_per_checkout = VALUE_SCALE * situation.store_count * standing.best_revenue * standing.density / 2
+    stake_per_checkout = VALUE_SCALE * inputs.store_count * comparison.best_revenue * comparison.density / 2
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.
-    drift_per_checkout = situation.fit.components.drift_variance_per_day / DAY_S / situation.checkouts_per_s
+    drift_per_checkout = inputs.fit.components.drift_variance_per_day / DAY_S / inputs.checkouts_per_s
     drift_stake = DRIFT_VALUE_SCALE * stake_per_checkout.sum(axis=1, keepdims=True)
     drift_target = np.cbrt(drift_stake / (2 * chain_price * drift_per_checkout))
     return np.minimum(static_target, drift_target), np.sqrt(stake_per_checkout * horizon / price)
 
 
-def _get_spread_ratio(situation: Situation) -> float:
+def _get_spread_ratio(inputs: DemandInputs) -> float:
     """Return the target precision of the store-offer variance over its present one."""
-    spread = situation.fit.spread
+    spread = inputs.fit.spread
     relative_error = spread.store_variance_error / (spread.store_variance + MIN_RELEVANT_VARIANCE)
-    scaled_error = relative_error * situation.standing.contention / SPREAD_ERROR_SCALE
-    return float(scaled_error**2 * np.sqrt(situation.store_count.sum()))
+    scaled_error = relative_error * inputs.comparison.contention / SPREAD_ERROR_SCALE
+    return float(scaled_error**2 * np.sqrt(inputs.store_count.sum()))

@@ -23,7 +23,7 @@ OPTIMISM_SD = 1.2  # In standard errors of the log rate.
 
 
 @dataclass(frozen=True, slots=True)
-class Standing:
+class OfferComparison:
     """Revenue is rate times value.
 
     Attributes:
@@ -49,7 +49,7 @@ class Standing:
 
 
 @dataclass(frozen=True, slots=True)
-class Situation:
+class DemandInputs:
     """The chain at one moment.
 
     Attributes:
@@ -66,7 +66,7 @@ class Situation:
 
     chain: ChainDescription
     fit: Fit
-    standing: Standing
+    comparison: OfferComparison
     is_open: NDArray[np.bool_]
     store_count: FloatArray
     checkouts_per_s: float
@@ -78,24 +78,24 @@ class Situation:
     pace: float
 
 
-def describe_situation(
+def build_demand_inputs(
     chain: ChainDescription,
     fit: Fit,
     offers: OfferColumns,
     eligibility: FloatArray,
     table: EvidenceTable,
     download_interval_s: float,
-) -> Situation | None:
+) -> DemandInputs | None:
     """Return None if no offer is open or the chain has no segment."""
     start_s = np.maximum(offers.start_s, chain.now_s)
     remaining_s = np.minimum(offers.end_s, _get_horizon_s(chain)) - start_s - offers.outcome_window_s
     is_open = ~offers.is_paused & (start_s <= chain.now_s + download_interval_s) & (remaining_s > 0)
     if not is_open.any() or not chain.segment_store_counts:
         return None
-    return Situation(
+    return DemandInputs(
         chain=chain,
         fit=fit,
-        standing=_rank_offers(fit, offers.value, is_open),
+        comparison=_compare_offers(fit, offers.value, is_open),
         is_open=is_open,
         store_count=chain.get_store_counts(),
         checkouts_per_s=_estimate_checkouts_per_s(table),
@@ -108,7 +108,7 @@ def describe_situation(
     )
 
 
-def _rank_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> Standing:
+def _compare_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> OfferComparison:
     log_rate, cell_variance = fit.compute_log_rates()[is_open, :, -1], fit.cell_variance[is_open]
     log_revenue = log_rate + np.log(value[is_open, None])
     revenue = np.exp(log_revenue + cell_variance / 2)
@@ -121,7 +121,7 @@ def _rank_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> Sta
     threshold = _find_threshold(log_revenue, sd)
     closeness = np.exp(-0.5 * ((log_revenue - threshold) / (TAIL_WIDTH * sd)) ** 2) / np.sqrt(2 * np.pi)
     optimism = np.clip(threshold - log_revenue, 0, OPTIMISM_SD * np.sqrt(cell_variance))
-    return Standing(
+    return OfferComparison(
         best_revenue=best_revenue,
         gap=1 - revenue / best_revenue,
         final_gap=1 - revenue / np.maximum(np.exp(threshold), best_revenue),
