@@ -16,12 +16,12 @@ from fedbandit.coordinator import store_api
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.changes import Change, ChangeSummary
+from fedbandit.coordinator.clock_reporter import ClockReporter
 from fedbandit.coordinator.commands import ApplyChange, Merge
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.publisher import publish_estimates
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.coordinator.store_api import StoreRequest, answer_request, check_request
-from fedbandit.coordinator.timekeeper import Timekeeper
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import InputError
@@ -53,7 +53,7 @@ class Coordinator:
         self.response_counts: Counter[int] = Counter()
         self.certificate_expiry_s = read_bundle(Path(config.certificate_path))[0].not_valid_after_utc.timestamp()
         self._machine = group_commit.replicated.machine
-        self._timekeeper = Timekeeper(group_commit, clock, config.name, len(config.replication.members))
+        self._clock_reporter = ClockReporter(group_commit, clock, config.name, len(config.replication.members))
 
     @property
     def state(self) -> CoordinatorState:
@@ -66,14 +66,14 @@ class Coordinator:
 
     @property
     def is_ready(self) -> bool:
-        return self.group_commit.is_available and self._timekeeper.is_time_current
+        return self.group_commit.is_available and self._clock_reporter.is_time_current
 
     def is_authorized(self, token_hash: bytes) -> bool:
         return token_hash == self.state.admin_token_hash
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._timekeeper.run())
+            tasks.create_task(self._clock_reporter.run())
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
@@ -120,5 +120,5 @@ class Coordinator:
             self._enqueue_request(request, respond, request.command)
             return
         if response.status == 200 and request.known is not None:
-            self._timekeeper.contacted_store_ids.add(request.store_id)
+            self._clock_reporter.contacted_store_ids.add(request.store_id)
         respond(response)

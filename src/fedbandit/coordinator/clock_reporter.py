@@ -29,7 +29,7 @@ def choose_report_s(*, clock_s: float, logged_s: float, tick_interval_s: float, 
     return min(clock_s, ceiling_s, MAX_TIME_S / 2)
 
 
-class Timekeeper:
+class ClockReporter:
     def __init__(
         self, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, replica_name: str, replica_count: int
     ) -> None:
