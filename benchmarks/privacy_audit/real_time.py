@@ -13,7 +13,8 @@ from fedbandit import StoreClient
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import RESERVE_PATH
-from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, FakeLink, create_config, wait_until
+from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, FakeLink, create_config
+from tests.waiting import wait_until
 
 SAMPLER_CLOCK_SCALE = 1_000.0
 LEARNER_CLOCK_SCALE = 20_000.0

@@ -18,7 +18,7 @@ from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import find_replica_configs
 from fedbandit.server.local_cluster import LocalCluster
 from tests.client.harness import FixedPlanner
-from tests.coordinator.live import wait_until
+from tests.waiting import wait_until
 
 OFFERS = tuple(Offer(offer_id, name=offer_id.title(), outcome_window_s=0.1) for offer_id in ("apple", "bread"))
 STORES = {"001": "city", "002": "city", "003": "rural"}

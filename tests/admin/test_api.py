@@ -15,7 +15,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fedbandit.coordinator.admin import schema
 from tests.admin.harness import run_chain, upload_increments
-from tests.coordinator.live import ReplicaClient, wait_until
+from tests.coordinator.live import ReplicaClient
+from tests.waiting import wait_until
 
 PROMETHEUS_DIRECTORY = Path(__file__).parents[2] / "deploy" / "prometheus"
 

@@ -15,7 +15,7 @@ from fedbandit.protocol.refusals import RefusedError
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.deployment import ClusterOptions
 from tests.admin.harness import run_chain, upload_increments, wait_for_sync
-from tests.coordinator.live import wait_until
+from tests.waiting import wait_until
 
 
 @pytest.fixture

@@ -12,7 +12,7 @@ from selenium.webdriver.common.by import By
 
 from fedbandit.protocol.catalogue import Offer
 from tests.admin.harness import OFFERS, run_chain, upload_increments
-from tests.coordinator.live import wait_until
+from tests.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(shutil.which("chromedriver") is None, reason="needs chromium and chromium-driver")
 

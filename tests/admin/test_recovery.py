@@ -14,7 +14,7 @@ from tests.admin.harness import (
     wait_for_progress,
     wait_for_sync,
 )
-from tests.coordinator.live import wait_until
+from tests.waiting import wait_until
 
 
 def restore_backup(chain, backup_path, exit_code=0):

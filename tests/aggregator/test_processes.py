@@ -16,7 +16,8 @@ from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.deployment import find_free_ports, find_replica_configs
 from fedbandit.server.local_cluster import FEDBANDIT_COMMAND, LocalCluster
 from tests.coordinator.harness import seal_increment
-from tests.coordinator.live import ReplicaClient, create_test_deployment, wait_until
+from tests.coordinator.live import ReplicaClient, create_test_deployment
+from tests.waiting import wait_until
 
 
 def run_command(*arguments):

@@ -2,7 +2,6 @@
 
 import functools
 import random
-import time
 from dataclasses import dataclass, field, replace
 
 import numpy as np
@@ -257,10 +256,3 @@ class Store:
     def release_increment(self):
         self.serve_customers(4)
         self.skip_time(601)
-
-
-def wait_until(condition, timeout_s=60):
-    end_s = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < end_s, f"the condition did not hold within {timeout_s} s"
-        time.sleep(0.02)

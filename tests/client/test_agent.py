@@ -16,7 +16,8 @@ import pytest
 from fedbandit import TerminalClient
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.protocol.errors import ConfigurationError
-from tests.client.harness import OFFER_IDS, create_config, wait_until
+from tests.client.harness import OFFER_IDS, create_config
+from tests.waiting import wait_until
 
 PROCESS_TIMEOUT_S = 60
 

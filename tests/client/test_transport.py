@@ -20,7 +20,8 @@ from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
 from fedbandit.replication.certificates import create_authority
-from tests.client.harness import TOKEN, Coordinator, FakeLink, FixedPlanner, ManualClock, create_config, wait_until
+from tests.client.harness import TOKEN, Coordinator, FakeLink, FixedPlanner, ManualClock, create_config
+from tests.waiting import wait_until
 
 
 class QuietServer(socketserver.ThreadingTCPServer):

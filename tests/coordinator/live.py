@@ -3,11 +3,11 @@
 import contextlib
 import http.client
 import ssl
-import time
 from urllib.parse import urlsplit
 
 from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
 from tests.coordinator.harness import CATALOGUE, StoreApi
+from tests.waiting import wait_until
 
 TIMEOUT_S = 90
 
@@ -16,14 +16,6 @@ def create_test_deployment(directory, replica_count=1, store_count=40, **options
     options = {"catalogue": CATALOGUE, "upload_interval_s": 0, "worker_count": 1} | options
     stores = {f"store-{index}": f"segment-{index % 2}" for index in range(store_count)}
     return create_deployment(directory, DeploymentOptions(replica_count=replica_count, **options), stores)
-
-
-def wait_until(get_result):
-    deadline_s = time.monotonic() + TIMEOUT_S
-    while not (result := get_result()):
-        assert time.monotonic() < deadline_s, f"{get_result} is still false after {TIMEOUT_S} s"
-        time.sleep(0.05)
-    return result
 
 
 class ReplicaClient(StoreApi):

@@ -25,7 +25,8 @@ from fedbandit.protocol.view import KnownSections
 from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN
 from fedbandit.server.local_cluster import ClusterError, LocalCluster
 from tests.coordinator.harness import seal_increment
-from tests.coordinator.live import ReplicaClient, create_test_deployment, wait_until
+from tests.coordinator.live import ReplicaClient, create_test_deployment
+from tests.waiting import wait_until
 
 RESERVATION = encode_message(ReserveRequest("store-0", 1, compute_digest(b""), 100))
 

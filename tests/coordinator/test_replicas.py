@@ -15,7 +15,8 @@ from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.view import Estimates
 from fedbandit.server.local_cluster import ClusterError, LocalCluster
 from tests.coordinator.harness import seal_increment
-from tests.coordinator.live import ReplicaClient, create_test_deployment, wait_until
+from tests.coordinator.live import ReplicaClient, create_test_deployment
+from tests.waiting import wait_for_processes, wait_until
 
 
 @pytest.fixture(params=[1, 3], ids=["sqlite", "etcd"])
@@ -46,13 +47,6 @@ def download_estimates(client):
 
 def find_children(pid, function_name):
     return [child for child in psutil.Process(pid).children() if function_name in " ".join(child.cmdline())]
-
-
-def has_exited(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 def test_duplicates_at_every_replica_count_once_through_kills_and_restarts(deployment, cluster, clients):
@@ -95,7 +89,7 @@ def test_sigterm_stops_a_replica_cleanly(cluster):
     wait_until(cluster.list_exited_replicas)
     with pytest.raises(ClusterError, match="exited with code 0"):
         cluster.check_running()
-    wait_until(lambda: all(map(has_exited, children)))
+    wait_for_processes(children)
 
 
 def test_no_process_outlives_a_killed_cluster_command(deployment):
@@ -109,4 +103,4 @@ def test_no_process_outlives_a_killed_cluster_command(deployment):
         finally:
             process.kill()
     assert len(descendants) >= 2
-    wait_until(lambda: all(map(has_exited, descendants)))
+    wait_for_processes(descendants)

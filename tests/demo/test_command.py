@@ -7,13 +7,13 @@ import re
 import signal
 import subprocess
 import sys
-import time
 
 import psutil
 import pytest
 
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import save_workload
+from tests.waiting import wait_for_processes
 
 FEDBANDIT = [sys.executable, "-m", "fedbandit"]
 
@@ -47,19 +47,6 @@ def read_until(process, pattern):
 def wait_for_exit(process):
     output = process.stdout.read()
     return process.wait(), output
-
-
-def wait_until_gone(processes):
-    def is_running(process):
-        try:
-            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-        except psutil.NoSuchProcess:
-            return False
-
-    deadline_s = time.monotonic() + 60
-    while running := list(filter(is_running, processes)):
-        assert time.monotonic() < deadline_s, running
-        time.sleep(0.1)
 
 
 def generate_small_workload():
@@ -121,7 +108,7 @@ def test_no_process_outlives_an_interrupted_demo(start_command, target, signal_n
     exit_code, output = wait_for_exit(demo)
     assert exit_code != 0
     assert "Traceback" not in output
-    wait_until_gone(descendants)
+    wait_for_processes(descendants)
 
 
 @pytest.mark.parametrize(

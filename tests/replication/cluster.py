@@ -6,7 +6,6 @@ import shutil
 import socket
 import subprocess
 import sys
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,20 +17,20 @@ from fedbandit.replication.certificates import create_authority, issue_peer_cert
 from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.lifecycle import initialize_data_directory
 from fedbandit.replication.log import LogUnavailableError
+from tests.waiting import wait_for_processes, wait_until
 
 TIMEOUT_S = 120
 EMPTY_STATE = b"[]"
 
 
-def wait_until(get_result, describe_failure=lambda: "timeout"):
+def retry_until(get_result, describe_failure):
     """Return the first truthy result, retrying through unavailability."""
-    deadline = time.monotonic() + TIMEOUT_S
-    while time.monotonic() < deadline:
+
+    def try_once():
         with suppress(LogUnavailableError):
-            if result := get_result():
-                return result
-        time.sleep(0.05)
-    raise AssertionError(describe_failure())
+            return get_result()
+
+    return wait_until(try_once, describe_failure)
 
 
 class Deployment:
@@ -106,7 +105,7 @@ class Cluster(Deployment):
                 process.kill()
         for process in processes:
             process.wait()
-        wait_until(lambda: not any(map(is_alive, children)), lambda: "etcd outlived its supervisor")
+        wait_for_processes(children)
 
     def terminate(self, name):
         process = self.processes.pop(name)
@@ -136,27 +135,27 @@ class Cluster(Deployment):
     def append(self, name, count=1):
         for _ in range(count):
             record = f"record-{secrets.token_hex(8)}"
-            position = wait_until(lambda record=record: self.call(name, "append", record), self.describe)
+            position = retry_until(lambda record=record: self.call(name, "append", record), self.describe)
             assert self.acknowledged.setdefault(position, record) == record, f"position {position} was reused"
 
     def save_snapshot(self, name, state_bytes=0):
-        wait_until(lambda: self.call(name, "save_snapshot", state_bytes) is None, self.describe)
+        retry_until(lambda: self.call(name, "save_snapshot", state_bytes) is None, self.describe)
 
     def assert_acknowledged_records(self, *names):
         """Every named replica (default: every running one) serves every acknowledged record at its position."""
         for name in names or self.processes:
             expected = dict(self.acknowledged)
-            (entries,) = wait_until(lambda name=name: [self.call(name, "read")], self.describe)
+            (entries,) = retry_until(lambda name=name: [self.call(name, "read")], self.describe)
             assert expected.items() <= dict(entries).items(), f"{name} lost acknowledged records\n{self.describe()}"
 
     def wait_for_leader(self):
         def find_leader():
             return next((name for name in self.processes if self.call(name, "get_status")["is_leader"]), None)
 
-        return wait_until(find_leader, self.describe)
+        return retry_until(find_leader, self.describe)
 
     def wait_for_detail(self, name, text):
-        wait_until(lambda: text in self.call(name, "get_status")["detail"], self.describe)
+        retry_until(lambda: text in self.call(name, "get_status")["detail"], self.describe)
 
     def save_disk(self, name):
         """Copy a data directory, and return a function that restores the copy."""
@@ -179,9 +178,3 @@ class Cluster(Deployment):
         return "\n".join(
             f"--- {path.name}\n{path.read_text()[-3000:]}" for path in sorted(self.directory.glob("*.log"))
         )
-
-
-def is_alive(process):
-    with suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False

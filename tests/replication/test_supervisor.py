@@ -9,7 +9,7 @@ from fedbandit.replication.etcd.wal import read_raft_state
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.start_rules import TERM_STRIDE
-from tests.replication.cluster import wait_until
+from tests.waiting import wait_until
 
 
 def read_state(cluster, name):
