@@ -84,7 +84,9 @@ class ChangeRecords(_RecordFile):
         """Record a change that is about to be requested of a state with `change_count`, and return the record's ID."""
         with self._open_transaction() as connection:
             row = (epoch, change_count, msgspec.json.encode(change))
-            return int(connection.execute("INSERT INTO changes VALUES (?, ?, ?) RETURNING rowid", row).fetchone()[0])
+            record_id = connection.execute("INSERT INTO changes VALUES (?, ?, ?)", row).lastrowid
+            assert record_id is not None
+            return record_id
 
     def remove_change(self, record_id: int) -> None:
         with self._open_transaction() as connection:
