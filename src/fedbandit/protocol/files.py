@@ -12,6 +12,11 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def sync_file(path: Path) -> None:
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+
+
 def write_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
     """Replace `path`, so that a crash leaves either the previous or the new content."""
     temporary_path = path.with_name(f".{path.name}.tmp")

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from fedbandit.protocol.errors import StorageError
-from fedbandit.protocol.files import sync_directory
+from fedbandit.protocol.files import sync_directory, sync_file
 from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, validate_record
 
 SCHEMA_VERSION = 1
@@ -47,6 +47,8 @@ class _Database:
             raise StorageError(f"{path} has schema version {version}; expected {SCHEMA_VERSION}")
         if self._connection.execute("PRAGMA quick_check").fetchone() != ("ok",):
             raise self._create_damage_error("PRAGMA quick_check failed")
+        # SQLite's recovery accepts a commit whose writer was killed before its fsync, and does not sync it.
+        sync_file(path.with_name(f"{path.name}-wal"))
         self._snapshot_position = self.last_position = self._read_snapshot().position
         while items := self.read_after(self.last_position):
             self.last_position = items[-1].position
@@ -151,7 +153,7 @@ async def open_sqlite_log(directory: Path) -> AsyncIterator[SqliteLog]:
     path = directory / DATABASE_NAME
     try:
         database = await asyncio.to_thread(_Database, path)
-    except sqlite3.Error as error:
+    except (sqlite3.Error, OSError) as error:
         raise StorageError(f"cannot open {path} ({error}); restore a backup") from error
     with (
         closing(database),
