@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable, create_evidence_table
 from fedbandit.learning.observations import sum_by_index
-from fedbandit.learning.prior import FloatArray
 
 COHORT_NOISE_DRAW_COUNT = 2
 """The aggregator and the coordinator each add the full noise to every sum of a cohort."""

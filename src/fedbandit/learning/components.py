@@ -5,7 +5,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_MEAN_VARIANCE, FloatArray
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_MEAN_VARIANCE
 from fedbandit.learning.smoother import Smoothed
 
 Number = TypeVar("Number", float, FloatArray)

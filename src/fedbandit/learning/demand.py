@@ -7,12 +7,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.model import Demand
 from fedbandit.learning.planner import MAX_PLAN_OFFER_COUNT
 from fedbandit.learning.pooling import pool_supply
-from fedbandit.learning.prior import FloatArray
 from fedbandit.learning.requirements import (
     Requirement,
     Supply,

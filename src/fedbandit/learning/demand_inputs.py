@@ -6,12 +6,11 @@ Arrays are indexed by (offer, segment) and cover the open offers only. A length 
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.cohorts import estimate_pooled_store_counts
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns
-from fedbandit.learning.prior import FloatArray
 from fedbandit.protocol.clock import DAY_S
 
 DEFAULT_HORIZON_S = 28 * DAY_S
@@ -67,7 +66,7 @@ class DemandInputs:
     chain: ChainDescription
     fit: Fit
     comparison: OfferComparison
-    is_open: NDArray[np.bool_]
+    is_open: BoolArray
     store_count: FloatArray
     checkouts_per_s: float
     pooled_store_count: FloatArray
@@ -108,7 +107,7 @@ def build_demand_inputs(
     )
 
 
-def _compare_offers(fit: Fit, value: FloatArray, is_open: NDArray[np.bool_]) -> OfferComparison:
+def _compare_offers(fit: Fit, value: FloatArray, is_open: BoolArray) -> OfferComparison:
     log_rate, cell_variance = fit.compute_log_rates()[is_open, :, -1], fit.cell_variance[is_open]
     log_revenue = log_rate + np.log(value[is_open, None])
     revenue = np.exp(log_revenue + cell_variance / 2)

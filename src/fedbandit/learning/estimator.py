@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand import compute_demand, create_empty_demand
 from fedbandit.learning.demand_inputs import build_demand_inputs
@@ -11,7 +12,7 @@ from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
-from fedbandit.learning.prior import FloatArray, Prior
+from fedbandit.learning.prior import Prior
 from fedbandit.learning.prior_inflation import inflate_prior
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1

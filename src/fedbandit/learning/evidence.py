@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.protocol.catalogue import Catalogue
 
 COHORT_STORE_INDEX = -1
@@ -69,6 +70,6 @@ class ChainDescription:
     budget_start_s: float = 0.0
     is_aggregated: bool = False
 
-    def get_store_counts(self) -> NDArray[np.float64]:
+    def get_store_counts(self) -> FloatArray:
         """Return `segment_store_counts` with a small positive count for each empty segment."""
         return np.maximum(np.array(self.segment_store_counts, dtype=np.float64), 1e-3)

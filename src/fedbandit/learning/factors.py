@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.observations import Observations, sum_by_index
-from fedbandit.learning.prior import MAX_RANK, FloatArray
+from fedbandit.learning.prior import MAX_RANK
 from fedbandit.learning.spread import Spread
 
 MAX_FACTOR_OFFER_COUNT = 64
@@ -90,7 +90,7 @@ def _estimate_loadings(
         return np.zeros((0, offer_count))
     loadings = np.zeros((MAX_RANK, offer_count))
     loadings[:, offers] = _factorize_covariances(precision, information, store_variance / MAX_RANK).T
-    is_kept: NDArray[np.bool_] = np.abs(loadings).max(axis=1) > MIN_LOADING
+    is_kept: BoolArray = np.abs(loadings).max(axis=1) > MIN_LOADING
     return loadings[is_kept]
 
 

@@ -10,14 +10,14 @@ influence.
 from dataclasses import dataclass, replace
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.components import MIN_LOG_RATE, Components, update_components, update_variance
 from fedbandit.learning.factors import Factors, estimate_factors
 from fedbandit.learning.jumps import compute_jump_factors, compute_jump_odds
 from fedbandit.learning.observations import IndexArray, Observations, find_indexes, sum_by_index
 from fedbandit.learning.outliers import estimate_row_outlier_probability
-from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, FloatArray
+from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
 from fedbandit.learning.smoother import smooth_paths
 from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spread
 from fedbandit.protocol.clock import DAY_S
@@ -44,12 +44,12 @@ PRIOR_JUMP_OFFER_DAYS = 600.0
 class OfferColumns:
     """The offers that have not ended, in ascending order of their numbers."""
 
-    number: NDArray[np.int64]
+    number: IntArray
     value: FloatArray
     start_s: FloatArray
     end_s: FloatArray
     outcome_window_s: FloatArray
-    is_paused: NDArray[np.bool_]
+    is_paused: BoolArray
 
     def compute_centred_log_values(self) -> FloatArray:
         log_value: FloatArray = np.log(self.value)
@@ -65,7 +65,7 @@ class Fit:
         jumps_per_day: The expected number of jumps of one offer.
     """
 
-    offer_numbers: NDArray[np.int64]
+    offer_numbers: IntArray
     knot_s: FloatArray
     log_path: FloatArray
     segment_effect: FloatArray

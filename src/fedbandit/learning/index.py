@@ -2,7 +2,7 @@
 
 from typing import NamedTuple, TypeVar
 
-from fedbandit.learning.prior import FloatArray
+from fedbandit.learning.arrays import FloatArray
 
 Number = TypeVar("Number", float, FloatArray)
 

@@ -6,8 +6,8 @@ new rows the odds grow with time, which makes the demand re-check offers that it
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
-from fedbandit.learning.prior import FloatArray
 
 MIN_RISE = 1.6
 FALL = 0.5

@@ -13,8 +13,9 @@ import numpy as np
 from msgspec import Meta
 from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.observations import find_indexes
-from fedbandit.learning.prior import MAX_RANK, FloatArray, Prior
+from fedbandit.learning.prior import MAX_RANK, Prior
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -25,7 +26,7 @@ MIN_DOWNLOAD_INTERVAL_S = 5.0
 MAX_DOWNLOAD_INTERVAL_S = 600.0
 MAX_RECENT_SHIFT_SD = 2.0
 
-OfferNumbers = Sequence[int] | NDArray[np.int64]
+OfferNumbers = Sequence[int] | IntArray
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,7 +60,7 @@ class Demand:
 class SegmentModel:
     """Arrays follow the ascending `offer_numbers`. `prior` has one more entry, for any offer that is not listed."""
 
-    offer_numbers: NDArray[np.int64]
+    offer_numbers: IntArray
     prior: Prior
     demand: Demand
     evidence_age_s: FloatArray
@@ -115,11 +116,11 @@ class _LogScale:
     level_count: int = 256
     has_zero: bool = False
 
-    def encode_values(self, values: FloatArray) -> NDArray[np.int64]:
+    def encode_values(self, values: FloatArray) -> IntArray:
         position = np.log(np.clip(values, self.low, self.high) / self.low) / np.log(self.high / self.low)
         return np.asarray(np.rint(position * (self.level_count - 1)), dtype=np.int64)
 
-    def decode_levels(self, levels: NDArray[np.int64]) -> FloatArray:
+    def decode_levels(self, levels: IntArray) -> FloatArray:
         values: FloatArray = self.low * (self.high / self.low) ** (levels / (self.level_count - 1))
         return np.where(levels > 0, values, 0) if self.has_zero else values
 

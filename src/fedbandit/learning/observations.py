@@ -5,8 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable
-from fedbandit.learning.prior import FloatArray
 from fedbandit.privacy.budget import NANORHO_PER_RHO
 
 IndexArray = NDArray[np.intp]
@@ -43,7 +43,7 @@ class Observations:
     eligibility: FloatArray
 
 
-def find_indexes(numbers: NDArray[np.int64], queries: NDArray[np.int64]) -> IndexArray:
+def find_indexes(numbers: IntArray, queries: IntArray) -> IndexArray:
     """Return the index of each query in the ascending `numbers`, or -1 where it is missing."""
     indexes = np.searchsorted(numbers, queries)
     return np.where(np.append(numbers, -1)[indexes] == queries, indexes, -1)
@@ -54,7 +54,7 @@ def sum_by_index(indexes: IndexArray, values: FloatArray, length: int = 0) -> Fl
 
 
 def extract_observations(
-    table: EvidenceTable, offer_numbers: NDArray[np.int64], segment_count: int, now_s: float
+    table: EvidenceTable, offer_numbers: IntArray, segment_count: int, now_s: float
 ) -> Observations:
     """Keep the rows of `offer_numbers` whose values an honest store could have produced."""
     offer = find_indexes(offer_numbers, table["offer_number"])

@@ -6,8 +6,9 @@ the chain has significant evidence, from many offers, that outliers occur.
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
-from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, FloatArray
+from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
 from fedbandit.learning.spread import Spread
 
 OUTLIER_LOG_RATIO = 1.5

@@ -8,15 +8,11 @@ A plan names a few offers and yields at most one increment: idle -> serving -> m
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, Demand
 from fedbandit.learning.observations import IndexArray
-from fedbandit.learning.prior import FloatArray
 from fedbandit.protocol.clock import DAY_S
-
-BoolArray = NDArray[np.bool_]
-IntArray = NDArray[np.int64]
 
 MAX_PLAN_OFFER_COUNT = 12
 NO_OFFER = -1

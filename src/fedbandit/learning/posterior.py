@@ -6,8 +6,8 @@ Every function uses only the numpy subset that numba compiles, and no BLAS.
 import numpy as np
 
 from fedbandit.learning import store_state as layout
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import Tuning, compute_index
-from fedbandit.learning.prior import FloatArray
 from fedbandit.learning.store_drift import age_evidence, detect_sudden_change, estimate_store_drift_per_s, measure_drift
 from fedbandit.learning.store_fit import MIN_DISPERSION, fit_log_rates
 from fedbandit.protocol.clock import DAY_S, HOUR_S

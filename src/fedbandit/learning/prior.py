@@ -13,7 +13,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-FloatArray = NDArray[np.float64]
+from fedbandit.learning.arrays import FloatArray
 
 MAX_RANK = 4
 

@@ -7,11 +7,11 @@ from dataclasses import replace
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.prior import (
     DEFAULT_DRIFT_VARIANCE_PER_DAY,
     DEFAULT_MEAN_VARIANCE,
     DEFAULT_VALUE_SLOPE_SD,
-    FloatArray,
     Prior,
 )
 

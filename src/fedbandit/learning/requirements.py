@@ -6,10 +6,9 @@ Each is weighed against the regret of the shared decisions that it takes. Arrays
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.demand_inputs import DemandInputs
-from fedbandit.learning.prior import FloatArray
 from fedbandit.learning.prior_inflation import compute_inflation_weight
 from fedbandit.protocol.clock import DAY_S
 
@@ -74,7 +73,7 @@ class Requirement:
     """
 
     row_count: FloatArray
-    is_useful: NDArray[np.bool_]
+    is_useful: BoolArray
     relative_loss: FloatArray
     run_length: FloatArray
     trigger_count: FloatArray

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedbandit.learning.prior import FloatArray
+from fedbandit.learning.arrays import FloatArray
 
 
 @dataclass(frozen=True, slots=True)

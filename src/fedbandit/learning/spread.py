@@ -4,8 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.observations import Observations, sum_by_index
-from fedbandit.learning.prior import DEFAULT_STORE_VARIANCE, FloatArray
+from fedbandit.learning.prior import DEFAULT_STORE_VARIANCE
 
 PRIOR_LEVEL_VARIANCE = 0.05
 PRIOR_STANDARD_ERROR = 0.025

@@ -3,8 +3,8 @@
 import numpy as np
 
 from fedbandit.learning import store_state as layout
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import Tuning
-from fedbandit.learning.prior import FloatArray
 from fedbandit.protocol.clock import DAY_S
 
 BLOCK_S = 0.5 * DAY_S

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedbandit.learning import store_state as layout
-from fedbandit.learning.prior import FloatArray
+from fedbandit.learning.arrays import FloatArray
 
 MAX_NEWTON_STEPS = 12
 NEWTON_TOLERANCE = 0.05

@@ -12,9 +12,10 @@ import msgspec
 import numpy as np
 
 from fedbandit.learning import store_state as layout
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
 from fedbandit.learning.posterior import get_checkouts_per_s, is_refresh_due, refresh_posterior
-from fedbandit.learning.prior import FloatArray, Prior, create_default_prior
+from fedbandit.learning.prior import Prior, create_default_prior
 from fedbandit.learning.ranking import INACTIVE, OfferCounters, Ranking
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import ProtocolError

@@ -5,7 +5,8 @@ The state is plain float64 arrays, so that the client (CPython) and the simulato
 
 import numpy as np
 
-from fedbandit.learning.prior import DEFAULT_MEAN_RATE, FloatArray, Prior
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.prior import DEFAULT_MEAN_RATE, Prior
 from fedbandit.protocol.clock import DAY_S
 
 # Rows of the offer table, which has one column per offer.

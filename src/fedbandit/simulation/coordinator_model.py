@@ -5,6 +5,7 @@ The noise of the stores and the aggregators is added here, as a rounded, seeded 
 
 import numpy as np
 
+from fedbandit.learning.arrays import BoolArray
 from fedbandit.learning.cohorts import CohortRule, pool_cohort_rows
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable, create_evidence_table
@@ -13,7 +14,7 @@ from fedbandit.learning.model import SegmentModel, decode_model
 from fedbandit.privacy.budget import NANORHO_PER_RHO
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.simulation.engine import BoolArray, Campaign, Settings
+from fedbandit.simulation.engine import Campaign, Settings
 
 MAX_ROW_COUNT = 200_000
 VIEW_OVERHEAD_BYTES = 200

@@ -13,12 +13,10 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.prior import FloatArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.protocol.clock import HOUR_S
-from fedbandit.simulation.outcomes import IntArray, create_streams, draw_batch_redemptions
+from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
 from fedbandit.simulation.workload import Workload
-
-BoolArray = NDArray[np.bool_]
 
 CUSTOMER_CLASS_COUNT = 8
 MIN_STEP_DECISIONS = 12.5

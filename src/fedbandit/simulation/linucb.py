@@ -11,11 +11,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.prior import FloatArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.compilation import compile_kernel
-from fedbandit.simulation.engine import BoolArray, Campaign, Learner, Settings, Step
-from fedbandit.simulation.outcomes import IntArray, draw_redemptions
+from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.simulation.outcomes import draw_redemptions
 
 REGULARIZER = 1.0
 CHUNK_FRACTION = 0.02

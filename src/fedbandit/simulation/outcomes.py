@@ -9,10 +9,8 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.prior import FloatArray
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.simulation.compilation import compile_kernel
-
-IntArray = NDArray[np.int64]
 
 NORMAL_APPROXIMATION_VARIANCE = 16.0
 

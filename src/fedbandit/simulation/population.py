@@ -8,10 +8,10 @@ import numba
 import numpy as np
 
 from fedbandit.learning import store_state as layout
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.index import DEFAULT_TUNING
-from fedbandit.learning.prior import MAX_RANK, FloatArray, Prior, create_default_prior
+from fedbandit.learning.prior import MAX_RANK, Prior, create_default_prior
 from fedbandit.simulation.engine import Campaign, Settings, Step
-from fedbandit.simulation.outcomes import IntArray
 from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, run_decisions, shift_tables
 
 BATCH_GROWTH = 0.02

@@ -10,12 +10,12 @@ from numpy.typing import NDArray
 
 from fedbandit.learning import index, posterior, store_drift, store_fit
 from fedbandit.learning import store_state as layout
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.index import Tuning, compute_index
 from fedbandit.learning.posterior import is_refresh_due, refresh_posterior
-from fedbandit.learning.prior import FloatArray
 from fedbandit.simulation import outcomes
 from fedbandit.simulation.compilation import compile_kernel, register_callee
-from fedbandit.simulation.outcomes import IntArray, draw_redemptions
+from fedbandit.simulation.outcomes import draw_redemptions
 
 for _module in (index, posterior, store_drift, store_fit):
     for _, _function in inspect.getmembers(_module, inspect.isfunction):
@@ -31,8 +31,8 @@ class StoreArrays(NamedTuple):
     priors: FloatArray
     prior_row_count: IntArray
     prior_slot: IntArray
-    has_new_prior: NDArray[np.bool_]
-    has_new_offers: NDArray[np.bool_]
+    has_new_prior: BoolArray
+    has_new_offers: BoolArray
     learning_end_s: FloatArray
     shown: IntArray
     redeemed: IntArray
@@ -48,7 +48,7 @@ class StepArrays(NamedTuple):
     active_offers: IntArray
     decision_count: IntArray
     offer_value: FloatArray
-    can_serve: NDArray[np.bool_]
+    can_serve: BoolArray
     rates: FloatArray
     best_value: FloatArray
     streams: NDArray[np.void]

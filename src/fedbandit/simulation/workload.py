@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
@@ -26,20 +27,20 @@ class Workload:
     """S stores, K offers and P phases. A learner may read only the first five fields."""
 
     duration_s: float
-    offer_value: NDArray[np.float64]
-    offer_start_s: NDArray[np.float64]
-    offer_end_s: NDArray[np.float64]
-    segment: NDArray[np.int64]
-    phase_start_s: NDArray[np.float64]
+    offer_value: FloatArray
+    offer_start_s: FloatArray
+    offer_end_s: FloatArray
+    segment: IntArray
+    phase_start_s: FloatArray
     redemption_rate: NDArray[np.float32]
-    peak_decisions_per_s: NDArray[np.float64]
-    traffic_profile: NDArray[np.float64]
-    time_zone: NDArray[np.int64]
-    outages: NDArray[np.float64]
-    coordinator_outages: NDArray[np.float64]
-    round_trip_ms: NDArray[np.float64]
-    bandwidth_kbit_s: NDArray[np.float64]
-    reply_loss: NDArray[np.float64]
+    peak_decisions_per_s: FloatArray
+    traffic_profile: FloatArray
+    time_zone: IntArray
+    outages: FloatArray
+    coordinator_outages: FloatArray
+    round_trip_ms: FloatArray
+    bandwidth_kbit_s: FloatArray
+    reply_loss: FloatArray
 
     @property
     def store_count(self) -> int:

@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.simulation.fleet.counters import Counters
 
 
@@ -34,7 +34,7 @@ class Sample:
         return self.fleet_pss_bytes + self.coordinator_pss_bytes
 
 
-def _compute_quantiles(values: NDArray[np.float64]) -> Quantiles:
+def _compute_quantiles(values: FloatArray) -> Quantiles:
     known = values[np.isfinite(values)]
     return Quantiles(*np.quantile(known, [0.5, 0.9, 1]).tolist()) if len(known) else Quantiles(0, 0, 0)
 

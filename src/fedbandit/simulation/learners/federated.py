@@ -6,6 +6,7 @@ having fired in its middle.
 
 import numpy as np
 
+from fedbandit.learning.arrays import IntArray
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.planner import Planner
 from fedbandit.privacy.budget import convert_to_nanorho
@@ -13,7 +14,6 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
 from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
-from fedbandit.simulation.outcomes import IntArray
 from fedbandit.simulation.population import StorePopulation
 
 DELTA = 1e-6

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedbandit.learning.prior import FloatArray
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.protocol.clock import DAY_S
 
 JUMP_DEVIANCE = 19.0

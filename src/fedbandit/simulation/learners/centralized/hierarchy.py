@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.outliers import (
     NODE_WEIGHTS,
     NODES,
@@ -16,7 +17,7 @@ from fedbandit.learning.outliers import (
     OUTLIER_LOG_VARIANCE,
     estimate_outlier_probability,
 )
-from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_OUTLIER_PROBABILITY, MAX_RANK, FloatArray
+from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_OUTLIER_PROBABILITY, MAX_RANK
 
 Columns = NDArray[np.intp]
 
@@ -49,7 +50,7 @@ class Evidence(NamedTuple):
     weighted_log_rate: FloatArray
     outlier_variance: FloatArray
     misfit_variance: FloatArray
-    had_alarm: NDArray[np.bool_]
+    had_alarm: BoolArray
 
 
 class _Residuals(NamedTuple):
@@ -173,7 +174,7 @@ class Hierarchy:
             cells[1], outlier_likelihood / compute_likelihood(mean, variance)
         )
 
-    def _fit_store_variance(self, residuals: _Residuals, is_used: NDArray[np.bool_], offers: Columns) -> None:
+    def _fit_store_variance(self, residuals: _Residuals, is_used: BoolArray, offers: Columns) -> None:
         """Fisher scoring for each offer's variance, shrunk to the offers' common variance."""
         information = 0.5 * is_used @ residuals.curvature**2
         weighted = information * self.store_variance[offers] + 0.5 * is_used @ (

@@ -3,11 +3,12 @@
 import numpy as np
 
 from fedbandit.learning import store_state as layout
+from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
-from fedbandit.learning.prior import DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, FloatArray, Prior
+from fedbandit.learning.prior import DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, Prior
 from fedbandit.learning.store_fit import linearize_likelihood
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from fedbandit.simulation.engine import BoolArray, Campaign, Learner, Settings, Step
+from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
 from fedbandit.simulation.learners.centralized.drift import DriftFilter
 from fedbandit.simulation.learners.centralized.hierarchy import Evidence, Hierarchy
 from fedbandit.simulation.population import Outcomes, StorePopulation
