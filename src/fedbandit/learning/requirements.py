@@ -20,7 +20,6 @@ PACE_RUN_EXPONENT = 0.5
 RUN_SCALE = 0.95
 TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 VALUE_SCALE = 0.85
-DRIFT_VALUE_SCALE = 1.0
 LEARNED_EXPONENT = 1.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 UNEXPLORED_HORIZON_EXPONENT = 0.6
@@ -199,7 +198,7 @@ def _compute_target_precisions(
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.
     drift_per_checkout = inputs.fit.components.drift_variance_per_day / DAY_S / inputs.checkouts_per_s
-    drift_stake = DRIFT_VALUE_SCALE * stake_per_checkout.sum(axis=1, keepdims=True)
+    drift_stake = stake_per_checkout.sum(axis=1, keepdims=True)
     drift_target = np.cbrt(drift_stake / (2 * chain_price * drift_per_checkout))
     return np.minimum(static_target, drift_target), np.sqrt(stake_per_checkout * horizon / price)
 

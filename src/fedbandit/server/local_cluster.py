@@ -116,16 +116,16 @@ class LocalCluster:
             name, code = self.configs[indices[0]].name, self._processes[indices[0]].returncode
             raise ClusterError(f"{name} exited with code {code}. The end of its log:\n{self._read_log(indices[0])}")
 
-    def wait_until_ready(self, indices: Collection[int] | None = None, timeout_s: float = READY_TIMEOUT_S) -> None:
+    def wait_until_ready(self, indices: Collection[int] | None = None) -> None:
         """Wait for the replicas in `indices`, by default for all that were started."""
         for index in list(self._processes) if indices is None else indices:
-            self._wait_for_readiness([index], lambda text: text.startswith("ready"), timeout_s)
+            self._wait_for_readiness([index], lambda text: text.startswith("ready"))
 
-    def find_leader(self, timeout_s: float = READY_TIMEOUT_S) -> int:
-        return self._wait_for_readiness(list(self._processes), lambda text: text == LEADER_READY_TEXT, timeout_s)
+    def find_leader(self) -> int:
+        return self._wait_for_readiness(list(self._processes), lambda text: text == LEADER_READY_TEXT)
 
-    def _wait_for_readiness(self, indices: Sequence[int], is_expected: Callable[[str], bool], timeout_s: float) -> int:
-        deadline_s, answers = time.monotonic() + timeout_s, {}
+    def _wait_for_readiness(self, indices: Sequence[int], is_expected: Callable[[str], bool]) -> int:
+        deadline_s, answers = time.monotonic() + READY_TIMEOUT_S, {}
         while time.monotonic() < deadline_s:
             self.check_running()
             for index in indices:
@@ -133,7 +133,7 @@ class LocalCluster:
                 if is_expected(answers[index]):
                     return index
             time.sleep(POLL_INTERVAL_S)
-        raise ClusterError(f"after {timeout_s} s, {READY_PATH} answers, by replica index: {answers}")
+        raise ClusterError(f"after {READY_TIMEOUT_S} s, {READY_PATH} answers, by replica index: {answers}")
 
     def _probe_readiness(self, index: int) -> str:
         config = self.configs[index]
