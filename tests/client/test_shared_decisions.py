@@ -1,6 +1,6 @@
 from fedbandit import OutcomeResult
 from fedbandit.client.database import FILE_NAME
-from fedbandit.client.shared_decisions import SharedDecision, tally_evidence
+from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
 
 
 def release_values(store):
@@ -40,13 +40,13 @@ def test_ineligible_visit_consumes_the_key(store):
 
 def test_seal_enforces_one_contribution_per_key():
     decisions = [SharedDecision(offer_id, 0, 0, b"key", "id", True) for offer_id in ("apple", "bread", "apple")]
-    evidence = tally_evidence(decisions, ["apple", "bread"], now_s=1)
+    evidence = sum_evidence(decisions, ["apple", "bread"], now_s=1)
     assert (evidence.decision_counts, evidence.counts, evidence.sums) == ((2, 1), [1, 0], [1, 0])
 
 
 def test_seal_leaves_out_immature_decisions():
     decisions = [SharedDecision("apple", 0, maturity_s, None, "id", True) for maturity_s in (1, 3)]
-    assert tally_evidence(decisions, ["apple"], now_s=2).sums == [1]
+    assert sum_evidence(decisions, ["apple"], now_s=2).sums == [1]
 
 
 def test_outcome_after_the_window_counts_as_not_redeemed(store):

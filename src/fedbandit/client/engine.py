@@ -23,7 +23,7 @@ from fedbandit.client.failover import Failover
 from fedbandit.client.records import Records, Section
 from fedbandit.client.results import StoreStatus
 from fedbandit.client.sealing import build_increment, compute_seal_padding_real_s, load_mask
-from fedbandit.client.shared_decisions import SharedDecision, tally_evidence
+from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
 from fedbandit.client.synchronizer import Synchronizer
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.transport import Transport, TransportError
@@ -268,7 +268,7 @@ class Engine:
 
     def _seal_increment(self, seal: Seal, decisions: list[SharedDecision], now_s: float) -> None:
         self._padding_real_s += compute_seal_padding_real_s(seal)
-        evidence = tally_evidence(decisions, seal.offer_ids, now_s)
+        evidence = sum_evidence(decisions, seal.offer_ids, now_s)
         if evidence is None:
             return
         increment = build_increment(

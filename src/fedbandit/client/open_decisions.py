@@ -131,7 +131,7 @@ class OpenDecisions:
             block.states[index] = _HELD_REDEEMED if redeemed else _HELD_NOT_REDEEMED
         else:
             block.states[index] = new_state = _REDEEMED if redeemed else _NOT_REDEEMED
-            self._teach_learner(block.offer_ids[block.offer_indexes[index]], state, new_state)
+            self._update_learner(block.offer_ids[block.offer_indexes[index]], state, new_state)
         return OutcomeResult.RECORDED
 
     def close_windows(self, now_s: float) -> None:
@@ -204,7 +204,7 @@ class OpenDecisions:
                 continue
             self._mark_changed(block)
             block.states[index] = state = _STATE_AT_DEADLINE[block.states[index]]
-            self._teach_learner(block.offer_ids[block.offer_indexes[index]], _PENDING, state)
+            self._update_learner(block.offer_ids[block.offer_indexes[index]], _PENDING, state)
         if next_deadline_s < math.inf:
             self._next_deadlines_s[block.prefix] = next_deadline_s
         else:
@@ -220,9 +220,9 @@ class OpenDecisions:
             if old_state == _ABSENT:
                 self._learner.add_decision(offer_id)
             if state != _PENDING:
-                self._teach_learner(offer_id, max(old_state, _PENDING), state)
+                self._update_learner(offer_id, max(old_state, _PENDING), state)
 
-    def _teach_learner(self, offer_id: str, old_state: int, state: int) -> None:
+    def _update_learner(self, offer_id: str, old_state: int, state: int) -> None:
         if old_state == _PENDING:
             self._learner.add_outcome(offer_id, state == _REDEEMED)
         elif state == _REDEEMED:

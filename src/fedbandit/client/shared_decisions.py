@@ -116,7 +116,7 @@ class SharedDecisions:
         self.maturity_s = -math.inf
 
 
-def tally_evidence(decisions: Iterable[SharedDecision], offer_ids: Sequence[str], now_s: float) -> Evidence | None:
+def sum_evidence(decisions: Iterable[SharedDecision], offer_ids: Sequence[str], now_s: float) -> Evidence | None:
     """Sum the mature decisions for `offer_ids`, or return None if there are none.
 
     A key's first decision consumes the key, whatever its offer and whether or not the customer was eligible.

@@ -8,7 +8,12 @@ import numpy as np
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import Tuning, compute_index
-from fedbandit.learning.store_drift import age_evidence, detect_sudden_change, estimate_store_drift_per_s, measure_drift
+from fedbandit.learning.store_drift import (
+    detect_sudden_change,
+    discount_evidence,
+    estimate_store_drift_per_s,
+    measure_drift,
+)
 from fedbandit.learning.store_fit import MIN_DISPERSION, fit_log_rates
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
@@ -59,7 +64,7 @@ def refresh_posterior(
     store[layout.NEW_DECISION_COUNT] = 0.0
 
     store_drift_per_s = estimate_store_drift_per_s(store, prior, tuning)
-    age_evidence(table, prior, store_drift_per_s, elapsed_s, now_s, tuning)
+    discount_evidence(table, prior, store_drift_per_s, elapsed_s, now_s, tuning)
     store[layout.ALARM_COUNT] += detect_sudden_change(table, tuning)
     measure_drift(table, store, elapsed_s)
     table[layout.REDEEMED] += table[layout.NEW_REDEEMED]

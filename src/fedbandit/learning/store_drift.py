@@ -32,7 +32,7 @@ def estimate_store_drift_per_s(store: FloatArray, prior: FloatArray, tuning: Tun
     return drift_per_s
 
 
-def age_evidence(
+def discount_evidence(
     table: FloatArray, prior: FloatArray, store_drift_per_s: FloatArray, elapsed_s: float, now_s: float, tuning: Tuning
 ) -> None:
     """Discount the evidence for `elapsed_s` of drift, and carry over the drift that `prior` reports.

@@ -66,7 +66,7 @@ def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler) -> BatchR
     layout = CohortLayout([[member.terms for member in cohort] for cohort in members])
     memo = _Memo(batch.previous_memo_id, _sum_cohorts(batch, layout, sampler))
     nonce = secrets.token_bytes(NONCE_BYTES)
-    ciphertext = AESGCM(bytes.fromhex(memo_key)).encrypt(nonce, encode_message(memo), _label_memo(batch.number))
+    ciphertext = AESGCM(bytes.fromhex(memo_key)).encrypt(nonce, encode_message(memo), _build_memo_label(batch.number))
     return BatchRequest(batch.number, tuple(members), nonce + ciphertext)
 
 
@@ -81,7 +81,7 @@ def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> Mer
                 tuple(digests[index] for index in reply.invalid_indexes),
             )
         nonce, ciphertext = reply.memo[:NONCE_BYTES], reply.memo[NONCE_BYTES:]
-        plaintext = AESGCM(bytes.fromhex(memo_key)).decrypt(nonce, ciphertext, _label_memo(batch.number))
+        plaintext = AESGCM(bytes.fromhex(memo_key)).decrypt(nonce, ciphertext, _build_memo_label(batch.number))
         memo = decode_message(plaintext, _Memo)
         cohorts = tuple(_unmask_cohort(*pair) for pair in zip(memo.cohorts, reply.mask_sums, strict=True))
         return MergeCohorts(batch.number, cohorts, memo_id=nonce, previous_memo_id=memo.previous_id)
@@ -91,7 +91,7 @@ def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> Mer
         raise ProtocolError(f"the aggregator's reply does not fit batch {batch.number}: {error}") from error
 
 
-def _label_memo(batch_number: int) -> bytes:
+def _build_memo_label(batch_number: int) -> bytes:
     return b"fedbandit memo 1" + batch_number.to_bytes(8)
 
 

@@ -26,7 +26,7 @@ from fedbandit.simulation.fleet.link import SimulatedLink
 from fedbandit.simulation.fleet.messages import Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
 
-HOUSEKEEPING_INTERVAL_S = 0.9
+MAINTENANCE_INTERVAL_S = 0.9
 MAX_SLEEP_S = 1.0
 DRAIN_TIMEOUT_S = 60.0
 AGE_TOLERANCE_S = 1e-3
@@ -50,7 +50,7 @@ class SimulatedStore:
         self._link = SimulatedLink(HttpsTransport(self._config), self._recorder, plan, start, self._cursor)
         self._view_version = ViewVersion(0, 0)
         self._outage_end_s = self._link.get_outage_end_s(-math.inf)
-        self._next_housekeeping_s = 0.0
+        self._next_maintenance_s = 0.0
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
         clock = StoreClock(self._clock.scale, self._clock.origin_s, start_s=self._start.start_s, cursor=self._cursor)
@@ -102,8 +102,8 @@ class SimulatedStore:
             if self._outage_end_s is not None and now_s >= self._outage_end_s:
                 self._outage_end_s = None
                 self._client.request_sync()
-            if time.monotonic() >= self._next_housekeeping_s:
-                self._next_housekeeping_s = time.monotonic() + HOUSEKEEPING_INTERVAL_S
+            if time.monotonic() >= self._next_maintenance_s:
+                self._next_maintenance_s = time.monotonic() + MAINTENANCE_INTERVAL_S
                 self._exit_if_orphaned()
                 self._outage_end_s = self._link.get_outage_end_s(now_s)
                 self._publish_counters()
