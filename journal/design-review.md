@@ -1,0 +1,49 @@
+# Design review
+
+The packages were written in parallel, so the expected defects were repeated helpers, misplaced code and unchecked
+assumptions about libraries. A model that wrote none of the code reviewed it with `vulture`, a search for repeated
+blocks, the import graph and a list of the words in all identifiers. It read storage, the etcd client, ingress, the
+client's engine and the demand in full, and the rest only through those searches.
+
+## Assumptions about libraries
+
+| Assumption | Check | Result |
+|---|---|---|
+| A commit that SQLite shows has been synced | `strace` of the log's start after an exit without `close` | **Wrong.** Recovery of the write-ahead file makes no `fsync`. A single replica that was killed between a write and its `fsync` could serve that entry and lose it at a power cut, until its next commit. The log now syncs the file when it opens. No test cuts the power there |
+| Any system SQLite will do | SQLite's page on `RETURNING` | **Wrong.** `changes.sqlite` used that clause, which needs 3.35. It now uses `lastrowid` |
+| granian's worker takes these positional arguments | `granian/server/mp.py` and `common.py` of 3.0.0 | They match. The constructor is private and the range allowed any 3.0.x, so the version is now exact |
+| Forked stores draw different noise, although their parent has used OpenDP | One draw, then three forks that draw 8 values each | Holds |
+| `make_gaussian` takes a standard deviation, and its map returns rho | Its docstring; 40,000 draws at rho 0.01 | Holds: variance 49.8, expected 50 |
+| etcd's ID of a founding member is a SHA-1 of its peer URL and the cluster token | `computeMemberID` in etcd's source | Holds |
+| etcd works up to 3.6 | None: conda-forge stops at 3.4.16 | Not verified, as docs/replication.md says |
+
+## Fixed
+
+| Finding | Change |
+|---|---|
+| Two ways to write a secret. `admin.toml`, `replica.toml`, `link.toml` and the agent's token got the one without `fsync` | `protocol/files.py` has both. Only `store.toml`, which can be written again, is not synced |
+| `client/preload.py` served only the fleet, and imported the chain's estimator | Moved to `simulation/fleet/` |
+| Two `StorageError` classes; day and hour constants in three modules; array aliases in four | One definition each |
+| Four polling loops and three process checks in the tests | `tests/waiting.py`, with the longest of their timeouts, 120 s |
+| The import contracts allowed cycles between most packages | A layers contract over all of them |
+| `situation`, `standing`, `needs`, `hedging`, `doubt`, `dose`, `ballast`, `Timekeeper` | `demand_inputs`, `comparison`, `requirements`, `prior_inflation`, weight, noise draw, filler, `ClockReporter`. Older journal entries keep the old words in prose |
+| A repeated `GOMAXPROCS` key, a timeout parameter that no caller passed, a factor of 1 | Removed |
+
+`fedbandit simulate` on 700 stores of launch-day gave identical results before and after, in both privacy modes.
+`vulture` found no dead function. `LocalCluster.stop_replica` is used only by tests.
+
+One change failed: the shared `DAY_S` is a float, and two test modules compute integer milliseconds from theirs. They
+keep their own constant.
+
+## Left
+
+- Four modules open an HTTPS connection and four open SQLite. They look alike, but differ in pooling, locking and what
+  a fault means, so a shared helper would need a flag for each caller.
+- The dashboard and the demo's charts each have a `format_duration`, with different rounding. `simulate` has its own
+  `--json` option. Merging either would change output.
+- `spoiled_cohort_count` is an everyday word, but is part of the admin API and the metrics. `Supply` stays, as the
+  counterpart of demand. `ReplicationConfiguration` differs in spelling from `ReplicaConfig` and `StoreConfig`.
+- The coordinator imports the client's transport and failover to reach the aggregator. They would fit a lower package.
+- `learning/requirements.py` and `learning/demand.py` hold about 35 tuned constants, and journal/sharing.md measures
+  only some of them.
+- `tests/faults` keeps its own helpers, so that it stays independent of the code and the tests that it checks.
