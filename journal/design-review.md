@@ -44,6 +44,9 @@ keep their own constant.
 - `spoiled_cohort_count` is an everyday word, but is part of the admin API and the metrics. `Supply` stays, as the
   counterpart of demand. `ReplicationConfiguration` differs in spelling from `ReplicaConfig` and `StoreConfig`.
 - The coordinator imports the client's transport and failover to reach the aggregator. They would fit a lower package.
-- `learning/requirements.py` and `learning/demand.py` hold about 35 tuned constants, and journal/sharing.md measures
+- `learning/requirements.py` and `learning/demand.py` hold 38 constants, and journal/sharing.md measures
   only some of them.
 - `tests/faults` keeps its own helpers, so that it stays independent of the code and the tests that it checks.
+- `test_admin_token_rotation_completes_after_an_interruption` failed once in 11 runs on a loaded machine: `status` did
+  not print its advice on the token. The output was not kept. A probe that times out, or a replica that is briefly not
+  ready, would have that effect, because `status` reports a refused token only from a ready replica.
