@@ -32,7 +32,6 @@ PORTS_PER_REPLICA = 3
 ELECTION_TIMEOUTS_PER_REQUEST = 4
 FREE_PORT_RANGE = range(2_000, 16_384)
 """Below the ephemeral ports, which an outgoing connection can take before a replica binds. Some start at 16,384."""
-"""Below Linux's ephemeral ports, which an outgoing connection could take while a replica is down."""
 
 
 @dataclass(frozen=True, kw_only=True)
