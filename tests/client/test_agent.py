@@ -16,6 +16,7 @@ import pytest
 from fedbandit import TerminalClient
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.server.deployment import find_free_ports
 from tests.client.harness import OFFER_IDS, create_config
 from tests.waiting import wait_until
 
@@ -24,7 +25,7 @@ PROCESS_TIMEOUT_S = 60
 
 class Agent:
     def __init__(self, directory, replica_url, ca_path):
-        self.directory, self.port, self.process = directory, 0, None
+        self.directory, self.port, self.process = directory, find_free_ports(1), None
         config = create_config(replica_urls=(replica_url,), ca_certificate=ca_path.read_text())
         (directory / "store.toml").write_bytes(msgspec.toml.encode(config))
 
@@ -70,7 +71,9 @@ def create_agent(tmp_path_factory, tls_files):
 
 @pytest.fixture(scope="module")
 def agent(create_agent):
-    return create_agent().start_process()
+    agent = create_agent()
+    agent.port = 0  # This agent never restarts, so it can use an ephemeral port.
+    return agent.start_process()
 
 
 def test_decision_and_idempotent_outcome(agent):

@@ -153,10 +153,18 @@ def choose_listen_address(host: str) -> str:
 
 
 def find_free_ports(count: int) -> int:
-    """Return the first of `count` consecutive ports that are free on the loopback address."""
+    """Return the first of `count` consecutive ports that are free on the loopback address.
+
+    Until this process exits, no other call on this machine returns them, even while no replica is bound to them.
+    """
     while True:
         first_port = secrets.choice(FREE_PORT_RANGE[:-count:count])
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            locks = []
             for port in range(first_port, first_port + count):
+                locks.append(stack.enter_context(socket.socket(socket.AF_UNIX)))
+                locks[-1].bind(f"\0fedbandit-port-{port}")
                 socket.create_server(("127.0.0.1", port)).close()
+            for lock in locks:
+                lock.detach()  # The descriptor stays open, which keeps its abstract address bound.
             return first_port
