@@ -1,6 +1,7 @@
 """Disk faults by system call injection, which also reaches statically linked programs such as etcd."""
 
 import contextlib
+import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
 
@@ -27,8 +28,13 @@ def inject_into_syscalls(pids: Iterable[int], syscalls: str, effect: str) -> Ite
 
 def can_inject_into_syscalls() -> bool:
     """Return whether strace is installed and may attach to a process that is not its child."""
-    with subprocess.Popen(["sleep", "0.5"]) as process:
-        try:
-            return subprocess.run(["strace", f"--attach={process.pid}"], capture_output=True).returncode == 0
-        except FileNotFoundError:
-            return False
+    if not shutil.which("strace"):
+        return False
+    with (
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process,
+        subprocess.Popen(["strace", f"--attach={process.pid}"], stderr=subprocess.PIPE) as tracer,
+    ):
+        tracer.stderr.readline()  # strace has attached, or has failed to.
+        process.stdin.close()
+        tracer.communicate()
+    return tracer.returncode == 0
