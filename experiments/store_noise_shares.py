@@ -3,9 +3,9 @@
 Prints the exact zCDP cost of a sum of discrete Gaussian shares, for the stores that do not collude. For its regret:
 
     python experiments/sharing_variants.py --variants privacy=distributed \
-        privacy=distributed,cohorts.COHORT_DOSE_COUNT=1,pooling.COHORT_DOSE_COUNT=1
+        privacy=distributed,cohorts.COHORT_NOISE_DRAW_COUNT=1,pooling.COHORT_NOISE_DRAW_COUNT=1
 
-That is a lower bound, because it lets a sum over any number of stores carry one dose (journal/secure-aggregation.md).
+That is a lower bound, because it lets a sum over any number of stores carry one draw (journal/secure-aggregation.md).
 """
 
 import numpy as np
@@ -37,8 +37,8 @@ def compute_cost(log_pmf: np.ndarray) -> int:
 
 
 if __name__ == "__main__":
-    dose_variance = compute_noise_variance(convert_to_nanorho(1.0, DELTA))
+    full_variance = compute_noise_variance(convert_to_nanorho(1.0, DELTA))
     print("minimum cohort  epsilon with all, half and one of its stores honest")
     for size in (4, 16, 64, 128, 256):
-        costs = (compute_cost(compute_sum_log_pmf(dose_variance / size, count)) for count in (size, size // 2, 1))
+        costs = (compute_cost(compute_sum_log_pmf(full_variance / size, count)) for count in (size, size // 2, 1))
         print(f"{size:14}", *(f"{convert_to_epsilon(cost, DELTA):7.2f}" for cost in costs))
