@@ -9,9 +9,12 @@ import pytest
 from tests.faults.cluster import REPOSITORY_DIRECTORY
 from tests.faults.planted_bugs import PLANTED_BUGS
 
+SEARCH_DURATIONS_S = (6, 15, 30, 60)
+
 
 def run_harness(tmp_path, *arguments):
     report_path = tmp_path / "report.json"
+    report_path.unlink(missing_ok=True)
     command = [sys.executable, "-m", "tests.faults", "--stores", "6", "--directory", tmp_path, "--json", report_path]
     process = subprocess.run([*command, *arguments], cwd=REPOSITORY_DIRECTORY, capture_output=True, text=True)
     assert report_path.exists(), process.stderr
@@ -29,11 +32,14 @@ def test_promises_hold_under_faults(tmp_path, arguments):
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_checker_catches_planted_bug(tmp_path, name):
+    """Some bugs show only in certain interleavings, so the search continues with longer schedules."""
     bug = PLANTED_BUGS[name]
-    arguments = (
-        f"--planted-bug {name} --fault {bug.fault_name} --replicas {bug.replica_count} --privacy {bug.privacy_mode}"
-    )
-    exit_code, report = run_harness(tmp_path, *arguments.split(), "--duration", "6")
+    arguments = ["--planted-bug", name, "--fault", bug.fault_name, "--privacy", bug.privacy_mode]
+    for seed, duration_s in enumerate(SEARCH_DURATIONS_S):
+        options = f"--replicas {bug.replica_count} --seed {seed} --duration {duration_s}"
+        exit_code, report = run_harness(tmp_path, *arguments, *options.split())
+        if bug.checker_name in report["violation_counts"]:
+            break
     assert bug.checker_name in report["violation_counts"]
     assert exit_code == 1
 
