@@ -45,3 +45,35 @@ at first, which is the worst case.
 
 Local mode gave 698 in the same minutes. OpenDP costs 170 µs per call and 19 µs per value, and opening an envelope 75 µs.
 An upload is held for up to 0.6 s, so that a cohort that fills at once costs no second request.
+
+## Noise shares from the stores alone
+
+`experiments/store_noise_shares.py` convolves the discrete Gaussian shares and computes the Renyi divergence exactly. Each
+store adds 1/m of a dose that gives ε = 1, and a sum is released only with m stores.
+
+| m | All m honest | Half honest | One honest |
+|---|---|---|---|
+| 4 | 1.00 | 1.45 | 2.11 |
+| 16 | 1.00 | 1.45 | 4.54 |
+| 64 | 1.02 | 1.49 | 10.07 |
+| 128 | 1.44 | 2.10 | 15.31 |
+| 256 | 5.33 | 7.75 | 23.66 |
+
+Beyond 64 stores a share's standard deviation is under 0.6, and the sum is no longer close to one discrete Gaussian. Skellam
+noise or a finer integer scale would remove that.
+
+Its regret is at best that of one dose per sum with no minimum size. Geometric mean of regret per store over `launch-day`,
+`week`, `similar-stores` and `store-types`, seeds 0 and 1, with private decisions at every third store:
+
+| Local | Two servers, two doses | Stores alone, one dose (a lower bound) |
+|---|---|---|
+| 73.2 | 84.6 | 72.2 |
+
+Trusting the other stores would remove the second dose, about 15%, and would still only match local mode. The limit is how few
+stores share a sum, not who adds the noise.
+
+## What to try next
+
+- Cohorts that span segments, for the chain-wide part of the demand.
+- A store in distributed mode could release a local increment whenever the view asks for cohorts of one. That is public
+  information and the stronger guarantee, and it has one dose, so the mode could no longer be worse than local.
