@@ -50,3 +50,6 @@ keep their own constant.
 - `test_admin_token_rotation_completes_after_an_interruption` failed once in 11 runs on a loaded machine: `status` did
   not print its advice on the token. The output was not kept. A probe that times out, or a replica that is briefly not
   ready, would have that effect, because `status` reports a refused token only from a ready replica.
+  One such gap was found and closed: within 2 s of its first tick, a ready replica became unready again if logged time
+  lagged by 3 s before the next tick committed. The failure did not recur in 18 runs before that fix, so its cause is
+  not confirmed.

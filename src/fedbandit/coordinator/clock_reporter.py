@@ -39,12 +39,12 @@ class ClockReporter:
         self._replica_name = replica_name
         self._replica_count = replica_count
         self._interval_s = min(max(clock.to_real_s(1.0), MIN_STEADY_TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
-        self._ticking_since_s = self._next_tick_deadline_s = -math.inf
+        self._grace_end_s = self._next_tick_deadline_s = -math.inf
 
     @property
     def is_time_current(self) -> bool:
         """False just after an outage, until a majority has reported its clocks again."""
-        if self._ticking_since_s + STALE_TIME_GRACE_S < time.monotonic() < self._next_tick_deadline_s:
+        if self._grace_end_s < time.monotonic() < self._next_tick_deadline_s:
             return True
         logged_s = self._group_commit.replicated.machine.state.logged_time.time_ms / 1000
         return self._clock.to_real_s(self._clock.get_time_s() - logged_s) < MAX_LAG_S
@@ -75,6 +75,8 @@ class ClockReporter:
                 continue
             now_s = time.monotonic()
             if now_s > self._next_tick_deadline_s:
-                self._ticking_since_s = now_s
+                self._grace_end_s = now_s + STALE_TIME_GRACE_S
             self._next_tick_deadline_s = now_s + self._interval_s + self._group_commit.quorum_timeout_s
+            if self.is_time_current:
+                self._grace_end_s = -math.inf  # Otherwise a slow next commit would make the replica unready again.
             await asyncio.sleep(self._interval_s if self.is_time_current else MIN_TICK_INTERVAL_S)
