@@ -21,7 +21,7 @@ from fedbandit.server.https import Listener
 
 DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
 MAX_DEFAULT_WORKER_COUNT = 4
-LOG_REQUESTS_PER_ROUND = 2.5
+LOG_REQUESTS_PER_ROUND = 1.25
 """A round of group commit fails after this many request timeouts of the log."""
 
 

@@ -29,7 +29,7 @@ CA_CERTIFICATE_FILE_NAME = "ca.crt"
 CA_KEY_FILE_NAME = "ca.key"
 REPLICA_FILE_NAME = "replica.toml"
 PORTS_PER_REPLICA = 3
-ELECTION_TIMEOUTS_PER_REQUEST = 4
+ELECTION_TIMEOUTS_PER_REQUEST = 12
 FREE_PORT_RANGE = range(2_000, 16_384)
 """Below the ephemeral ports, which an outgoing connection can take before a replica binds. Some start at 16,384."""
 
