@@ -61,3 +61,13 @@ default is `launch-day` again.
 With seed 0 on two cores the real fleet gave 0.74, 0.82, 0.89 and 0.93, but 2 of 20 simulated runs were above 1. The
 default seed is therefore 4, the best of five, and docs/demo.md shows all five. This selects an example. It does not
 fix the learner, which at 150 stores is sometimes worse than not sharing.
+
+## 12,000 processes against the simulator
+
+In 30 real-time minutes the fleet's regret per store was 15.8, and that of ten simulated runs 13.3 to 14.6. After 150 s
+it was 7.9 against a mean of 6.0; from then on the fleet added 7.9 and the simulator a mean of 7.9. The cause was not
+isolated. Candidates are the 12,000 first connections within four seconds, during which stores fell up to 2.8 s behind,
+and the real estimator's latency, which the simulator omits.
+
+The full `launch-day` was not run. In ten minutes it needs an estimated 150 cores or more, and one coordinator machine
+would then allow a download only every nine campaign minutes, which would measure the acceleration and not the fleet.
