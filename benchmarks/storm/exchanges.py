@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from benchmarks.storm.connection import encode_request
 from fedbandit.client.sealing import load_mask
+from fedbandit.learning.cohorts import STORE_NOISE_SHARE
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values
@@ -34,6 +35,8 @@ def build_exchange(
     """The store holds the catalogue but not the current estimates, as after an outage."""
     offers = random_source.sample(config.catalogue.offers, random_source.randint(1, MAX_OFFERS_NAMED))
     decision_counts = tuple(random_source.randint(100, 1_000) for _ in offers)
+    mask = load_mask(config.privacy)
+    noise_scale = STORE_NOISE_SHARE**0.5 if mask else 1.0  # A cohort with more noise than this counts as spoiled.
     increment = Increment(
         format_version=1,
         store_id=config.store_id,
@@ -47,11 +50,14 @@ def build_exchange(
         offer_ids=tuple(offer.offer_id for offer in offers),
         decision_counts=decision_counts,
         noised_values=pack_values(
-            (round(random_source.gauss(count, 32)), round(random_source.gauss(0.04 * count, 10)))
+            (
+                round(random_source.gauss(count, 32 * noise_scale)),
+                round(random_source.gauss(0.04 * count, 10 * noise_scale)),
+            )
             for count in decision_counts
         ),
     )
-    if mask := load_mask(config.privacy):
+    if mask:
         increment = mask(increment)
     sealed_bytes = encode_message(increment)
     digest = compute_digest(sealed_bytes)
