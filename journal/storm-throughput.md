@@ -83,6 +83,12 @@ timeout of 2 s) completed no exchange in 30 s. An election timeout of 2 s comple
 The demo, whose replicas share a disk with thousands of stores, therefore uses 2 s, and `init` scales the request timeout
 with the election timeout.
 
+## Distributed privacy
+
+The first distributed storms failed their audit with spoiled cohorts. The generator gave masked increments the noise of
+local privacy, which summed over a large cohort exceeds the plausibility margin. It now adds a store's share. This mode has
+not been profiled.
+
 ## What is left
 
 The core spends 67 µs an exchange on each replica, about 40% in the state machine and 25% in gRPC. Reaching 70% of the empty
