@@ -16,6 +16,8 @@ from fedbandit.simulation.workload import save_workload
 from tests.waiting import wait_for_processes
 
 FEDBANDIT = [sys.executable, "-m", "fedbandit"]
+CAMPAIGN_DURATION_S = 20_000
+REAL_DURATIONS_S = (40, 50, 80, 100, 125)
 
 
 @pytest.fixture
@@ -57,21 +59,32 @@ def generate_small_workload():
     return dataclasses.replace(workload, segment=0 * workload.segment, redemption_rate=rates, **offer_arrays)
 
 
-def test_demo_on_three_replicas_keeps_every_promise(start_command, tmp_path):
+def run_demo_and_check_promises(start_command, tmp_path, duration_s):
+    """Return the number of acknowledged increments."""
     workload_path = tmp_path / "<b>&.npz"
     save_workload(generate_small_workload(), workload_path)
-    options = ("--workload", workload_path, "--duration", 25, "--time-scale", 800, "--json", "result.json")
-    exit_code, output = wait_for_exit(start_command("demo", "--replicas", 3, *options))
+    options = ("--workload", workload_path, "--duration", duration_s, "--time-scale", CAMPAIGN_DURATION_S / duration_s)
+    exit_code, output = wait_for_exit(start_command("demo", "--replicas", 3, *options, "--json", "result.json"))
     assert exit_code == 0, output
     result = json.loads((tmp_path / "result.json").read_text())
     assert (result["store_process_count"], result["replica_count"], result["violation_count"]) == (40, 3, 0)
-    assert result["merged_count"] == result["acknowledged_count"] > 0
+    assert result["merged_count"] == result["acknowledged_count"]
     assert result["offline_decision_count"] > 0
     assert set(result["learners"]) == {"federated", "centralized", "local-only"}
     report = (tmp_path / "report.html").read_text()
     assert "&lt;b&gt;&amp;.npz" in report
     assert not re.search("<b>|<script|src=|href=", report)
     assert os.listdir(start_command.temporary_directory) == []
+    return result["acknowledged_count"]
+
+
+def test_demo_on_three_replicas_keeps_every_promise(start_command, tmp_path):
+    """Every run must keep every promise, and one must upload.
+
+    Stores upload at random, about five times per run, and never if the cores cannot keep up with the clock. A run
+    without an upload is therefore followed by one with a slower clock.
+    """
+    assert any(run_demo_and_check_promises(start_command, tmp_path, duration_s) for duration_s in REAL_DURATIONS_S)
 
 
 def test_fleet_splits_over_launchers_that_hold_the_token(start_command, tmp_path):
