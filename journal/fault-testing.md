@@ -68,8 +68,9 @@ replica for a view five times a second, and its exchanges are part of the histor
 | `multiprocessing` imported the remote command's main module in each store | 100 MiB per store: eight 32 GiB machines ran out of memory at 300 stores each | The command is a package's `__main__`, which is not imported again. A store takes 9 MiB |
 | Stores that waited for a storm held unreleased decisions, and evaluated their trigger every 0.1 s | 1,400 stores saturated 32 cores | They make shared decisions only when a storm is announced |
 
-A second party has not reviewed these changes to the checkers. `test_checkers.py` shows that each still fails on a broken
-history.
+Someone other than their author read the two changed checkers. The first is as strict as before. The second is as strict
+about a missing report, and looser about an early one, which it accepts once 1% of the budget is spent. Nobody else has read
+the changes to the planner and the operator. `test_checkers.py` shows that each checker still fails on a broken history.
 
 ## Runs during development
 
