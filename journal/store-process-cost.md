@@ -86,3 +86,10 @@ progress, starts at 1 s, and grows with the measured TCP setup time.
 | The first replica is frozen, on loopback | First view after 1.15 s |
 | 64 kbit/s and 600 ms round trip, through a user-space relay | Reserve, upload and view in 2.7 s on a new connection, without a retry |
 | A download of an unchanged view, with TCP and TLS | 2.5 kB on the wire; 5.8 kB with a catalogue of 60 offers and a model |
+
+## The stores' niceness
+
+With 12,000 stores on 32 cores and Python 3.11, the launchers' samples stalled for up to a minute. The guess was a store at
+niceness 19 that holds its memory map's lock while the launcher reads its PSS. It was not confirmed: at niceness 5 the samples
+stalled too, and the replicas starved. One run each, of 120 s and 100 s: 2,136 uploads in the first minute at 19, and 15 at 5.
+It stays at 19, and the cause of the stall is open.
