@@ -21,7 +21,7 @@ def fit_log_rates(table: FloatArray, prior: FloatArray) -> tuple[FloatArray, Flo
 
     Return each offer's log rate as predicted without its own evidence, and its odds of being an outlier.
     """
-    log_rate, variance = table[layout.LOG_RATE], table[layout.LOG_VARIANCE]
+    log_rate = table[layout.LOG_RATE]
     loadings = prior[layout.PRIOR_LOADINGS :].copy()
     view_mean = prior[layout.PRIOR_LOG_MEAN] - 0.5 * prior[layout.PRIOR_STORE_VARIANCE]
     for factor in range(len(loadings)):
@@ -31,7 +31,7 @@ def fit_log_rates(table: FloatArray, prior: FloatArray) -> tuple[FloatArray, Flo
     information, weighted_log_rate = linearize_likelihood(
         table[layout.REDEEMED], table[layout.EXPOSURE], log_rate, table[layout.RATE]
     )
-    flat_mean = np.full(len(view_mean), view_mean.mean())
+    flat_mean = view_mean.mean()
     loose, unrelated = weigh_hypotheses(
         information,
         weighted_log_rate,
@@ -54,8 +54,9 @@ def fit_log_rates(table: FloatArray, prior: FloatArray) -> tuple[FloatArray, Flo
         score = (weighted_log_rate - information * prior_mean) * prior_weight
         factor_mean, factor_variance, _ = infer_factors(loadings, precision, score)
         step = prior_mean + prior_weight * factor_mean + prior_variance * score - log_rate
-        log_rate[:] = clamp_log_rate(log_rate + np.minimum(np.maximum(step, -1.0), 1.0))
-        variance[:] = np.minimum(prior_weight * (prior_variance + prior_weight * factor_variance), layout.MAX_VARIANCE)
+        log_rate = clamp_log_rate(log_rate + np.minimum(np.maximum(step, -1.0), 1.0))
+        variance = np.minimum(prior_weight * (prior_variance + prior_weight * factor_variance), layout.MAX_VARIANCE)
+        table[layout.LOG_RATE], table[layout.LOG_VARIANCE] = log_rate, variance
         table[layout.RATE] = np.minimum(np.exp(log_rate + 0.5 * variance), MAX_FITTED_RATE)
         if np.abs(step).max() < NEWTON_TOLERANCE:
             break
@@ -104,7 +105,7 @@ def weigh_hypotheses(
     information: FloatArray,
     weighted_log_rate: FloatArray,
     view_mean: FloatArray,
-    flat_mean: FloatArray,
+    flat_mean: float,
     variance: FloatArray,
     loadings: FloatArray,
     misfit_probability: float,
@@ -113,7 +114,8 @@ def weigh_hypotheses(
 
     The weights shrink the posterior probabilities, so that an unlikely hypothesis causes no exploration.
     """
-    wide_level = np.sqrt(loadings[:1] ** 2 + MISFIT_LEVEL_VARIANCE)
+    wide_level = loadings[:1].copy()
+    wide_level[0] = np.sqrt(wide_level[0] ** 2 + MISFIT_LEVEL_VARIANCE)
     base = compute_log_evidence(information, weighted_log_rate, view_mean, variance, loadings)
     loose = compute_log_evidence(information, weighted_log_rate, view_mean, variance + LOOSE_VARIANCE, wide_level)
     unrelated = compute_log_evidence(
@@ -128,7 +130,11 @@ def weigh_hypotheses(
 
 
 def compute_log_evidence(
-    information: FloatArray, weighted_log_rate: FloatArray, mean: FloatArray, variance: FloatArray, loadings: FloatArray
+    information: FloatArray,
+    weighted_log_rate: FloatArray,
+    mean: FloatArray | float,
+    variance: FloatArray,
+    loadings: FloatArray,
 ) -> float:
     """Return the log marginal likelihood of a Gaussian prior, up to a term that does not depend on that prior."""
     prior_weight = 1.0 / (1.0 + information * variance)
@@ -148,7 +154,7 @@ def infer_factors(
     `whitened` is `loadings` times the inverse Cholesky factor of the factors' posterior precision.
     """
     whitened = loadings.copy()
-    mean, variance, log_evidence = np.zeros(len(score)), np.zeros(len(score)), 0.0
+    mean, variance, log_evidence = 0.0 * score, 0.0 * score, 0.0
     for factor in range(len(loadings)):
         row = whitened[factor]
         weighted = precision * row
@@ -158,7 +164,7 @@ def infer_factors(
             row -= overlap * whitened[earlier]
             pivot -= overlap * overlap
         pivot = max(pivot, 1.0)
-        row /= np.sqrt(pivot)
+        whitened[factor] = row = row / np.sqrt(pivot)
         projection = (row * score).sum()
         mean += row * projection
         variance += row * row

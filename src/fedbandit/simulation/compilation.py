@@ -4,11 +4,12 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
-from numba.extending import register_jitable
+from numba.extending import intrinsic, register_jitable
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 _OPTIONS = {"error_model": "numpy", "fastmath": True}
+CALLEE_OPTIONS = {**_OPTIONS, "forceinline": True}
 
 
 def compile_kernel(function: Function) -> Function:
@@ -19,3 +20,20 @@ def compile_kernel(function: Function) -> Function:
 def register_callee(function: Function) -> Function:
     """Let kernels call `function`, which stays plain Python for every other caller."""
     return cast(Function, register_jitable(**_OPTIONS)(function))
+
+
+def _borrow_arrays(typing_context: Any, fields: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: list[Any]) -> Any:
+        (result,) = arguments
+        for position, field in enumerate(fields):
+            if isinstance(field, numba.types.Array):
+                array = context.make_array(field)(context, builder, builder.extract_value(result, position))
+                array.meminfo = array.meminfo.type(None)
+                result = builder.insert_value(result, array._getvalue(), position)
+        return result
+
+    return fields(fields), generate
+
+
+borrow_arrays = intrinsic(_borrow_arrays)
+"""In a kernel, return a tuple argument whose arrays have no reference count, so that views need no atomic updates."""

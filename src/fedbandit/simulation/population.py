@@ -8,14 +8,17 @@ import numba
 import numpy as np
 
 from fedbandit.learning import store_state as layout
-from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.index import DEFAULT_TUNING
 from fedbandit.learning.prior import MAX_RANK, Prior, create_default_prior
+from fedbandit.simulation import simd
 from fedbandit.simulation.engine import Campaign, Settings, Step
-from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, run_decisions, shift_tables
+from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, compile_decision_loop, shift_tables
 
 BATCH_GROWTH = 0.02
 STORES_PER_TASK = 250
+PRIOR_ROW_COUNT = layout.PRIOR_LOADINGS + 1 + MAX_RANK
+NO_COLUMN = -1
 
 _executor = ThreadPoolExecutor(numba.config.NUMBA_NUM_THREADS)
 
@@ -38,41 +41,50 @@ class StorePopulation:
     def __init__(self, campaign: Campaign, settings: Settings, batch_growth: float = BATCH_GROWTH) -> None:
         self._campaign, self._settings, self._batch_growth = campaign, settings, batch_growth
         self._rng = np.random.default_rng([settings.seed, 1])
-        store_count, offer_count = shape = campaign.store_count, campaign.offer_count
+        store_count, offer_count = campaign.store_count, campaign.offer_count
+        start_s, end_s = campaign.offer_start_s, campaign.offer_end_s
+        max_active_count = np.max(np.count_nonzero((start_s <= start_s[:, None]) & (start_s[:, None] < end_s), axis=1))
+        self._width = width = simd.choose_width(max_active_count)
+        self._run_decisions = compile_decision_loop(width if width <= simd.MAX_WIDTH else 0)
         self.state = StoreArrays(
-            tables=np.tile(layout.create_offer_table(offer_count), (store_count, 1, 1)),
+            tables=simd.allocate_aligned(store_count, layout.OFFER_ROW_COUNT, width),
             vectors=np.tile(layout.create_store_vector(0.0), (store_count, 1)),
-            priors=np.zeros((1, layout.PRIOR_LOADINGS + 1 + MAX_RANK, offer_count)),
+            priors=np.zeros((1, PRIOR_ROW_COUNT, width)),
             prior_row_count=np.zeros(1, np.int64),
             prior_slot=np.zeros(store_count, np.int64),
             has_new_prior=np.ones(store_count, bool),
             has_new_offers=np.ones(store_count, bool),
-            learning_end_s=campaign.offer_end_s - settings.outcome_delay_s,
-            shown=np.zeros(shape, np.int64),
-            redeemed=np.zeros(shape, np.int64),
+            shown=np.zeros((store_count, width), np.int64),
+            redeemed=np.zeros((store_count, width), np.int64),
         )
-        self._active = np.zeros(offer_count, bool)
+        self.offers = np.zeros(0, np.int64)
+        """The active offers, in the order of the tables' columns."""
+        self.columns = np.full(offer_count, NO_COLUMN)
+        self._campaign_priors = np.zeros((1, PRIOR_ROW_COUNT, offer_count))
         self._delayed: deque[tuple[float, Outcomes]] = deque()
         self.set_prior(np.arange(store_count), create_default_prior(campaign.offer_value, 0.0))
 
     def set_prior(self, stores: IntArray, prior: Prior) -> None:
         """Give `prior`, which covers all of the campaign's offers, to `stores`."""
-        self.state.prior_slot[stores] = len(self.state.priors)
-        slot = int(np.argmin(np.bincount(self.state.prior_slot, minlength=len(self.state.priors) + 2)))
-        if slot >= len(self.state.priors):
-            slot = len(self.state.priors)
-            self.state = self.state._replace(
-                priors=np.tile(self.state.priors, (2, 1, 1)), prior_row_count=np.tile(self.state.prior_row_count, 2)
-            )
+        slot_count = len(self.state.priors)
+        self.state.prior_slot[stores] = slot_count
+        slot = int(np.argmin(np.bincount(self.state.prior_slot, minlength=slot_count + 2)))
+        if slot >= slot_count:
+            slot = slot_count
+            priors = simd.allocate_aligned(2 * slot_count, PRIOR_ROW_COUNT, self._width)
+            priors[:slot_count] = self.state.priors
+            self.state = self.state._replace(priors=priors, prior_row_count=np.tile(self.state.prior_row_count, 2))
+            self._campaign_priors = np.tile(self._campaign_priors, (2, 1, 1))
         packed = layout.pack_prior(prior)
-        self.state.priors[slot, : len(packed)] = packed
+        self._campaign_priors[slot, : len(packed)] = packed
+        self.state.priors[slot, : len(packed), : len(self.offers)] = packed[:, self.offers]
         self.state.prior_row_count[slot] = len(packed)
         self.state.prior_slot[stores] = slot
         self.state.has_new_prior[stores] = True
 
     def shift_evidence(self, log_shift: FloatArray, segment: IntArray) -> None:
-        """Tell each store that its log rates have changed by `log_shift[segment[store]]`."""
-        shift_tables(self.state.tables, log_shift, segment)
+        """Tell each store that its log rates have changed by `log_shift[segment[store]]`, which covers all offers."""
+        shift_tables(self.state.tables, log_shift.take(self.offers, axis=1), segment)
 
     def run_shared_decisions(
         self, step: Step, stores: IntArray, offers: IntArray, counts: IntArray
@@ -82,31 +94,35 @@ class StorePopulation:
         Return the counts of eligible first-time customers and of their redemptions, before any outcome delay.
         The other customers stay in `step.decision_count`, to be served privately.
         """
+        self._assign_columns(step.active)
         first_time_counts = self._rng.binomial(counts, 1.0 - self._settings.repeat_probability)
         shown, redeemed = step.serve_offers(stores, offers, first_time_counts)
+        served = self._select_active(Outcomes(stores, offers, shown, redeemed))
+        cells = served.stores, self.columns[served.offers]
         np.add.at(self.state.vectors[:, layout.NEW_DECISION_COUNT], stores, shown)
-        np.add.at(self.state.shown, (stores, offers), shown)
-        np.add.at(self.state.redeemed, (stores, offers), redeemed)
-        np.add.at(self.state.tables[:, layout.PENDING], (stores, offers), shown)
+        np.add.at(self.state.shown, cells, served.shown)
+        np.add.at(self.state.redeemed, cells, served.redeemed)
+        np.add.at(self.state.tables[:, layout.PENDING], cells, served.shown)
         if not self._is_delayed(step):
-            self._resolve_outcomes(Outcomes(stores, offers, shown, redeemed))
+            self._resolve_outcomes(served)
         return shown, redeemed
 
     def run_private_decisions(self, step: Step) -> list[Outcomes]:
-        """Serve the rest of the step. Return the outcomes, shared ones too, that the stores know by its end."""
+        """Serve the rest of the step.
+
+        Return the outcomes on active offers, shared ones too, that the stores know by its end.
+        """
+        self._assign_columns(step.active)
         state, customers, is_delayed = self.state, step.customers, self._is_delayed(step)
-        if not np.array_equal(step.active, self._active):
-            self._active = step.active
-            state.has_new_offers[:] = True
         arrays = StepArrays(
             start_s=step.start_s,
             end_s=step.end_s,
             is_delayed=is_delayed,
             batch_growth=self._batch_growth,
-            active_offers=np.flatnonzero(step.active),
+            offers=self.offers,
+            learning_end_s=self._select_columns(self._campaign.offer_end_s[None] - self._settings.outcome_delay_s),
+            class_values=self._select_columns(customers.can_serve * self._campaign.offer_value),
             decision_count=step.decision_count,
-            offer_value=self._campaign.offer_value,
-            can_serve=customers.can_serve,
             rates=customers.rates,
             best_value=customers.best_value,
             streams=customers.streams,
@@ -115,28 +131,50 @@ class StorePopulation:
         store_count = self._campaign.store_count
 
         def run_task(first_store: int) -> None:
-            run_decisions(state, arrays, first_store, min(first_store + STORES_PER_TASK, store_count), DEFAULT_TUNING)
+            end_store = min(first_store + STORES_PER_TASK, store_count)
+            self._run_decisions(state, arrays, first_store, end_store, DEFAULT_TUNING)
 
         list(_executor.map(run_task, range(0, store_count, STORES_PER_TASK)))
         step.decision_count[:] = 0
 
-        stores, offers = np.divmod(np.flatnonzero(state.shown != 0), self._campaign.offer_count)
-        outcomes = Outcomes(stores, offers, state.shown[stores, offers], state.redeemed[stores, offers])
-        state.shown[stores, offers] = state.redeemed[stores, offers] = 0
+        cells = stores, columns = np.divmod(np.flatnonzero(state.shown != 0), self._width)
+        outcomes = Outcomes(stores, self.offers[columns], state.shown[cells], state.redeemed[cells])
+        state.shown[cells] = state.redeemed[cells] = 0
         arrived = []
         if is_delayed:
             self._delayed.append((step.start_s + self._settings.outcome_delay_s, outcomes))
         while self._delayed and self._delayed[0][0] <= step.end_s:
-            arrived.append(self._delayed.popleft()[1])
+            arrived.append(self._select_active(self._delayed.popleft()[1]))
             self._resolve_outcomes(arrived[-1])
         return arrived if is_delayed else [*arrived, outcomes]
+
+    def _assign_columns(self, active: BoolArray) -> None:
+        """Give each active offer a column. An offer is active only once, so the evidence on the others is dropped."""
+        offers, state = np.flatnonzero(active), self.state
+        if np.array_equal(offers, self.offers):
+            return
+        previous_columns = self.columns[offers]
+        state.tables[..., : len(offers)] = state.tables.take(previous_columns, axis=2)
+        state.tables[..., np.flatnonzero(previous_columns == NO_COLUMN)] = layout.create_offer_table(1)
+        state.priors[..., : len(offers)] = self._campaign_priors[..., offers]
+        state.has_new_offers[:] = True
+        self.offers, self.columns = offers, np.where(active, np.cumsum(active) - 1, NO_COLUMN)
+
+    def _select_columns(self, rows: FloatArray) -> FloatArray:
+        selected = np.zeros((len(rows), self._width))
+        selected[:, : len(self.offers)] = rows[:, self.offers]
+        return selected
+
+    def _select_active(self, outcomes: Outcomes) -> Outcomes:
+        is_active = self.columns[outcomes.offers] != NO_COLUMN
+        return Outcomes(*(field[is_active] for field in outcomes))
 
     def _is_delayed(self, step: Step) -> bool:
         """A delay below a quarter of the step is closer to none than to the end of the step."""
         return self._settings.outcome_delay_s > 0.25 * (step.end_s - step.start_s)
 
     def _resolve_outcomes(self, outcomes: Outcomes) -> None:
-        cells, tables = (outcomes.stores, outcomes.offers), self.state.tables
+        cells, tables = (outcomes.stores, self.columns[outcomes.offers]), self.state.tables
         np.subtract.at(tables[:, layout.PENDING], cells, outcomes.shown)
         np.add.at(tables[:, layout.NEW_EXPOSURE], cells, outcomes.shown)
         np.add.at(tables[:, layout.NEW_REDEEMED], cells, outcomes.redeemed)

@@ -139,10 +139,9 @@ class CentralizedLearner(Learner):
         tables, hierarchy = self._population.state.tables, self._hierarchy
         score, information, prior_information = np.zeros((3, *self._shape))
         for stores, offers, shown, redeemed in outcomes:
-            variance, expected = (
-                tables[stores, layout.LOG_VARIANCE, offers],
-                shown * tables[stores, layout.RATE, offers],
-            )
+            columns = self._population.columns[offers]
+            variance = tables[stores, layout.LOG_VARIANCE, columns]
+            expected = shown * tables[stores, layout.RATE, columns]
             weight = 1 / (1 + expected * variance)
             cells = self._segment[stores], offers
             prior_share = variance / (hierarchy.store_variance[offers] + hierarchy.mean_variance[cells])
@@ -169,11 +168,10 @@ class CentralizedLearner(Learner):
         self._population.shift_evidence(total_shift, self._segment)
 
     def _refit_hierarchy(self) -> None:
-        offers = np.flatnonzero(self._active)
-        tables = self._population.state.tables
+        offers, tables = self._population.offers, self._population.state.tables
 
         def get_row(row: int) -> FloatArray:
-            return np.take(tables[:, row], offers, axis=1)
+            return tables[:, row, : len(offers)].copy()
 
         redeemed = get_row(layout.REDEEMED) + get_row(layout.NEW_REDEEMED)
         exposure = get_row(layout.EXPOSURE) + get_row(layout.NEW_EXPOSURE)
@@ -189,7 +187,8 @@ class CentralizedLearner(Learner):
             ),
             offers,
         )
-        self._pending_probes = np.array([tables[stores, layout.PENDING].sum(axis=0) for stores in self._members])
+        pending_count = get_row(layout.PENDING)
+        self._pending_probes[:, offers] = [pending_count[stores].sum(axis=0) for stores in self._members]
         self._store_drift_per_day = DAY_S * measure_store_drift(self._population.state.vectors)
 
 
