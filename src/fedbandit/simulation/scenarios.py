@@ -25,6 +25,8 @@ class Scenario:
     active_offer_count: int = 60
     new_offers_per_day: int = 0
     segment_count: int = 8
+    segment_size_exponent: float = 0.0
+    """The n-th segment's expected size is proportional to 1 / n to this power."""
     median_rate: float = 0.035
     offer_sd: float = 0.5
     segment_sd: float = 0.15
@@ -64,12 +66,26 @@ STRESS_SCENARIOS = {
     "long-outages": Scenario(14, 0.3, drift_sd=0.1, phase_count=14, distort=distortions.add_long_outages),
     "size-bias": Scenario(7, 0.5, distort=distortions.tie_rates_to_traffic),
     "heavy-tails": Scenario(7, 0.5, store_offer_sd=0, distort=distortions.add_heavy_tails),
+    "rare-favourites": Scenario(7, 0.5, distort=distortions.add_rare_favourites),
+    "two-clusters": Scenario(7, 0.5, distort=distortions.split_into_opposite_clusters),
+    "wrong-segments": Scenario(7, 0.5, offer_sd=0.3, segment_sd=0.45, distort=distortions.mislabel_segments),
+    "uneven-segments": Scenario(7, 0.5, segment_count=32, segment_size_exponent=1.5, segment_sd=0.35),
+    "weekends": Scenario(14, 0.3, phase_count=14, distort=distortions.add_weekend_effects),
+    "daily-cycles": Scenario(4, 0.5, phase_count=32, distort=distortions.add_daily_cycles),
+    "unstocked-offers": Scenario(7, 0.5, distort=distortions.remove_unstocked_offers),
+    "store-drift": Scenario(14, 0.3, phase_count=14, distort=distortions.add_store_drift),
 }
 SCENARIOS = {
     **STANDARD_SCENARIOS,
     **STRESS_SCENARIOS,
     "half-year": Scenario(180, 0.3, new_offers_per_day=1, value_sd=0.3, drift_sd=0.1, phase_count=60),
 }
+
+
+def _draw_segments(scenario: Scenario, store_count: int, random_source: np.random.Generator) -> np.ndarray:
+    weight = np.arange(1.0, scenario.segment_count + 1) ** -scenario.segment_size_exponent
+    share = weight / weight.sum() if scenario.segment_size_exponent else None
+    return random_source.choice(scenario.segment_count, store_count, p=share)
 
 
 def _draw_rates(
@@ -109,7 +125,7 @@ def generate_workload(name: str, store_count: int = 12_000, seed: int = 0) -> Wo
     # Each new offer replaces the oldest active one.
     replacement_s = np.repeat(np.arange(1, scenario.day_count) * DAY_S, scenario.new_offers_per_day)
     offer_count = scenario.active_offer_count + len(replacement_s)
-    segment = random_source.integers(scenario.segment_count, size=store_count)
+    segment = _draw_segments(scenario, store_count, random_source)
     rates = _draw_rates(scenario, segment, offer_count, random_source)
     store_size = random_source.lognormal(0, 0.8, store_count)
     workload = build_workload(
