@@ -115,7 +115,7 @@ def main(increment_count, stage_count, store_count, offer_count, segment_count, 
     options = DeploymentOptions(
         replica_count=replica_count,
         catalogue=Catalogue(tuple(Offer(f"offer-{index:04}") for index in range(offer_count))),
-        privacy=PrivacyConfig(epsilon=1e6, delta=1e-6),
+        privacy=PrivacyConfig(epsilon=1e6),
         upload_interval_s=0,
         worker_count=2,
     )

@@ -60,7 +60,7 @@ class UploadingPlanner(StorePlanner):
         if self._open_count > 0 or not status.is_mature or status.now_s < status.earliest_seal_s:
             return None
         self._open_count = SHARED_COUNT_PER_UPLOAD
-        return Seal(tuple(status.shared_counts), 200_000, 6_000_000)
+        return Seal(tuple(status.shared_counts), 20_000_000, 230_000_000)
 
 
 def create_fedbandit_checkout(client: StoreClient | TerminalClient) -> Checkout:
@@ -227,7 +227,7 @@ def main(duration_s: float, repeat_count: int, json_path: Path | None) -> None:
         replica_count=1,
         worker_count=1,
         catalogue=Catalogue(tuple(Offer(offer_id, outcome_window_s=0) for offer_id in OFFER_IDS)),
-        privacy=PrivacyConfig(epsilon=1000, delta=1e-6),
+        privacy=PrivacyConfig(epsilon=1000),
         upload_interval_s=0,
     )
     with ExitStack() as stack:

@@ -21,8 +21,8 @@ async function callAgent(path, message, timeoutMs) {
 async function synchronizeAgent() {
   const reports = queuedReports.splice(0, 1000);
   try {
-    if (reports.length) await callAgent("/v1/reports", { reports }, 1000);
-    ranking = { requestedMs: performance.now(), ...(await callAgent("/v1/ranking", undefined, 1000)) };
+    if (reports.length) await callAgent("/v2/reports", { reports }, 1000);
+    ranking = { requestedMs: performance.now(), ...(await callAgent("/v2/ranking", undefined, 1000)) };
     isConnected = true;
   } catch (error) {
     console.error(`the agent is unavailable: ${error.message}`);
@@ -34,7 +34,7 @@ async function synchronizeAgent() {
 async function selectOffer(customerKey) {
   if (isConnected) {
     try {
-      return await callAgent("/v1/decisions", { customer_key: customerKey }, 100);
+      return await callAgent("/v2/decisions", { customer_key: customerKey }, 100);
     } catch {
       isConnected = false;
     }

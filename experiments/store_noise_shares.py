@@ -10,7 +10,7 @@ That is a lower bound, because it lets a sum over any number of stores carry one
 
 import numpy as np
 
-from fedbandit.privacy.budget import NANORHO_PER_RHO, compute_noise_variance, convert_to_epsilon, convert_to_nanorho
+from fedbandit.privacy.budget import NANORHO_PER_RHO, compute_noise_variance, convert_to_epsilon, convert_to_nanoepsilon
 
 DELTA = 1e-6
 SUPPORT = np.arange(-400, 401)
@@ -30,14 +30,14 @@ def compute_sum_log_pmf(share_variance: float, share_count: int) -> np.ndarray:
 
 
 def compute_cost(log_pmf: np.ndarray) -> int:
-    """Return the largest Renyi divergence per order between the distribution and its shift by 1, in nanorho."""
+    """Return the largest Renyi divergence per order between the distribution and its shift by 1, in nanoepsilon."""
     orders = RENYI_ORDERS[:, None]
     log_moments = np.logaddexp.reduce(orders * log_pmf[1:] + (1 - orders) * log_pmf[:-1], axis=1)
     return round(NANORHO_PER_RHO * (log_moments / (RENYI_ORDERS - 1) / RENYI_ORDERS).max())
 
 
 if __name__ == "__main__":
-    full_variance = compute_noise_variance(convert_to_nanorho(1.0, DELTA))
+    full_variance = compute_noise_variance(convert_to_nanoepsilon(1.0))
     print("minimum cohort  epsilon with all, half and one of its stores honest")
     for size in (4, 16, 64, 128, 256):
         costs = (compute_cost(compute_sum_log_pmf(full_variance / size, count)) for count in (size, size // 2, 1))

@@ -68,7 +68,7 @@ def run_case(case: Case, sampler: Sampler, trial_count: int, map_trials: Callabl
     if SCORE in trials[0]:
         scores = [[features.pop(SCORE) for features in trials[index::2]] for index in (0, 1)]
         score_trials = [[{SCORE: score} for score in each] for each in scores]
-        values_epsilon = estimate_bound(score_trials, PRIVACY.delta, ERROR_PROBABILITY).epsilon
+        values_epsilon = estimate_bound(score_trials, 0.0, ERROR_PROBABILITY).epsilon
         separation = float((np.mean(scores[1]) - np.mean(scores[0])) / np.sqrt(np.var(scores, axis=1).mean()))
-    metadata_bound = estimate_bound([trials[0::2], trials[1::2]], PRIVACY.delta, ERROR_PROBABILITY)
+    metadata_bound = estimate_bound([trials[0::2], trials[1::2]], 0.0, ERROR_PROBABILITY)
     return Result(trial_count, values_epsilon, separation, *metadata_bound)

@@ -15,7 +15,7 @@ from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import KnownSections
 
 MAX_OFFERS_NAMED = 8
-COUNT_COST, SUM_COST = 500_000, 5_500_000
+COUNT_COST, SUM_COST = 20_000_000, 225_000_000
 
 OfferTotals = dict[str, tuple[int, int]]
 """The noised count and the noised sum for each offer ID."""
@@ -38,7 +38,7 @@ def build_exchange(
     mask = load_mask(config.privacy)
     noise_scale = STORE_NOISE_SHARE**0.5 if mask else 1.0  # A cohort with more noise than this counts as spoiled.
     increment = Increment(
-        format_version=1,
+        format_version=2,
         store_id=config.store_id,
         sequence=sequence,
         salt=random_source.randbytes(16),
@@ -51,8 +51,8 @@ def build_exchange(
         decision_counts=decision_counts,
         noised_values=pack_values(
             (
-                round(random_source.gauss(count, 32 * noise_scale)),
-                round(random_source.gauss(0.04 * count, 10 * noise_scale)),
+                round(random_source.gauss(count, 70 * noise_scale)),
+                round(random_source.gauss(0.04 * count, 6 * noise_scale)),
             )
             for count in decision_counts
         ),

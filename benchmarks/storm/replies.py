@@ -9,7 +9,7 @@ from fedbandit.protocol.view import Estimates, Totals, View, ViewVersion
 
 
 def _build_ledger(sequence: int, digest: bytes) -> Ledger:
-    return Ledger(sequence, digest, sequence, 1, 6_000_000, 0, 6_000_000, 24_000_000, 0.0)
+    return Ledger(sequence, digest, sequence, 1, 245_000_000, 0, 245_000_000, 10**9, 0.0)
 
 
 def encode_grant(sequence: int, digest: bytes) -> bytes:
@@ -25,5 +25,5 @@ def encode_upload_reply(sequence: int, digest: bytes, position: int, estimates: 
 
 
 def build_estimates(catalogue: Catalogue) -> bytes:
-    chain = ChainDescription(catalogue.campaign_start_s, catalogue, [1_500], 24_000_000)
+    chain = ChainDescription(catalogue.campaign_start_s, catalogue, [1_500], 10**9)
     return encode_message(Estimates(0, Totals(), estimate_models(create_evidence_table(), chain).models[0]))

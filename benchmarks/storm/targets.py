@@ -22,7 +22,7 @@ from benchmarks.storm.exchanges import OfferTotals, sum_increments
 from benchmarks.storm.replies import build_estimates, encode_grant, encode_upload_reply
 from fedbandit.admin.client import AdminClient
 from fedbandit.coordinator.enrolment import AdminConfig
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import CONTENT_TYPE, decode_message
 from fedbandit.protocol.increment import Increment
@@ -83,7 +83,7 @@ def start_postgres(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
     async def create_tables() -> None:
         async with asyncpg.create_pool(database_url, min_size=1) as pool:
             await pool.execute(Path(__file__).with_name("postgres_schema.sql").read_text())
-            limit = convert_to_nanorho(chain.admin_config.privacy.epsilon, chain.admin_config.privacy.delta)
+            limit = convert_to_nanoepsilon(chain.admin_config.privacy.epsilon)
             rows = [(store_id, hash_token(token), limit) for store_id, token in chain.tokens.items()]
             await pool.copy_records_to_table("store", records=rows, columns=["store_id", "token_hash", "budget_left"])
             await pool.execute("INSERT INTO current_view VALUES ($1)", build_estimates(chain.catalogue))

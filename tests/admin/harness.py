@@ -30,7 +30,7 @@ class Chain:
             replica_count=replica_count,
             worker_count=1,
             catalogue=Catalogue(offers),
-            privacy=PrivacyConfig(epsilon=1000.0, delta=1e-6),
+            privacy=PrivacyConfig(epsilon=1000.0),
             upload_interval_s=0,
         )
         self.deployment = create_deployment(directory, options, stores)

@@ -66,7 +66,7 @@ def test_each_route_opens_only_with_its_own_token(chain):
     }
     for path, operations in get_openapi(chain)["paths"].items():
         ((method, operation),) = operations.items()
-        if operation["security"] and not path.startswith("/v1"):
+        if operation["security"] and not path.startswith("/v2"):
             for name, token in tokens.items():
                 status, _ = send_request(chain, path, token, b"" if method == "post" else None)
                 assert (status != 401) == (name in operation["security"][0]), (path, name)
@@ -85,7 +85,7 @@ def test_repeated_command_id_is_applied_once(chain):
 
 @pytest.mark.parametrize(
     ("path", "status"),
-    [("/admin/v1/stores?format=xml", 400), ("/admin/v1/stores?store_id=", 404), ("/dashboard?segment=%ff", 404)],
+    [("/admin/v2/stores?format=xml", 400), ("/admin/v2/stores?store_id=", 404), ("/dashboard?segment=%ff", 404)],
 )
 def test_invalid_query_is_refused(chain, path, status):
     assert send_request(chain, path)[0] == status

@@ -20,9 +20,9 @@ class ReplayingReplicaClient(AdminClient):
     """The replica's state predates a rotation of the admin token, until a readiness probe makes it catch up."""
 
     def __init__(self, *, has_quorum, is_token_valid):
-        privacy = PrivacyConfig(epsilon=1.0, delta=1e-6)
+        privacy = PrivacyConfig(epsilon=1.0)
         options = {"token": "t", "ca_certificate": "", "upload_interval_s": 0, "privacy": privacy}
-        super().__init__(AdminConfig(format_version=1, replica_urls=("https://replica.test",), **options))
+        super().__init__(AdminConfig(format_version=2, replica_urls=("https://replica.test",), **options))
         self.has_quorum, self.is_token_valid, self.has_caught_up = has_quorum, is_token_valid, False
 
     def send_to_replica(self, replica_url, path, body=None, timeout_s=None):

@@ -4,7 +4,7 @@ import asyncio
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from fedbandit.aggregator.machine import AggregatorMachine, Credentials
+from fedbandit.aggregator.machine import FORMAT_VERSION, AggregatorMachine, Credentials
 from fedbandit.aggregator.service import Aggregator
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
@@ -30,7 +30,9 @@ class InMemoryAggregator:
 
     def __init__(self, sampler=add_no_noise):
         self.sampler = sampler
-        self.replicated = ReplicatedState(AggregatorMachine(Credentials(1, PRIVATE_KEY.private_bytes_raw(), b"")))
+        self.replicated = ReplicatedState(
+            AggregatorMachine(Credentials(FORMAT_VERSION, PRIVATE_KEY.private_bytes_raw(), b""))
+        )
 
     async def commit(self, command):
         self.replicated.machine.apply_batch(0, encode_message([command]))

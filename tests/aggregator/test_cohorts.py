@@ -98,7 +98,7 @@ def test_each_party_adds_the_noise_of_the_lowest_costs():
         costs.append(cost)
         return [value + 1000 * len(costs) for value in values]
 
-    upload_masked(coordinator, "a", cost=201)
+    upload_masked(coordinator, "a", cost=121)
     upload_masked(coordinator, "b", cost=101)
     merge_pending(coordinator, InMemoryAggregator(add_constant), add_constant)
     assert costs == [50, 51, 50, 51]
@@ -258,7 +258,7 @@ def test_audit_catches_a_repeated_member_a_wrong_sum_and_a_missing_noise_draw():
     (cohort,) = request_batch(batch, InMemoryAggregator(add_noise), add_noise).cohorts
     assert audit_cohorts([cohort], increments, PRIVATE_KEY).violations == []
     assert "in two cohorts" in audit_cohorts([cohort, cohort], increments, PRIVATE_KEY).violations[0]
-    wrong_cohort = replace(cohort, values=b"\x00\x00\x10\x00" * 2)
+    wrong_cohort = replace(cohort, values=b"\x00\x00\x00\x40" * 2)
     assert "differs from its members" in audit_cohorts([wrong_cohort], increments, PRIVATE_KEY).violations[0]
     cohorts = [request_batch(batch, InMemoryAggregator(), add_noise).cohorts[0] for _ in range(500)]
     assert "times the variance of two draws" in audit_cohorts(cohorts, increments, PRIVATE_KEY).violations[-1]

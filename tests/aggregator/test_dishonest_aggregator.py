@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
 from fedbandit.learning.cohorts import STORE_NOISE_SHARE, CohortRule
-from fedbandit.privacy.budget import convert_to_epsilon, convert_to_nanorho
+from fedbandit.privacy.budget import compute_share_cost, convert_to_epsilon
 from fedbandit.privacy.noise import PADDING_PER_VALUE_S, add_noise_with_padding
 from fedbandit.protocol.aggregation import BatchReply
 from tests.aggregator.harness import MEMO_KEY, InMemoryAggregator, add_no_noise, close_batch, merge_pending
@@ -86,5 +86,8 @@ def test_servers_sampler_takes_at_least_its_padding():
 
 
 def test_documented_epsilon_if_both_servers_collude():
-    cost = round(convert_to_nanorho(1.0, 1e-6) / STORE_NOISE_SHARE)
-    assert convert_to_epsilon(cost, 1e-6) == pytest.approx(13.2, abs=0.05)
+    def compute_epsilon(*costs):
+        return sum(convert_to_epsilon(compute_share_cost(cost, STORE_NOISE_SHARE)) for cost in costs)
+
+    assert compute_epsilon(0.08e9, 0.92e9) == pytest.approx(5.3, abs=0.05)
+    assert 9.99 < compute_epsilon(*[1e6] * 1000) <= 10

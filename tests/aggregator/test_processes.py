@@ -36,7 +36,7 @@ def test_merges_wait_for_the_aggregator_and_then_complete(tmp_path):
     assert run_command(*connect).returncode == 0
     with LocalCluster(deployment.replica_config_paths):
         client, admin = ReplicaClient(deployment), AdminClient(deployment.admin_config)
-        sealed = seal_increment("store-0", 1, cost=20_000_000, mask=create_mask(link.public_key))
+        sealed = seal_increment("store-0", 1, cost=900_000_000, mask=create_mask(link.public_key))
         assert client.exchange(sealed).code is RefusalCode.PENDING
         assert client.download("store-0").ledger.merged_count == 0
         assert admin.get_status().pending_count == 1

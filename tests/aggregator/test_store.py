@@ -1,12 +1,15 @@
 """The real client under distributed privacy."""
 
+import pytest
+
+from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.messages import UPLOAD_PATH
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.simulation.cohort_audit import unmask_increment
 from tests.aggregator.harness import PRIVATE_KEY, PUBLIC_KEY, InMemoryAggregator, close_batch, request_batch
 from tests.client.harness import INCREMENT_COST, Coordinator, ManualClock, Store, create_config
 
-CONFIG = create_config(privacy=PrivacyConfig(1.0, 1e-6, aggregator_key=PUBLIC_KEY))
+CONFIG = create_config(privacy=PrivacyConfig(epsilon=1.0, aggregator_key=PUBLIC_KEY))
 
 
 def test_store_adds_its_share_masks_and_waits_for_its_cohort(tmp_path):
@@ -15,7 +18,8 @@ def test_store_adds_its_share_masks_and_waits_for_its_cohort(tmp_path):
     store.release_increment()
     store.restart_after_crash()
     store.run_for(1_000)
-    assert costs == [100 * 1000, 100 * (INCREMENT_COST - 1000)]
+    full_variances = [compute_noise_variance(cost) for cost in (1000, INCREMENT_COST - 1000)]
+    assert [100 * compute_noise_variance(cost) for cost in costs] == pytest.approx(full_variances, rel=1e-3)
     assert (store.status.pending_sequence, store.status.last_error) == (1, None)
     assert store.status.lifetime_cost == INCREMENT_COST
     assert store.status.view_age_s < 61

@@ -17,7 +17,7 @@ from fedbandit.coordinator.store_api import PARSERS, answer_request
 from fedbandit.learning.model import Demand, SegmentModel, encode_model
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_planner import Seal
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment
@@ -31,8 +31,8 @@ STORE_ID = "store-1"
 TOKEN = "0123456789abcdef"
 OFFER_IDS = ("apple", "bread", "cheese")
 CATALOGUE = Catalogue(tuple(Offer(offer_id, number) for number, offer_id in enumerate(OFFER_IDS)))
-PRIVACY = PrivacyConfig(1.0, 1e-6)
-BUDGET = convert_to_nanorho(1.0, 1e-6)
+PRIVACY = PrivacyConfig(epsilon=1.0)
+BUDGET = convert_to_nanoepsilon(1.0)
 INCREMENT_COST = BUDGET // 5
 SYNC_DURATION_S = 0.045
 """Long enough for three requests, with the padding between them."""
@@ -190,7 +190,7 @@ def add_no_noise(values, cost):
 
 def create_config(**overrides):
     fields = {
-        "format_version": 1,
+        "format_version": 2,
         "store_id": STORE_ID,
         "token": TOKEN,
         "replica_urls": REPLICA_URLS,

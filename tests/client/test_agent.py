@@ -51,7 +51,7 @@ class Agent:
         return reply
 
     def record_outcome(self, decision_id):
-        return self.call_api("/v1/outcomes", {"decision_id": decision_id, "redeemed": True})[1]["result"]
+        return self.call_api("/v2/outcomes", {"decision_id": decision_id, "redeemed": True})[1]["result"]
 
 
 @pytest.fixture(scope="module")
@@ -77,50 +77,50 @@ def agent(create_agent):
 
 
 def test_decision_and_idempotent_outcome(agent):
-    status, decision = agent.call_api("/v1/decisions", {"eligible_offer_ids": ["bread"], "customer_key": "card"})
+    status, decision = agent.call_api("/v2/decisions", {"eligible_offer_ids": ["bread"], "customer_key": "card"})
     assert (status, decision["offer_id"], decision["view_version"]) == (200, "bread", None)
     assert [agent.record_outcome(decision["decision_id"]) for _ in range(2)] == ["recorded", "duplicate"]
     assert agent.record_outcome("other") == agent.record_outcome(None) == "unknown"
-    assert agent.call_api("/v1/decisions", {"eligible_offer_ids": []})[1]["offer_id"] is None
+    assert agent.call_api("/v2/decisions", {"eligible_offer_ids": []})[1]["offer_id"] is None
 
 
 def test_outcome_of_an_offline_decision_may_precede_its_report(agent):
     decision_id = "t0123456789abcdef-7:apple"
     assert agent.record_outcome(decision_id) == "recorded"
     reports = [{"decision_id": decision_id}, {"decision_id": decision_id, "redeemed": False}]
-    assert agent.call_api("/v1/reports", {"reports": reports}) == (200, {"results": [None, "duplicate"]})
+    assert agent.call_api("/v2/reports", {"reports": reports}) == (200, {"results": [None, "duplicate"]})
     assert agent.record_outcome("t0123456789abcdef-6") == "unknown"
 
 
 @pytest.mark.parametrize(
     ("path", "body", "headers", "expected_status", "expected_error"),
     [
-        ("/v1/decisions", b"{", {}, 400, "truncated"),
-        ("/v1/decisions", b'{"customer_key": "\xff"}', {}, 400, "invalid request body"),
-        ("/v1/decisions", {"customerKey": "card"}, {}, 400, "customerKey"),
-        ("/v1/decisions", {"customer_key": ""}, {}, 400, "customer_key"),
-        ("/v1/outcomes", {"decision_id": "x", "redeemed": "no"}, {}, 400, "redeemed"),
-        ("/v1/decisions", b"", {"Content-Length": "2000000"}, 413, "exceeds"),
-        ("/v1/decisions", b"", {"Content-Length": "-1"}, 411, "Content-Length"),
-        ("/v1/decisions", b"2\r\n{}xx", {"Transfer-Encoding": "chunked"}, 400, "malformed"),
-        ("/v1/decisions", b"-1\r\n", {"Transfer-Encoding": "chunked"}, 400, "malformed"),
-        ("/v1/decisions", b"1\r\n{\r\n100000\r\n", {"Transfer-Encoding": "chunked"}, 413, "exceeds"),
-        ("/v1/decisions", None, {}, 405, "POST"),
-        ("/", None, {}, 404, "/v1/decisions"),
-        ("/v1/decisions", b"", {"Origin": "https://page.test"}, 403, "Origin"),
-        ("/v1/ranking", None, {"Host": "page.test"}, 403, "Host"),
+        ("/v2/decisions", b"{", {}, 400, "truncated"),
+        ("/v2/decisions", b'{"customer_key": "\xff"}', {}, 400, "invalid request body"),
+        ("/v2/decisions", {"customerKey": "card"}, {}, 400, "customerKey"),
+        ("/v2/decisions", {"customer_key": ""}, {}, 400, "customer_key"),
+        ("/v2/outcomes", {"decision_id": "x", "redeemed": "no"}, {}, 400, "redeemed"),
+        ("/v2/decisions", b"", {"Content-Length": "2000000"}, 413, "exceeds"),
+        ("/v2/decisions", b"", {"Content-Length": "-1"}, 411, "Content-Length"),
+        ("/v2/decisions", b"2\r\n{}xx", {"Transfer-Encoding": "chunked"}, 400, "malformed"),
+        ("/v2/decisions", b"-1\r\n", {"Transfer-Encoding": "chunked"}, 400, "malformed"),
+        ("/v2/decisions", b"1\r\n{\r\n100000\r\n", {"Transfer-Encoding": "chunked"}, 413, "exceeds"),
+        ("/v2/decisions", None, {}, 405, "POST"),
+        ("/", None, {}, 404, "/v2/decisions"),
+        ("/v2/decisions", b"", {"Origin": "https://page.test"}, 403, "Origin"),
+        ("/v2/ranking", None, {"Host": "page.test"}, 403, "Host"),
     ],
 )
 def test_bad_request_changes_nothing(agent, path, body, headers, expected_status, expected_error):
-    decision_count = agent.call_api("/v1/status")[1]["decision_count"]
+    decision_count = agent.call_api("/v2/status")[1]["decision_count"]
     status, reply = agent.call_api(path, body, **headers)
     assert status == expected_status
     assert expected_error in reply["error"]
-    assert agent.call_api("/v1/status")[1]["decision_count"] == decision_count
+    assert agent.call_api("/v2/status")[1]["decision_count"] == decision_count
 
 
 def test_chunked_body(agent):
-    status, decision = agent.call_api("/v1/decisions", iter([b'{"eligible_offer', b'_ids": ["bread"]}']))
+    status, decision = agent.call_api("/v2/decisions", iter([b'{"eligible_offer', b'_ids": ["bread"]}']))
     assert (status, decision["offer_id"]) == (200, "bread")
 
 
@@ -144,7 +144,7 @@ def test_token_and_tls(create_agent, tls_files):
 
 def test_sigterm_saves_the_state(create_agent):
     agent = create_agent().start_process()
-    decision_id = agent.call_api("/v1/decisions", b"")[1]["decision_id"]
+    decision_id = agent.call_api("/v2/decisions", b"")[1]["decision_id"]
     assert agent.stop_process(signal.SIGTERM) == 0
     assert agent.start_process().record_outcome(decision_id) == "recorded"
 
@@ -230,8 +230,8 @@ def test_javascript_example(agent):
 @pytest.mark.parametrize("unknown_id", ["\udcff", "x" * 2_000_000], ids=["not UTF-8", "too long"])
 def test_terminal_reports_a_checkout_whatever_is_eligible(agent, unknown_id):
     """The coordinator sees the number of checkouts, so it must not depend on eligibility."""
-    decision_count = agent.call_api("/v1/status")[1]["decision_count"]
+    decision_count = agent.call_api("/v2/status")[1]["decision_count"]
     with TerminalClient(agent.url, timeout_s=PROCESS_TIMEOUT_S) as terminal:
         wait_until(lambda: terminal.get_status().is_connected)
         assert terminal.select_offer(["bread", unknown_id]).offer_id == "bread"
-    assert agent.call_api("/v1/status")[1]["decision_count"] == decision_count + 1
+    assert agent.call_api("/v2/status")[1]["decision_count"] == decision_count + 1

@@ -8,7 +8,7 @@ from fedbandit.protocol.messages import VIEW_PATH, ViewReply
 from fedbandit.protocol.store_config import PrivacyConfig
 from tests.client.harness import BUDGET, INCREMENT_COST, Coordinator, FixedPlanner, ManualClock, Store, create_config
 
-RENEWING_CONFIG = create_config(privacy=PrivacyConfig(1.0, 1e-6, renew_every_days=28))
+RENEWING_CONFIG = create_config(privacy=PrivacyConfig(epsilon=1.0, renew_every_days=28))
 
 
 def spend_budget(store):
@@ -44,7 +44,7 @@ def test_budget_renews_and_lifetime_epsilon_adds_up(tmp_path):
     store.skip_time(DAY_S)
     assert spend_budget(store) == 10
     assert store.status.epsilon_spent == pytest.approx(1)
-    assert store.status.lifetime_epsilon == pytest.approx(1.445, abs=0.01)
+    assert store.status.lifetime_epsilon == 2
 
 
 def test_unspent_periods_do_not_accumulate(tmp_path):

@@ -97,7 +97,7 @@ def test_store_starts_on_a_full_disk_and_recovers(store, has_state):
         (lambda path: path.write_bytes(b"not a database" * 100), "not a database"),
         (lambda path: path.write_bytes(path.read_bytes()[:3000]), "malformed"),
         (lambda path: run_sql(path, "UPDATE releases SET body = x'00'"), "wrong checksum"),
-        (lambda path: run_sql(path, "PRAGMA user_version = 2"), "format version 2"),
+        (lambda path: run_sql(path, "PRAGMA user_version = 1"), "format version 1"),
     ],
 )
 def test_damaged_state_is_kept_and_nothing_is_released(store, damage_file, expected_error):

@@ -71,7 +71,7 @@ def frozen_url():
 @pytest.fixture
 def post(tls_files):
     transport = HttpsTransport(create_config(ca_certificate=tls_files.ca_path.read_text()))
-    yield lambda url, timeout_s=30: transport.post(url, "/v1/view", b"request", timeout_s, lambda: None)
+    yield lambda url, timeout_s=30: transport.post(url, "/v2/view", b"request", timeout_s, lambda: None)
     transport.close()
 
 

@@ -39,7 +39,7 @@ class Sealed:
 def seal_increment(store_id, sequence, values=None, cost=100, evidence_s=START_S, mask=lambda increment: increment):
     values = values or {"tea": (10, 3)}
     increment = Increment(
-        1,
+        2,
         store_id,
         sequence,
         os.urandom(16),

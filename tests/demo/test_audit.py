@@ -18,7 +18,7 @@ COST = 30
 
 def seal_increment(store_id, sequence=1, noised_sum=-2):
     values = pack_values([(11, noised_sum)])
-    return encode_message(Increment(1, store_id, sequence, bytes(16), 10, 20, 0, 1, 5, ("tea",), (9,), values))
+    return encode_message(Increment(2, store_id, sequence, bytes(16), 10, 20, 0, 1, 5, ("tea",), (9,), values))
 
 
 def build_store(store_id, merged_position):

@@ -14,12 +14,12 @@ from fedbandit.simulation.scenarios import generate_workload
 
 START_S = 1_800_000_000.0
 CONFIG = StoreConfig(
-    format_version=1,
+    format_version=2,
     store_id="store",
     token="x" * 16,
     replica_urls=("https://127.0.0.1:1",),
     ca_certificate="",
-    privacy=PrivacyConfig(1, 1e-6),
+    privacy=PrivacyConfig(epsilon=1),
     catalogue=Catalogue(),
 )
 

@@ -16,7 +16,7 @@ from fedbandit.coordinator.deployment import (
     create_deployment,
 )
 from fedbandit.coordinator.enrolment import get_store_config_path
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import Clock
@@ -34,9 +34,8 @@ OFFER_COUNT = 12
 SEGMENT_COUNT = 3
 LOCAL_PRIVACY_SEGMENT = "segment-2"
 """Under distributed privacy, the stores of this segment still add their own noise, so that the chain mixes both."""
-DELTA = 1e-6
-LARGE_BUDGET = PrivacyConfig(epsilon=1e4, delta=DELTA)
-SMALL_BUDGET = PrivacyConfig(epsilon=1.0, delta=DELTA)
+LARGE_BUDGET = PrivacyConfig(epsilon=4e5)
+SMALL_BUDGET = PrivacyConfig(epsilon=1.0)
 """Pays for about 12 increments."""
 BUDGET_CYCLE_LENGTH = 11
 """Of each 11 stores, one has the small budget in its own configuration, and one in the coordinator's ledger."""
@@ -55,7 +54,6 @@ def create_stores(store_count: int) -> list[events.StoreEnrolled]:
             f"segment-{index % SEGMENT_COUNT}",
             (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH == 4 else LARGE_BUDGET).epsilon,
             (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH == 5 else LARGE_BUDGET).epsilon,
-            DELTA,
         )
         for index in range(store_count)
     ]
@@ -103,13 +101,13 @@ def load_clock(directory: Path) -> Clock:
 def load_store_config(directory: Path, store: events.StoreEnrolled) -> StoreConfig:
     config = load_toml(get_store_config_path(directory / STORES_DIRECTORY_NAME, store.store_id), StoreConfig)
     aggregator_key = None if store.segment == LOCAL_PRIVACY_SEGMENT else config.privacy.aggregator_key
-    privacy = PrivacyConfig(store.store_epsilon, store.delta, aggregator_key=aggregator_key)
+    privacy = PrivacyConfig(epsilon=store.store_epsilon, aggregator_key=aggregator_key)
     return replace(config, privacy=privacy, upload_interval_s=0.0)
 
 
 def lower_coordinator_limits(directory: Path, stores: Sequence[events.StoreEnrolled]) -> None:
     enrolments = tuple(
-        Enrolment(store.store_id, store.segment, None, convert_to_nanorho(store.coordinator_epsilon, store.delta))
+        Enrolment(store.store_id, store.segment, None, convert_to_nanoepsilon(store.coordinator_epsilon))
         for store in stores
     )
     AdminClient.open(directory / ADMIN_FILE_NAME).submit_change(UpsertStores(enrolments))

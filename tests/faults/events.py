@@ -26,7 +26,7 @@ class _Event(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
 
 
 class FileHeader(_Event):
-    format_version: Literal[1]
+    format_version: Literal[2]
     host: str
     store_id: str
     """Empty in the harness's own file."""
@@ -88,7 +88,6 @@ class StoreEnrolled(_Event):
     segment: str
     store_epsilon: float
     coordinator_epsilon: float
-    delta: float
 
 
 class StateCopied(_Event):
@@ -169,7 +168,7 @@ class EventWriter:
         descriptor, path = tempfile.mkstemp(FILE_SUFFIX, f"{store_id or 'harness'}-", directory)
         os.close(descriptor)
         self._descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
-        self.write(FileHeader(time_s, 1, socket.gethostname(), store_id, lineage))
+        self.write(FileHeader(time_s, 2, socket.gethostname(), store_id, lineage))
 
     def write(self, event: Event) -> None:
         data = msgspec.msgpack.encode(event)

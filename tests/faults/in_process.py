@@ -50,12 +50,11 @@ class Simulation:
         self.is_planner_eager = is_planner_eager
         self.time_s = START_S
         self.catalogue = chain.create_catalogue(START_S)
-        self.files = [[events.FileHeader(0, 1, "", "", ""), events.RunStarted(0, 1, 0, UPLOAD_INTERVAL_S), *stores]]
+        self.files = [[events.FileHeader(0, 2, "", "", ""), events.RunStarted(0, 1, 0, UPLOAD_INTERVAL_S), *stores]]
         self.delayed_requests = []
         self.ids = itertools.count(1)
         enrolments = [
-            create_enrolment(s.store_id, s.segment, TOKEN, PrivacyConfig(s.coordinator_epsilon, s.delta))
-            for s in stores
+            create_enrolment(s.store_id, s.segment, TOKEN, PrivacyConfig(epsilon=s.coordinator_epsilon)) for s in stores
         ]
         state = genesis.create_state(
             time_s=START_S,
@@ -186,7 +185,7 @@ class SimulatedStore:
         simulation, store = self._simulation, self
         self._directory = simulation.directory / str(next(simulation.ids))
         shutil.copytree(source, self._directory) if source else self._directory.mkdir()
-        file = [events.FileHeader(simulation.read_time_s(), 1, "", self.enrolment.store_id, self._lineage)]
+        file = [events.FileHeader(simulation.read_time_s(), 2, "", self.enrolment.store_id, self._lineage)]
         simulation.files.append(file)
         self._recorder = Recorder(file.append, simulation.read_time_s)
 
@@ -209,13 +208,13 @@ class SimulatedStore:
             database_class = FaultyDatabase
 
         config = StoreConfig(
-            format_version=1,
+            format_version=2,
             store_id=self.enrolment.store_id,
             token=TOKEN,
             replica_urls=(REPLICA_URL,),
             ca_certificate="",
             upload_interval_s=UPLOAD_INTERVAL_S,
-            privacy=PrivacyConfig(self.enrolment.store_epsilon, self.enrolment.delta),
+            privacy=PrivacyConfig(epsilon=self.enrolment.store_epsilon),
             catalogue=simulation.catalogue,
         )
         random_source = random.Random(next(simulation.ids))

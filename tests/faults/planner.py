@@ -14,8 +14,8 @@ import numpy as np
 
 from fedbandit.learning.store_planner import Seal, SharingStatus, StorePlanner
 
-BASE_COST = 1_000_000
-"""In nanorho. The noise has a standard deviation of 22."""
+BASE_COST = 41_000_000
+"""In nanoepsilon. The noise has a standard deviation of 34."""
 MAX_PLAN_OFFER_COUNT = 3
 MAX_DECISIONS_PER_OFFER = 2
 

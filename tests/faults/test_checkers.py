@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.increment import pack_values
 from fedbandit.protocol.messages import Grant, UploadReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
@@ -219,4 +219,4 @@ def test_unacknowledged_increments_may_be_merged(recorded_files):
 
 @pytest.mark.parametrize("epsilon", [0.25, 1.0, 1e4])
 def test_independent_limit_agrees_with_the_accountant(epsilon):
-    assert 1 <= compute_cost_limit(epsilon, chain.DELTA) / convert_to_nanorho(epsilon, chain.DELTA) < 1 + 1e-5
+    assert compute_cost_limit(epsilon) == convert_to_nanoepsilon(epsilon)

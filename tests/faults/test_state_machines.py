@@ -13,12 +13,12 @@ from tests.faults import chain, events
 from tests.faults.checkers import find_violations
 from tests.faults.in_process import Delivery, SimulatedStore, Simulation
 
-TINY_EPSILON = 0.6
+TINY_EPSILON = 0.38
 """Pays for four increments."""
 STORES = [
-    events.StoreEnrolled(0, "large", "city", chain.LARGE_BUDGET.epsilon, chain.LARGE_BUDGET.epsilon, chain.DELTA),
-    events.StoreEnrolled(0, "own-limit", "city", TINY_EPSILON, chain.LARGE_BUDGET.epsilon, chain.DELTA),
-    events.StoreEnrolled(0, "coordinator-limit", "town", chain.LARGE_BUDGET.epsilon, TINY_EPSILON, chain.DELTA),
+    events.StoreEnrolled(0, "large", "city", chain.LARGE_BUDGET.epsilon, chain.LARGE_BUDGET.epsilon),
+    events.StoreEnrolled(0, "own-limit", "city", TINY_EPSILON, chain.LARGE_BUDGET.epsilon),
+    events.StoreEnrolled(0, "coordinator-limit", "town", chain.LARGE_BUDGET.epsilon, TINY_EPSILON),
 ]
 MAX_COPY_COUNT = 5
 MAX_SETTLE_STEP_COUNT = 400

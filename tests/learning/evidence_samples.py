@@ -7,12 +7,12 @@ import numpy as np
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, create_evidence_table
 from fedbandit.learning.model import decode_model
-from fedbandit.privacy.budget import compute_noise_variance, convert_to_nanorho
+from fedbandit.privacy.budget import compute_noise_variance, convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 
-BUDGET = convert_to_nanorho(1.0, 1e-6)
-COUNT_COST = BUDGET // 30
+BUDGET = convert_to_nanoepsilon(1.0)
+COUNT_COST = BUDGET * 8 // 100
 SUM_COST = BUDGET - COUNT_COST
 SEGMENT_COUNT = 4
 

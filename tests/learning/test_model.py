@@ -70,7 +70,7 @@ def test_recent_totals_have_bounded_influence(increment_count, decision_count, c
 
 @pytest.mark.parametrize(
     "data",
-    [b"", ENCODED[:-1], ENCODED[:1] + b"\x02" + ENCODED[2:], replace_columns(zlib.compress(bytes(10**7)))],
+    [b"", ENCODED[:-1], ENCODED[:1] + b"\x01" + ENCODED[2:], replace_columns(zlib.compress(bytes(10**7)))],
     ids=["empty", "truncated", "later-version", "decompression-bomb"],
 )
 def test_a_malformed_model_is_refused(data):

@@ -9,8 +9,9 @@ from fedbandit.learning.outliers import estimate_row_outlier_probability
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, create_default_prior
 from fedbandit.learning.prior_inflation import inflate_prior
 from fedbandit.learning.spread import Spread
+from fedbandit.simulation.coordinator_model import draw_noise
 
-ROW_COUNT, OFFER_COUNT, RUN_LENGTH, RATE, VARIANCE, COST = 6000, 10, 200, 0.08, 0.08, 24_000_000
+ROW_COUNT, OFFER_COUNT, RUN_LENGTH, RATE, VARIANCE, COST = 6000, 10, 200, 0.08, 0.08, 920_000_000
 
 
 def estimate_from_factors(factor, seed, extra_variance=0.0):
@@ -22,7 +23,7 @@ def estimate_from_factors(factor, seed, extra_variance=0.0):
         offer_number=stores % OFFER_COUNT,
         decision_count=RUN_LENGTH,
         noised_count=RUN_LENGTH,
-        noised_sum=rng.binomial(RUN_LENGTH, rates) + np.rint(rng.normal(0, (1e9 / 2 / COST) ** 0.5, ROW_COUNT)),
+        noised_sum=rng.binomial(RUN_LENGTH, rates) + draw_noise(np.full(ROW_COUNT, COST), rng),
         count_cost=COST,
         sum_cost=COST,
     )

@@ -16,21 +16,20 @@ from fedbandit.protocol.store_config import StoreConfig
 MESSAGE_TYPES = [Increment, Catalogue, ViewRequest, ViewReply, ReserveRequest, UploadRequest, UploadReply, Refusal]
 INT32 = st.integers(-(2**31), 2**31 - 1)
 STORE_TOML = """
-format_version = 1
+format_version = 2
 store_id = "s1"
 token = "0123456789abcdef"
 replica_urls = ["https://127.0.0.1:8443"]
 ca_certificate = ""
 [privacy]
 epsilon = 1
-delta = 1e-6
 [[catalogue.offers]]
 offer_id = "a"
 """
 
 
 def encode_increment(pairs):
-    return encode_message(Increment(1, "s1", 1, bytes(16), 1, 9, 0, 5, 600, ("a", "b"), (7, 8), pack_values(pairs)))
+    return encode_message(Increment(2, "s1", 1, bytes(16), 1, 9, 0, 5, 600, ("a", "b"), (7, 8), pack_values(pairs)))
 
 
 @given(st.lists(st.tuples(INT32, INT32), min_size=2, max_size=2))
@@ -41,7 +40,7 @@ def test_increment_size_is_independent_of_its_values(pairs):
 
 
 @pytest.mark.parametrize(
-    ("field_index", "value"), [(0, 2), (1, "a\n"), (2, 0), (4, 0), (6, float("nan")), (9, ["a", "a"]), (11, b"x")]
+    ("field_index", "value"), [(0, 1), (1, "a\n"), (2, 0), (4, 0), (6, float("nan")), (9, ["a", "a"]), (11, b"x")]
 )
 def test_invalid_increment_field_is_refused(field_index, value):
     fields = msgspec.msgpack.decode(encode_increment([(0, 0), (0, 0)]))
@@ -78,7 +77,7 @@ def test_configuration_saved_on_windows_loads(tmp_path):
         ("epsilon = 1", "epsilon = 0", "privacy.epsilon"),
         ("epsilon", "epsilom", "unknown field `epsilom`"),
         ("https:", "http:", "replica_urls"),
-        ("format_version = 1", "format_version = 2", "format_version"),
+        ("format_version = 2", "format_version = 1", "format_version"),
         ('"s1"', '"s1', "line 3"),
     ],
 )

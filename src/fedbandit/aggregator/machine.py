@@ -11,7 +11,7 @@ import msgspec
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.replication.state_machine import check_format_version
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class Credentials(msgspec.Struct, frozen=True, array_like=True):

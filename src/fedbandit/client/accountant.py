@@ -1,4 +1,4 @@
-"""The store's own account of its privacy budget, in nanorho.
+"""The store's own account of its privacy budget, in nanoepsilon.
 
 Invariant: the charges in one period never exceed the limit in the store's configuration, and a period ends only
 after `renew_every_days` of proven time. The coordinator's ledger can only lower what is left.
@@ -9,7 +9,7 @@ import math
 import msgspec
 
 from fedbandit.client.records import Records, Section
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.store_config import PrivacyConfig
@@ -25,7 +25,7 @@ class _Account(msgspec.Struct, array_like=True):
 
 class Accountant:
     def __init__(self, config: PrivacyConfig, saved: Records, unsaved: Records) -> None:
-        self._own_limit = convert_to_nanorho(config.epsilon, config.delta)
+        self._own_limit = convert_to_nanoepsilon(config.epsilon)
         self._period_s = math.inf if config.renew_every_days is None else config.renew_every_days * DAY_S
         self._account = saved.decode_section(Section.ACCOUNT, _Account) or _Account()
         self._unsaved = unsaved
@@ -68,7 +68,7 @@ class Accountant:
 
     def charge_cost(self, cost: int) -> None:
         if not 0 < cost <= self.remaining_cost:
-            raise ValueError(f"cost {cost} is outside the remaining budget of {self.remaining_cost} nanorho")
+            raise ValueError(f"cost {cost} is outside the remaining budget of {self.remaining_cost} nanoepsilon")
         self._account.lifetime_cost += cost
         self._account.period_cost += cost
         self._save_account()

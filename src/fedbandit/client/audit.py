@@ -1,6 +1,5 @@
 """Reads a store's releases and budget for a privacy audit. It works while the store runs, and changes no record."""
 
-import math
 from pathlib import Path
 
 import msgspec
@@ -32,9 +31,9 @@ class AuditedRelease(msgspec.Struct, frozen=True, kw_only=True):
     period_index: int
     cost: int
     is_masked: bool
-    """If True, the coordinator and the aggregator each add the noise of the two scales."""
-    count_noise_scale: float
-    sum_noise_scale: float
+    """If True, the coordinator and the aggregator each add noise of the two variances."""
+    count_noise_variance: float
+    sum_noise_variance: float
     offers: list[AuditedOffer]
     merged_version: ViewVersion | None
     refusal: str | None
@@ -44,9 +43,9 @@ class AuditedRelease(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
-    """Costs are in nanorho."""
+    """Costs are in nanoepsilon."""
 
-    format_version: int = 1
+    format_version: int = 2
     store_id: str
     privacy: PrivacyConfig
     lifetime_cost: int
@@ -72,7 +71,7 @@ def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditRepor
         store_id=config.store_id,
         privacy=config.privacy,
         lifetime_cost=accountant.lifetime_cost,
-        lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost, config.privacy.delta),
+        lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost),
         adopted_cost=accountant.lifetime_cost - sum(release.cost for release in releases),
         period_cost=accountant.period_cost,
         period_limit=accountant.period_limit,
@@ -92,8 +91,8 @@ def _describe_release(release: Release) -> AuditedRelease:
         period_index=release.period_index,
         cost=release.cost,
         is_masked=bool(increment.envelope),
-        count_noise_scale=math.sqrt(compute_noise_variance(increment.count_cost)),
-        sum_noise_scale=math.sqrt(compute_noise_variance(increment.sum_cost)),
+        count_noise_variance=float(compute_noise_variance(increment.count_cost)),
+        sum_noise_variance=float(compute_noise_variance(increment.sum_cost)),
         offers=[AuditedOffer(offer_id, decision_count, *values) for offer_id, decision_count, values in rows],
         merged_version=None if release.acknowledgement is None else release.acknowledgement.merged_version,
         refusal=release.refusal,

@@ -14,7 +14,7 @@ from pathlib import Path
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FILE_NAME = "store.sqlite3"
 
 # A store writes a few small rows each second. Small pages and a short log bound its disk traffic and page cache.

@@ -155,7 +155,7 @@ class Engine:
         latest_sequence = self._uploader.acknowledged_sequence if pending is None else pending.sequence
         accountant, view = self._accountant, self.decider.view
         demanded_cost = 0 if view is None or view.model is None else view.model.demand.increment_cost
-        delta, decision_log = self._config.privacy.delta, self._dependencies.decision_log
+        decision_log = self._dependencies.decision_log
         errors = (
             self._storage_error,
             self.synchronizer.last_error,
@@ -166,10 +166,9 @@ class Engine:
             store_id=self._config.store_id,
             view_version=None if view is None else view.version,
             view_age_s=None if view is None else self._timeline.get_elapsed_s() - view.confirmed_s,
-            epsilon_spent=convert_to_epsilon(accountant.period_cost, delta),
-            epsilon_limit=convert_to_epsilon(accountant.period_limit, delta),
-            lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost, delta),
-            delta=delta,
+            epsilon_spent=convert_to_epsilon(accountant.period_cost),
+            epsilon_limit=convert_to_epsilon(accountant.period_limit),
+            lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost),
             lifetime_cost=accountant.lifetime_cost,
             period_cost=accountant.period_cost,
             period_limit=accountant.period_limit,

@@ -31,7 +31,7 @@ class RankedOffer(msgspec.Struct, frozen=True):
 
 
 class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """Costs are in nanorho. No field depends on an outcome. docs/client.md describes each one."""
+    """Costs are in nanoepsilon. No field depends on an outcome. docs/client.md describes each one."""
 
     store_id: str
     view_version: ViewVersion | None
@@ -39,7 +39,6 @@ class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
     epsilon_spent: float
     epsilon_limit: float
     lifetime_epsilon: float
-    delta: float
     lifetime_cost: int
     period_cost: int
     period_limit: int

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from fedbandit.client.shared_decisions import Evidence
 from fedbandit.learning.cohorts import STORE_NOISE_SHARE
 from fedbandit.learning.store_planner import Seal
+from fedbandit.privacy.budget import compute_share_cost
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.limits import MAX_TIME_S, SALT_BYTES
@@ -46,11 +47,12 @@ def build_increment(
     mask: Mask | None,
 ) -> Increment:
     """With `mask`, the store adds only its share of the noise, and both servers add the full noise to the cohort."""
-    cost_factor = 1 if mask is None else round(1 / STORE_NOISE_SHARE)
-    noised_counts = sampler(evidence.counts, cost_factor * seal.count_cost)
-    noised_sums = sampler(evidence.sums, cost_factor * seal.sum_cost)
+    noised_counts, noised_sums = (
+        sampler(values, cost if mask is None else int(compute_share_cost(cost, STORE_NOISE_SHARE)))
+        for values, cost in ((evidence.counts, seal.count_cost), (evidence.sums, seal.sum_cost))
+    )
     increment = Increment(
-        format_version=1,
+        format_version=2,
         store_id=store_id,
         sequence=sequence,
         salt=random_source.randbytes(SALT_BYTES),

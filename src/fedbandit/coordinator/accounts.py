@@ -36,7 +36,7 @@ class RetainedGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Costs are in nanorho, and times in milliseconds of logged time."""
+    """Costs are in nanoepsilon, and times in milliseconds of logged time."""
 
     store_id: str
     index: int

@@ -15,7 +15,7 @@ class Enrolment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     token_hash: Digest | None
     """None keeps the token of an enrolled store."""
     period_limit: Count | None
-    """The budget in nanorho, for the campaign or for each period. None keeps the budget and its renewal."""
+    """The budget in nanoepsilon, for the campaign or for each period. None keeps the budget and its renewal."""
     renewal_ms: Annotated[int, Meta(ge=1, le=2**53)] | None = None
 
 

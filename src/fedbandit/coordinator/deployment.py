@@ -23,7 +23,7 @@ from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import CA_CERTIFICATE_FILE_NAME, ClusterOptions, create_directory, create_replicas
 from fedbandit.server.http import generate_token, hash_token
 
-DEFAULT_PRIVACY = PrivacyConfig(epsilon=1.0, delta=1e-6)
+DEFAULT_PRIVACY = PrivacyConfig(epsilon=1.0)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -81,7 +81,7 @@ def create_deployment(
         if options.aggregator is not None:
             write_connection(replica_config_paths, options.aggregator)
         admin = AdminConfig(
-            format_version=1,
+            format_version=2,
             token=admin_token,
             replica_urls=tuple(load_replica_config(path).url for path in replica_config_paths),
             ca_certificate=(directory / CA_CERTIFICATE_FILE_NAME).read_text(),

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from fedbandit.coordinator.changes import Enrolment
 from fedbandit.coordinator.logged_time import to_milliseconds
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.files import write_private_file
@@ -24,7 +24,7 @@ STORE_FILE_NAME = "store.toml"
 
 
 class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format_version: Literal[1]
+    format_version: Literal[2]
     token: Token
     replica_urls: Annotated[tuple[ReplicaUrl, ...], Meta(min_length=1)]
     ca_certificate: str
@@ -36,13 +36,13 @@ class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
 def create_enrolment(store_id: str, segment: str, token: str, privacy: PrivacyConfig) -> Enrolment:
     renewal_days = privacy.renew_every_days
     renewal_ms = None if renewal_days is None else max(1, to_milliseconds(renewal_days * DAY_S))
-    period_limit = convert_to_nanorho(privacy.epsilon, privacy.delta)
+    period_limit = convert_to_nanoepsilon(privacy.epsilon)
     return Enrolment(store_id, segment, hash_token(token), period_limit, renewal_ms)
 
 
 def build_store_config(admin: AdminConfig, store_id: str, token: str, catalogue: Catalogue) -> StoreConfig:
     return StoreConfig(
-        format_version=1,
+        format_version=2,
         store_id=store_id,
         token=token,
         replica_urls=admin.replica_urls,

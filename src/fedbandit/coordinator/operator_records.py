@@ -20,7 +20,7 @@ from fedbandit.server.http import hash_token
 
 TOKENS_FILE_NAME = "tokens.sqlite"
 CHANGES_FILE_NAME = "changes.sqlite"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class IssuedToken(NamedTuple):

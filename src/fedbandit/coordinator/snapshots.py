@@ -14,7 +14,7 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Totals
 from fedbandit.replication.state_machine import check_format_version
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 STORES_PER_PART = 2_000
 
 

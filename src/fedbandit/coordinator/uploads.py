@@ -55,7 +55,7 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> Verdict:
     _, period_cost = _charge_period(state, account, command)
     lifetime_limit = min(account.period_limit * (period_index + 1), MAX_LIFETIME_COST)
     if period_cost > account.period_limit or account.lifetime_cost + command.cost > lifetime_limit:
-        message = f"cost {command.cost} exceeds what is left of the budget of {account.period_limit} nanorho"
+        message = f"cost {command.cost} exceeds what is left of the budget of {account.period_limit} nanoepsilon"
         return _refuse(state, account, RefusalCode.BUDGET_EXHAUSTED, message)
     wait_ms = account.next_grant_ms - state.logged_time.time_ms
     if wait_ms > 0 and not _is_exempt_resend(state, account, command):

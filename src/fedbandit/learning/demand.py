@@ -23,7 +23,7 @@ from fedbandit.learning.requirements import (
 from fedbandit.privacy.budget import compute_noise_variance
 
 INCREMENT_BUDGET_SHARE = 1.0  # Splitting a budget adds more noise than the extra increments make up for.
-MAX_INCREMENT_COST = 10**8
+MAX_INCREMENT_COST = 1_500_000_000
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
 ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may spend at once.
 PACE_EXPONENT = 3.0

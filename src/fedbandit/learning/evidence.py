@@ -54,7 +54,7 @@ class ChainDescription:
         now_s: The coordinator's time.
         catalogue: The offers, with their numbers assigned.
         segment_store_counts: The number of enrolled stores, by segment index.
-        budget_limit: A typical store's budget for one period, in nanorho.
+        budget_limit: A typical store's budget for one period, in nanoepsilon.
         budget_left_fraction: The unspent part of the current period's budget, averaged over the stores.
         budget_end_s: The end of the current budget period, or None if the budget does not renew.
         budget_start_s: The start of that period.

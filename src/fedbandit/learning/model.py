@@ -35,7 +35,7 @@ class Demand:
 
     Attributes:
         start_probability: The probability per checkout that a store without a plan starts one.
-        increment_cost: The budget to spend on one increment, in nanorho.
+        increment_cost: The budget to spend on one increment, in nanoepsilon.
         inclusion_probability: The probability that a new plan names the offer.
         run_length: The most shared decisions of the offer in one plan. 0 means that its evidence is not useful.
         trigger_count: The number of shared decisions from which the offer's evidence is worth an upload.
@@ -139,7 +139,7 @@ _Variance = Annotated[float, Meta(ge=1e-9, le=10)]
 
 
 class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
-    format_version: Literal[1]
+    format_version: Literal[2]
     time_s: Seconds
     level_variance: _Variance
     store_drift_variance_per_day: _Variance
@@ -177,7 +177,7 @@ def encode_model(model: SegmentModel) -> bytes:
     ]
     return encode_message(
         _EncodedModel(
-            format_version=1,
+            format_version=2,
             time_s=float(prior.time_s),
             level_variance=float(prior.level_variance),
             store_drift_variance_per_day=float(prior.store_drift_variance_per_day),

@@ -7,11 +7,10 @@ from numpy.typing import NDArray
 
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable
-from fedbandit.privacy.budget import NANORHO_PER_RHO
+from fedbandit.privacy.budget import compute_noise_bound, compute_noise_variance
 
 IndexArray = NDArray[np.intp]
 
-PLAUSIBLE_NOISE_SD = 6.0
 MIN_ELIGIBILITY = 0.01
 STORE_ELIGIBILITY_VARIANCE = 0.01
 PRIOR_OFFER_ELIGIBILITY_VARIANCE = 1e-3
@@ -59,11 +58,13 @@ def extract_observations(
     """Keep the rows of `offer_numbers` whose values an honest store could have produced."""
     offer = find_indexes(offer_numbers, table["offer_number"])
     decision_count = table["decision_count"]
-    unit_cost_variance = NANORHO_PER_RHO / 2 * table["noise_variance_factor"].astype(np.float64)
-    count_variance, sum_variance = unit_cost_variance / table["count_cost"], unit_cost_variance / table["sum_cost"]
+    variance_factor = table["noise_variance_factor"].astype(np.float64)
+    count_variance = variance_factor * compute_noise_variance(table["count_cost"])
+    sum_variance = variance_factor * compute_noise_variance(table["sum_cost"])
     is_valid = (offer >= 0) & (table["segment_index"] < segment_count) & (decision_count > 0)
-    for name, variance in (("noised_count", count_variance), ("noised_sum", sum_variance)):
-        is_valid &= np.abs(table[name] - decision_count / 2) <= decision_count / 2 + PLAUSIBLE_NOISE_SD * variance**0.5
+    for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):
+        margin = compute_noise_bound(table[cost], variance_factor)
+        is_valid &= np.abs(table[value] - decision_count / 2) <= decision_count / 2 + margin
     rows = np.flatnonzero(is_valid)
     offer, decision_count = offer[rows], decision_count[rows]
     spread_share = 1 / np.maximum(table["effective_store_count"][rows].astype(np.float64), 1)

@@ -27,7 +27,7 @@ class SharingStatus:
     Attributes:
         shared_counts: The unreleased shared decisions by offer ID, immature ones included.
         is_mature: Whether the outcome windows of all those decisions have closed.
-        budget_left: In nanorho.
+        budget_left: In nanoepsilon.
         earliest_seal_s: Infinite while an increment is pending.
     """
 

@@ -1,65 +1,66 @@
-"""Conversions between (epsilon, delta) and zCDP costs in nanorho: integer units of 1e-9 of the parameter rho.
+"""Privacy costs in nanoepsilon (integer units of 1e-9 epsilon), and the discrete Laplace noise that a cost buys.
 
-Invariant: every conversion rounds towards more privacy. Costs compose by integer addition.
+Invariant: a budget is rounded down to a cost. Costs compose by integer addition, with delta = 0.
 
-The bound is the one that OpenDP's `make_zCDP_to_approxDP` evaluates, and the tests compare the two. For every Renyi
-order alpha > 1, rho-zCDP implies (alpha * rho + offset(alpha, delta), delta)-DP, so an inexact search over alpha can
-only loosen it. It is evaluated here because OpenDP has no inverse, and overflows at large rho.
+At L1 sensitivity 1, epsilon buys noise with P(x) proportional to q ** abs(x), where q = exp(-epsilon).
 """
 
-import functools
 import math
-from collections.abc import Callable
+from fractions import Fraction
+from typing import TypeVar
 
-NANORHO_PER_RHO = 10**9
+import numpy as np
+from numpy.typing import NDArray
 
-_ROUNDING_MARGIN = 1e-10
-"""Relative. Several orders of magnitude above the floating-point error of the bound."""
-_LOG_ORDER_RANGE = (-15.0, 25.0)
-_SEARCH_STEP_COUNT = 60
+NANOEPSILON_PER_EPSILON = 10**9
+NOISE_BOUND_ERROR_PROBABILITY = 1e-12
+MIN_NOISE_VARIANCE = 1e-12
+"""Reached at epsilon = 28. The exact variance underflows at larger costs, and estimators divide by it."""
+
+_CHERNOFF_FRACTION = 0.9
+
+FloatOrArray = TypeVar("FloatOrArray", float, NDArray[np.float64])
 
 
-@functools.lru_cache(maxsize=256)
-def convert_to_nanorho(epsilon: float, delta: float) -> int:
-    """Return the largest cost that satisfies (epsilon, delta)-DP.
+def convert_to_nanoepsilon(epsilon: float) -> int:
+    """Return the largest cost within `epsilon`, which is read as the decimal number that it prints as.
 
-    >>> convert_to_nanorho(1.0, 1e-6)
-    24355970
+    >>> convert_to_nanoepsilon(0.3)
+    300000000
     """
     if not 0 < epsilon < math.inf:
         raise ValueError(f"epsilon must be positive and finite, not {epsilon}")
-    rho = -_minimize_over_orders(lambda order: (_compute_offset(order, delta) - epsilon) / order)
-    return max(0, math.floor(rho * NANORHO_PER_RHO * (1 - 2 * _ROUNDING_MARGIN)))
+    return math.floor(Fraction(str(epsilon)) * NANOEPSILON_PER_EPSILON)
 
 
-@functools.lru_cache(maxsize=256)
-def convert_to_epsilon(cost: int, delta: float) -> float:
-    """Return an epsilon for which releases of `cost` nanorho in total satisfy (epsilon, delta)-DP."""
-    if cost < 0:
-        raise ValueError(f"cost must not be negative, not {cost}")
-    rho = cost / NANORHO_PER_RHO
-    epsilon = _minimize_over_orders(lambda order: order * rho + _compute_offset(order, delta))
-    return max(0.0, epsilon * (1 + _ROUNDING_MARGIN)) if cost else 0.0
+def convert_to_epsilon(cost: FloatOrArray) -> FloatOrArray:
+    return cost / NANOEPSILON_PER_EPSILON
 
 
-def compute_noise_variance(cost: float) -> float:
-    """Return the variance 1 / (2 rho) of the Gaussian noise that `cost` nanorho buys at L2 sensitivity 1."""
-    return NANORHO_PER_RHO / (2 * cost)
+def compute_noise_variance(cost: FloatOrArray) -> FloatOrArray:
+    """Return the variance 2 q / (1 - q) ** 2 of the noise that `cost` buys."""
+    epsilon = convert_to_epsilon(cost)
+    variance: FloatOrArray = np.maximum(2 * np.exp(-epsilon) / np.expm1(-epsilon) ** 2, MIN_NOISE_VARIANCE)
+    return variance
 
 
-def _compute_offset(order: float, delta: float) -> float:
-    if not 0 < delta < 1:
-        raise ValueError(f"delta must be in (0, 1), not {delta}")
-    return math.log1p(-1 / order) - math.log(delta * order) / (order - 1)
+def compute_share_cost(cost: FloatOrArray, variance_share: float) -> FloatOrArray:
+    """Return the cost whose noise has `variance_share` times the variance that `cost` buys.
+
+    It solves sinh(result / 2) = sinh(epsilon / 2) / sqrt(variance_share), in a form that does not overflow.
+    """
+    epsilon = convert_to_epsilon(cost)
+    term = -np.expm1(-epsilon) / (2 * math.sqrt(variance_share))
+    share_cost: FloatOrArray = cost + 2 * NANOEPSILON_PER_EPSILON * np.log(term + np.sqrt(term**2 + np.exp(-epsilon)))
+    return share_cost
 
 
-def _minimize_over_orders(objective: Callable[[float], float]) -> float:
-    """Ternary search over log(order - 1). Both objectives are unimodal."""
-    low, high = _LOG_ORDER_RANGE
-    for _ in range(_SEARCH_STEP_COUNT):
-        left, right = (2 * low + high) / 3, (low + 2 * high) / 3
-        if objective(1 + math.exp(left)) < objective(1 + math.exp(right)):
-            high = right
-        else:
-            low = left
-    return objective(1 + math.exp(low))
+def compute_noise_bound(cost: FloatOrArray, variance_factor: FloatOrArray) -> FloatOrArray:
+    """Return a magnitude that the noise exceeds with a probability below `NOISE_BOUND_ERROR_PROBABILITY`.
+
+    The noise is a sum of independent draws, each with at most the variance that `cost` buys, and together with
+    `variance_factor` times that. Its moment generating function at t * epsilon is then at most
+    (1 - t ** 2) ** -variance_factor, which gives a Chernoff bound.
+    """
+    exponent = math.log(2 / NOISE_BOUND_ERROR_PROBABILITY) - variance_factor * math.log1p(-(_CHERNOFF_FRACTION**2))
+    return exponent / (_CHERNOFF_FRACTION * convert_to_epsilon(cost))

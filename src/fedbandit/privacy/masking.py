@@ -97,7 +97,7 @@ class CohortLayout:
 
 
 def _encode_info(terms: MaskTerms) -> bytes:
-    return b"fedbandit seed 1" + hashlib.sha256(encode_message(terms)).digest()
+    return b"fedbandit seed 2" + hashlib.sha256(encode_message(terms)).digest()
 
 
 def _to_array(values: bytes) -> np.ndarray:

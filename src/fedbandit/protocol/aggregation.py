@@ -10,7 +10,7 @@ from fedbandit.protocol.limits import MAX_OFFERS_PER_INCREMENT, Cost, Count, Ide
 from fedbandit.protocol.messages import Message
 from fedbandit.protocol.store_config import HexKey, ReplicaUrl, Token
 
-BATCH_PATH = "/v1/cohorts"
+BATCH_PATH = "/v2/cohorts"
 MAX_BATCH_INCREMENT_COUNT = 2_000
 MAX_BATCH_ROW_COUNT = 20_000
 """A row is one offer of one increment."""

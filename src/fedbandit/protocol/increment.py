@@ -24,10 +24,11 @@ from fedbandit.protocol.limits import (
 )
 
 _VALUE_PAIR = struct.Struct("<ii")
+_UNSIGNED_VALUE_PAIR = struct.Struct("<II")
 
 
 class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
-    format_version: Literal[1]
+    format_version: Literal[2]
     store_id: Identifier
     sequence: SequenceNumber
     salt: Salt
@@ -62,8 +63,11 @@ class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
 
 
 def pack_values(pairs: Iterable[tuple[int, int]]) -> bytes:
-    """Encode (noised count, noised sum) pairs as little-endian 32-bit integers."""
-    return b"".join(_VALUE_PAIR.pack(*pair) for pair in pairs)
+    """Encode (noised count, noised sum) pairs as little-endian integers modulo 2**32.
+
+    Only the noise of a cost below 100 nanoepsilon wraps around in practice. That is post-processing, and so is private.
+    """
+    return b"".join(_UNSIGNED_VALUE_PAIR.pack(count % 2**32, total % 2**32) for count, total in pairs)
 
 
 def unpack_values(noised_values: bytes) -> Iterator[tuple[int, int]]:

@@ -28,7 +28,7 @@ Count = Annotated[int, Meta(ge=0, le=2**53)]
 DecisionCount = Annotated[int, Meta(ge=0, le=MAX_DECISION_COUNT)]
 SequenceNumber = Annotated[int, Meta(ge=1, le=2**31 - 1)]
 Cost = Annotated[int, Meta(ge=1, le=2**53)]
-"""A privacy cost in nanorho: units of 1e-9 of the zCDP parameter rho."""
+"""A privacy cost in nanoepsilon: units of 1e-9 epsilon."""
 Digest = Annotated[bytes, Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 Salt = Annotated[bytes, Meta(min_length=SALT_BYTES, max_length=SALT_BYTES)]
 Tag = Annotated[bytes, Meta(max_length=16)]

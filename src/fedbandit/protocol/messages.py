@@ -9,9 +9,9 @@ import msgspec
 from fedbandit.protocol.limits import Cost, Count, Digest, Identifier, Seconds, SequenceNumber
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
-VIEW_PATH = "/v1/view"
-RESERVE_PATH = "/v1/reserve"
-UPLOAD_PATH = "/v1/upload"
+VIEW_PATH = "/v2/view"
+RESERVE_PATH = "/v2/reserve"
+UPLOAD_PATH = "/v2/upload"
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -19,7 +19,7 @@ class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Ledger(Message, frozen=True):
-    """The coordinator's account of one store. Costs are in nanorho."""
+    """The coordinator's account of one store. Costs are in nanoepsilon."""
 
     granted_sequence: Count
     """The highest sequence number granted, or 0."""

@@ -13,18 +13,17 @@ Token = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{16,128}\Z")]
 HexKey = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
 
-class PrivacyConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+class PrivacyConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """The budget for the whole campaign, or for each period if `renew_every_days` is set."""
 
     epsilon: Annotated[float, Meta(ge=1e-3, le=1e6)]
-    delta: Annotated[float, Meta(ge=1e-30, lt=1)]
     renew_every_days: Annotated[float, Meta(gt=0, le=1e5)] | None = None
     aggregator_key: HexKey | None = None
     """The aggregator's public key. It selects distributed privacy; without it, the store adds all noise itself."""
 
 
 class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
-    format_version: Literal[1]
+    format_version: Literal[2]
     store_id: Identifier
     token: Token
     replica_urls: Annotated[tuple[ReplicaUrl, ...], Meta(min_length=1)]

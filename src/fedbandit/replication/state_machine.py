@@ -14,7 +14,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.replication.log import Entry, Snapshot
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 _LENGTH_BYTES = 4
 

@@ -1,12 +1,12 @@
 """Audits secure aggregation with the keys of both parties, which only a demo or a test has."""
 
 import itertools
-import math
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
@@ -14,14 +14,14 @@ from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, interpret_reply
 from fedbandit.coordinator.commands import Cohort, MergeCohorts
 from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT
-from fedbandit.privacy.budget import compute_noise_variance
+from fedbandit.privacy.budget import compute_noise_bound, compute_noise_variance
 from fedbandit.privacy.masking import expand_mask, open_envelope, subtract_values
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply, BatchRequest, MaskTerms
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, pack_values, unpack_values
 
 REQUEST_TIMEOUT_S = 30.0
-MAX_NOISE_SD_COUNT = 7
+MAX_STANDARD_ERROR_COUNT = 5
 MIN_NOISE_SAMPLE_SIZE = 200
 
 
@@ -58,7 +58,7 @@ class CohortAudit:
 
 def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key: X25519PrivateKey) -> CohortAudit:
     """Check that no increment is in two cohorts, and that each sum is its members' plus two noise draws."""
-    audit, squared_scores = CohortAudit(), []
+    audit, samples = CohortAudit(), []
     for cohort in cohorts:
         if cohort.is_spoiled or not all(digest in sealed for digest in cohort.digests):
             audit.violations.append(f"the cohort of {cohort.digests[0].hex()} is spoiled or has an unknown member")
@@ -68,8 +68,8 @@ def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key:
         costs = min(member.count_cost for member in members), min(member.sum_cost for member in members)
         for offer_id, pair in noise.items():
             for value, cost in zip(pair, costs, strict=True):
-                squared_scores.append(value**2 / (COHORT_NOISE_DRAW_COUNT * compute_noise_variance(cost)))
-                if squared_scores[-1] > MAX_NOISE_SD_COUNT**2:
+                samples.append((value, cost))
+                if abs(value) > compute_noise_bound(cost, COHORT_NOISE_DRAW_COUNT):
                     audit.violations.append(f"a cohort's sum for {offer_id} differs from its members' by {value}")
         for digest, member in zip(cohort.digests, members, strict=True):
             if digest in audit.contributions:
@@ -77,11 +77,19 @@ def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key:
             added = [noise.pop(offer_id, (0, 0)) for offer_id in member.offer_ids]
             pairs = [(a + c, b + d) for (a, b), (c, d) in zip(member.unpack_values(), added, strict=True)]
             audit.contributions[digest] = replace(member, noised_values=pack_values(pairs))
-    if (size := len(squared_scores)) >= MIN_NOISE_SAMPLE_SIZE:
-        ratio = sum(squared_scores) / size
-        if ratio < 1 - MAX_NOISE_SD_COUNT * math.sqrt(2 / size):
-            audit.violations.append(f"the noise in {size} sums has {ratio:.2f} times the variance of two draws")
+    if len(samples) >= MIN_NOISE_SAMPLE_SIZE:
+        audit.violations += _check_noise_variance(samples)
     return audit
+
+
+def _check_noise_variance(samples: list[tuple[int, int]]) -> Iterator[str]:
+    """`samples` are pairs of noise and cost. A discrete Laplace draw has the excess kurtosis 3 + 1 / variance."""
+    noise, costs = np.array(samples, dtype=np.float64).T
+    variance = COHORT_NOISE_DRAW_COUNT * compute_noise_variance(costs)
+    ratio = np.mean(noise**2 / variance)
+    standard_error = np.sqrt(np.sum(2 + 3 / COHORT_NOISE_DRAW_COUNT + 1 / variance)) / len(samples)
+    if ratio < 1 - MAX_STANDARD_ERROR_COUNT * standard_error:
+        yield f"the noise in {len(samples)} sums has {ratio:.2f} times the variance of two draws"
 
 
 def _compute_noise(cohort: Cohort, members: list[Increment]) -> dict[str, tuple[int, int]]:

@@ -1,17 +1,17 @@
 """The coordinator as the virtual-time simulator sees it: the evidence table and the real estimator, without the log.
 
-The noise of the stores and the aggregators is added here, as a rounded, seeded Gaussian of the same variance.
+The noise of the stores and the aggregators is added here, as seeded discrete Laplace draws.
 """
 
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray
-from fedbandit.learning.cohorts import CohortRule, pool_cohort_rows
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT, STORE_NOISE_SHARE, CohortRule, pool_cohort_rows
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable, create_evidence_table
 from fedbandit.learning.fit import Fit
 from fedbandit.learning.model import SegmentModel, decode_model
-from fedbandit.privacy.budget import NANORHO_PER_RHO
+from fedbandit.privacy.budget import compute_share_cost, convert_to_epsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.engine import Campaign, Settings
@@ -19,6 +19,12 @@ from fedbandit.simulation.engine import Campaign, Settings
 MAX_ROW_COUNT = 200_000
 VIEW_OVERHEAD_BYTES = 200
 TOTALS_BYTES_PER_OFFER = 14
+
+
+def draw_noise(costs: FloatArray, rng: np.random.Generator) -> IntArray:
+    """Return discrete Laplace noise for each cost, as the difference of two geometric variables."""
+    success_probability = -np.expm1(-convert_to_epsilon(costs))
+    return rng.geometric(success_probability) - rng.geometric(success_probability)
 
 
 class CoordinatorModel:
@@ -57,13 +63,13 @@ class CoordinatorModel:
 
     def merge_rows(self, rows: EvidenceTable, now_s: float) -> None:
         """Add the noise to the exact values in `rows`, and merge them, or the cohorts that they complete."""
+        self._add_noise(rows, STORE_NOISE_SHARE if self._is_aggregated else 1.0)
         if self._is_aggregated:
             self._waiting = np.concatenate([self._waiting, rows])
             self._waiting_since_s[rows["store_index"]] = now_s
             rows = self._close_cohorts(now_s)
-        for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):
-            variance = rows["noise_variance_factor"] * NANORHO_PER_RHO / (2 * rows[cost])
-            rows[value] += np.rint(self._rng.normal(0, np.sqrt(variance)))
+            for _ in range(COHORT_NOISE_DRAW_COUNT):
+                self._add_noise(rows, 1.0)
         if len(rows):
             self._table = np.concatenate([self._table, rows])[-MAX_ROW_COUNT:]
 
@@ -85,6 +91,10 @@ class CoordinatorModel:
         self.view_number += 1
         totals_bytes = TOTALS_BYTES_PER_OFFER * len(self.fit.offer_numbers)
         self.view_bytes = VIEW_OVERHEAD_BYTES + totals_bytes + max(map(len, estimate.models))
+
+    def _add_noise(self, rows: EvidenceTable, variance_share: float) -> None:
+        for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):
+            rows[value] += draw_noise(compute_share_cost(rows[cost], variance_share), self._rng)
 
     def _close_cohorts(self, now_s: float) -> EvidenceTable:
         cohorts = [create_evidence_table()]

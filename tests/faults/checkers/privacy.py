@@ -1,9 +1,9 @@
 """P3: noise and budget. Anything in an upload request counts as released, whether or not it arrived."""
 
-import functools
 import itertools
 import math
 from collections.abc import Iterator
+from decimal import Decimal
 
 import numpy as np
 
@@ -17,16 +17,9 @@ FINGERPRINT_LENGTH = 16
 """With a noise deviation of at least 10, two independent prefixes of this length are equal with probability < 1e-24."""
 
 
-@functools.cache
-def compute_cost_limit(epsilon: float, delta: float) -> int:
-    """Return the largest cost in nanorho that satisfies (epsilon, delta)-DP, independently of the product's accountant.
-
-    Canonne, Kamath and Steinke, "The Discrete Gaussian for Differential Privacy" (2020), maximized over a grid of
-    Renyi orders. The factor 1 + 1e-6 covers the grid's resolution.
-    """
-    orders = 1 + np.geomspace(1e-6, 1e6, 200_000)
-    rho = (epsilon - np.log1p(-1 / orders) + np.log(delta * orders) / (orders - 1)) / orders
-    return math.floor(rho.max() * 1e9 * (1 + 1e-6))
+def compute_cost_limit(epsilon: float) -> int:
+    """Return the largest cost in nanoepsilon within `epsilon`, independently of the product's accountant."""
+    return int(Decimal(repr(epsilon)).scaleb(9))
 
 
 def check_increment_is_noised_once(history: History) -> Iterator[str]:
@@ -61,9 +54,9 @@ def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
     """A store's releases cost at most the lower of its own limit and the coordinator's."""
     for store_id, releases in history.releases_by_store.items():
         store = history.stores[store_id]
-        limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon), store.delta)
+        limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon))
         if (cost := sum(release.increment.cost for release in releases)) > limit:
-            yield f"{store_id} released {cost} nanorho, above its limit of {limit}"
+            yield f"{store_id} released {cost} nanoepsilon, above its limit of {limit}"
 
 
 def check_budget_is_charged_before_release(history: History) -> Iterator[str]:
@@ -91,7 +84,7 @@ def check_budget_is_never_regained(history: History) -> Iterator[str]:
     for store_id, releases in history.releases_by_store.items():
         cost = sum(release.increment.cost for release in releases if release.acknowledged_uploads)
         if ledgers[store_id].lifetime_cost < cost:
-            yield f"the last ledger of {store_id} shows {ledgers[store_id].lifetime_cost} of {cost} nanorho"
+            yield f"the last ledger of {store_id} shows {ledgers[store_id].lifetime_cost} of {cost} nanoepsilon"
 
 
 def check_exhaustion_is_reported(history: History) -> Iterator[str]:
@@ -101,11 +94,11 @@ def check_exhaustion_is_reported(history: History) -> Iterator[str]:
         decisions = [decision for process in processes for decision in process.decisions]
         costs = [release.increment.cost for release in history.releases_by_store.get(store.store_id, [])]
         if decisions and costs and store.store_id not in history.copied_store_ids:
-            limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon), store.delta)
+            limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon))
             is_spent, is_unspent = sum(costs) + BASE_COST > limit, sum(costs) < limit / 100
             if is_unspent if decisions[-1].is_budget_exhausted else is_spent:
                 state = "exhausted" if decisions[-1].is_budget_exhausted else "not exhausted"
-                yield f"{store.store_id} released {sum(costs)} of {limit} nanorho, and reports its budget as {state}"
+                yield f"{store.store_id} released {sum(costs)} of {limit} nanoepsilon, and reports it as {state}"
     for exchange in history.exchanges:
         if exchange.refusal_code is RefusalCode.BUDGET_EXHAUSTED:
             ledger = exchange.reply.ledger
@@ -114,7 +107,7 @@ def check_exhaustion_is_reported(history: History) -> Iterator[str]:
 
 
 def check_noise_is_fresh(history: History) -> Iterator[str]:
-    """Noise has the variance that was paid for, and processes with equal global seeds draw different noise."""
+    """Noise has the scale that was paid for, and processes with equal global seeds draw different noise."""
     releases = [release for release in history.releases.values() if not release.increment.envelope]
     first_seen = {}
     for header, process_releases in group_by(releases, lambda release: release.uploads[0].header).items():
@@ -123,10 +116,10 @@ def check_noise_is_fresh(history: History) -> Iterator[str]:
             yield f"{header.store_id} and {first_seen[noise].store_id} drew the same noise"
     if len({release.increment.salt for release in releases}) < len(releases):
         yield "two increments have the same salt"
-    ratios = [noise**2 * 2e-9 * r.increment.count_cost for r in releases for noise in _get_count_noise(r)]
-    # The mean of n squared standard normal variables has the standard deviation sqrt(2 / n).
-    if len(ratios) >= MIN_NOISE_SAMPLE_COUNT and abs(np.mean(ratios) - 1) > 7 * math.sqrt(2 / len(ratios)):
-        yield f"the variance of {len(ratios)} noise values is {np.mean(ratios):.3f} times the variance paid for"
+    # The magnitude of discrete Laplace noise has the mean 1 / sinh(epsilon), and about that standard deviation.
+    ratios = [abs(noise) * math.sinh(1e-9 * r.increment.count_cost) for r in releases for noise in _get_count_noise(r)]
+    if len(ratios) >= MIN_NOISE_SAMPLE_COUNT and abs(np.mean(ratios) - 1) > 5 / math.sqrt(len(ratios)):
+        yield f"the mean magnitude of {len(ratios)} noise values is {np.mean(ratios):.3f} times the one paid for"
 
 
 def _get_count_noise(release: Release) -> list[int]:

@@ -19,9 +19,9 @@ def command(config_path: Path, json_path: Path | None) -> None:
     if json_path == Path("-"):
         return
     click.echo(
-        f"Store {report.store_id}: lifetime epsilon {report.lifetime_epsilon:.4g} at delta {report.privacy.delta:g}, "
+        f"Store {report.store_id}: lifetime epsilon {report.lifetime_epsilon:.4g}, "
         f"for each customer_key, or for one checkout per increment without a key.\n"
-        f"Budget: {report.period_cost} of {report.period_limit} nanorho spent, {report.remaining_cost} left."
+        f"Budget: {report.period_cost} of {report.period_limit} nanoepsilon spent, {report.remaining_cost} left."
     )
     print_table(
         ["sequence", "state", "cost", "shared decisions", "offers"],

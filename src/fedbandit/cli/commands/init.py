@@ -29,7 +29,6 @@ DEFAULT_PORT = 8440
 @click.option("--stores", "stores_path", type=INPUT_FILE, help="CSV file of the stores to enrol.")
 @click.option("--offers", "offers_path", type=INPUT_FILE, help="CSV file of the offers.")
 @click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="Each store's privacy budget.")
-@click.option("--delta", default=DEFAULT_PRIVACY.delta, help="The δ of that budget.")
 @click.option("--renew-every-days", type=float, help="Renew the budget with this period.  [default: never]")
 @click.option(
     "--upload-interval",
@@ -48,7 +47,6 @@ def command(
     stores_path: Path | None,
     offers_path: Path | None,
     epsilon: float,
-    delta: float,
     renew_every_days: float | None,
     upload_interval_s: float,
     link_path: Path | None,
@@ -60,7 +58,7 @@ def command(
         hosts=hosts,
         base_port=port,
         catalogue=Catalogue(tuple(read_offers(offers_path, csv_options) if offers_path else ())),
-        privacy=PrivacyConfig(epsilon, delta, renew_every_days),
+        privacy=PrivacyConfig(epsilon=epsilon, renew_every_days=renew_every_days),
         upload_interval_s=upload_interval_s,
         aggregator=load_toml(link_path, AggregatorLink) if link_path else None,
     )

@@ -9,11 +9,11 @@ from fedbandit.client.results import OutcomeResult, RankedOffer
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
 from fedbandit.protocol.view import ViewVersion
 
-DECISIONS_PATH = "/v1/decisions"
-OUTCOMES_PATH = "/v1/outcomes"
-REPORTS_PATH = "/v1/reports"
-RANKING_PATH = "/v1/ranking"
-STATUS_PATH = "/v1/status"
+DECISIONS_PATH = "/v2/decisions"
+OUTCOMES_PATH = "/v2/outcomes"
+REPORTS_PATH = "/v2/reports"
+RANKING_PATH = "/v2/ranking"
+STATUS_PATH = "/v2/status"
 
 DEFAULT_HOST = "127.0.0.1"
 DEFAULT_PORT = 8750

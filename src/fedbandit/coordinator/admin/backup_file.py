@@ -7,7 +7,7 @@ import msgspec
 
 from fedbandit.protocol.errors import InputError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class BackupHeader(msgspec.Struct, frozen=True):

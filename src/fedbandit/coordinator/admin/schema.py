@@ -1,4 +1,4 @@
-"""The admin API's paths and JSON bodies. Times are Unix seconds of logged time, and costs are in nanorho."""
+"""The admin API's paths and JSON bodies. Times are Unix seconds of logged time, and costs are in nanoepsilon."""
 
 from typing import Annotated, Literal
 
@@ -7,14 +7,14 @@ from msgspec import Meta
 
 from fedbandit.coordinator.changes import Change
 
-STATUS_PATH = "/admin/v1/status"
-REPLICA_PATH = "/admin/v1/replica"
-OFFERS_PATH = "/admin/v1/offers"
-STORES_PATH = "/admin/v1/stores"
-TOTALS_PATH = "/admin/v1/totals"
-ESTIMATES_PATH = "/admin/v1/estimates"
-CHANGES_PATH = "/admin/v1/changes"
-BACKUP_PATH = "/admin/v1/backup"
+STATUS_PATH = "/admin/v2/status"
+REPLICA_PATH = "/admin/v2/replica"
+OFFERS_PATH = "/admin/v2/offers"
+STORES_PATH = "/admin/v2/stores"
+TOTALS_PATH = "/admin/v2/totals"
+ESTIMATES_PATH = "/admin/v2/estimates"
+CHANGES_PATH = "/admin/v2/changes"
+BACKUP_PATH = "/admin/v2/backup"
 DASHBOARD_PATH = "/dashboard"
 METRICS_PATH = "/metrics"
 OPENAPI_PATH = "/openapi.json"

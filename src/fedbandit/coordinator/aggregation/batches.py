@@ -5,7 +5,6 @@ aggregator stores with the batch. Whichever leader or epoch merges a batch there
 decision about a cohort reads only noised sums.
 """
 
-import math
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -21,7 +20,7 @@ from fedbandit.coordinator.commands import Cohort, CohortRow, DropIncrements, Me
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.learning.cohorts import pool_cohort_rows
 from fedbandit.learning.evidence import create_evidence_table
-from fedbandit.privacy.budget import compute_noise_variance
+from fedbandit.privacy.budget import compute_noise_bound
 from fedbandit.privacy.masking import CohortLayout, subtract_values
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms
@@ -30,8 +29,6 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import unpack_values
 
 NONCE_BYTES = 12
-MAX_NOISE_SD_COUNT = 10
-"""A sum that is further than this many standard deviations outside its possible range is garbage."""
 MAX_COHORT_DECISION_COUNT = 2**30
 
 
@@ -92,7 +89,7 @@ def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> Mer
 
 
 def _build_memo_label(batch_number: int) -> bytes:
-    return b"fedbandit memo 1" + batch_number.to_bytes(8)
+    return b"fedbandit memo 2" + batch_number.to_bytes(8)
 
 
 def _build_member(pending: PendingIncrement) -> CohortMember:
@@ -148,11 +145,10 @@ def _unmask_cohort(cohort: Cohort, mask_sum: bytes) -> Cohort:
     if len(mask_sum) != len(cohort.values):
         raise ValueError(f"a sum of masks has {len(mask_sum)} bytes; expected {len(cohort.values)}")
     values = subtract_values(cohort.values, mask_sum)
-    variances = compute_noise_variance(cohort.count_cost), compute_noise_variance(cohort.sum_cost)
     is_plausible = all(
         -margin <= value <= row.decision_count + margin < MAX_COHORT_DECISION_COUNT
         for row, pair in zip(cohort.rows, unpack_values(values), strict=True)
-        for value, variance in zip(pair, variances, strict=True)
-        for margin in [MAX_NOISE_SD_COUNT * math.sqrt(row.noise_variance_factor * variance)]
+        for value, cost in zip(pair, (cohort.count_cost, cohort.sum_cost), strict=True)
+        for margin in [compute_noise_bound(cost, row.noise_variance_factor)]
     )
     return replace(cohort, values=values, is_spoiled=not is_plausible)

@@ -10,13 +10,13 @@ from fedbandit.protocol.limits import MAX_OFFERS_PER_INCREMENT
 def choose_cohorts(state: CoordinatorState) -> tuple[tuple[bytes, ...], ...]:
     """Return the digests of each cohort that is full or due, oldest first, up to the limits of one batch.
 
-    A cohort gets the noise of its lowest cost, so its members' costs are within a factor of 4 of each other.
+    A cohort gets the noise of its lowest cost, so its members' costs are within a factor of 2 of each other.
     """
     queues: defaultdict[tuple[str, bool, int, int], list[list[PendingIncrement]]] = defaultdict(list)
     cohorts = []
     for pending in state.aggregation.pending.values():
         merge, account = pending.merge, state.accounts[pending.merge.store_id]
-        cost_classes = (merge.count_cost.bit_length() // 2, merge.sum_cost.bit_length() // 2)
+        cost_classes = (merge.count_cost.bit_length(), merge.sum_cost.bit_length())
         queue = queues[account.segment, account.is_excluded, *cost_classes]
         if not queue or _is_full(state, queue[-1]):
             queue.append([])

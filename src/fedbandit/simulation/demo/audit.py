@@ -141,11 +141,11 @@ def check_budgets(evidence: Evidence) -> Iterator[str]:
         store_id, ledger = store.history.store_id, store.ledger
         sealed_cost = sum(increment.cost for increment in store.sealed_increments.values())
         if sealed_cost > evidence.budget_limit:
-            yield f"{store_id}: sealed increments cost {sealed_cost} nanorho; the budget is {evidence.budget_limit}"
+            yield f"{store_id}: sealed increments cost {sealed_cost} nanoepsilon; the budget is {evidence.budget_limit}"
         granted_sequences = {ledger.granted_sequence, *(item.sequence for item in store.merged_increments.values())}
         granted_cost = sum(item.cost for item in store.sealed_increments.values() if item.sequence in granted_sequences)
         if ledger.lifetime_cost != granted_cost:
-            yield f"{store_id}: the ledger charged {ledger.lifetime_cost} nanorho; its grants cost {granted_cost}"
+            yield f"{store_id}: the ledger charged {ledger.lifetime_cost} nanoepsilon; its grants cost {granted_cost}"
 
 
 def check_decisions(store: StoreEvidence) -> Iterator[str]:

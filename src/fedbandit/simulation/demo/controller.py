@@ -141,7 +141,7 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
 
     def _send_plans(self, machine: _Machine, plans: Sequence[StorePlan]) -> None:
         try:
-            machine.channel.send_message(Share(1, len(plans), len(self._local_launchers) or 1))
+            machine.channel.send_message(Share(2, len(plans), len(self._local_launchers) or 1))
             self._receive_update(machine)  # `Accepted`, or a failed capacity check.
             for plan in plans:
                 machine.channel.send_message(plan)

@@ -32,7 +32,6 @@ class DemoResult:
     workload_name: str
     log_backend: str
     epsilon: float
-    delta: float
     campaign_duration_s: float
     time_scale: float
     min_download_interval_s: float

@@ -14,7 +14,7 @@ from fedbandit.admin.client import AdminClient
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.coordinator.changes import SetCampaign, UpsertOffers
 from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import PrivacyConfig
@@ -91,7 +91,7 @@ class CampaignRun:
                 time.sleep(SAMPLE_INTERVAL_S)
             ledgers = {record.store_id: record for record in admin.get_stores()}
             stores = [StoreEvidence(histories[store_id], ledgers[store_id]) for store_id in deployment.store_configs]
-            budget_limit = convert_to_nanorho(self._setup.privacy.epsilon, self._setup.privacy.delta)
+            budget_limit = convert_to_nanoepsilon(self._setup.privacy.epsilon)
             cohort_audit = None
             if aggregator and (connection := self._cluster.configs[0].aggregator):
                 sealed = {digest: item for store in stores for digest, item in store.sealed_increments.items()}

@@ -60,7 +60,6 @@ def summarize_campaign(
         workload_name=campaign.name,
         log_backend="etcd" if setup.replica_count > 1 else "embedded SQLite log",
         epsilon=setup.privacy.epsilon,
-        delta=setup.privacy.delta,
         campaign_duration_s=duration_s,
         time_scale=campaign.time_scale,
         min_download_interval_s=setup.min_download_interval_s,

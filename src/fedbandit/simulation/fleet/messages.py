@@ -14,7 +14,7 @@ from fedbandit.simulation.fleet.history import StoreHistory
 
 
 class Share(msgspec.Struct, frozen=True):
-    format_version: Literal[1]
+    format_version: Literal[2]
     store_count: int
     launcher_count: int = 1
     """How many launchers share this machine's cores."""

@@ -22,7 +22,7 @@ from fedbandit.client.store_client import StoreClient
 from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import EVIDENCE_DTYPE, ChainDescription
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.privacy.noise import add_noise
 from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Catalogue, Offer
@@ -64,7 +64,7 @@ class _ViewTransport:
 
 def preload_store_code(config: StoreConfig) -> None:
     """Call it in a process with one thread, and `gc.freeze` after it. It sends view requests to one replica."""
-    budget = convert_to_nanorho(config.privacy.epsilon, config.privacy.delta)
+    budget = convert_to_nanoepsilon(config.privacy.epsilon)
     transport = _ViewTransport(budget)
 
     def run_store() -> None:

@@ -9,14 +9,13 @@ import numpy as np
 from fedbandit.learning.arrays import IntArray
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.planner import Planner
-from fedbandit.privacy.budget import convert_to_nanorho
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
 from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
 from fedbandit.simulation.population import StorePopulation
 
-DELTA = 1e-6
 MAX_STEP_S = 600.0
 REQUEST_BYTES = 4_000
 """A request and its reply on a new TLS connection, without the view."""
@@ -31,7 +30,7 @@ class FederatedLearner(Learner):
         self._rng = np.random.default_rng([settings.seed, 2])
         self._population = StorePopulation(campaign, settings)
         self._planner = Planner(store_count, self._rng)
-        self._budget_limit = convert_to_nanorho(settings.epsilon, DELTA)
+        self._budget_limit = convert_to_nanoepsilon(settings.epsilon)
         self._coordinator = CoordinatorModel(campaign, settings, self._budget_limit, self._rng)
         self._budget_left = np.full(store_count, self._budget_limit)
         self._period_s = (settings.renew_every_days or np.inf) * DAY_S
