@@ -19,7 +19,7 @@ def compile_kernel(function: Function) -> Function:
 
 def register_callee(function: Function) -> Function:
     """Let kernels call `function`, which stays plain Python for every other caller."""
-    return cast(Function, register_jitable(**_OPTIONS)(function))
+    return cast(Function, register_jitable(**CALLEE_OPTIONS)(function))
 
 
 def _borrow_arrays(typing_context: Any, fields: Any) -> Any:

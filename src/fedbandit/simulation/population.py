@@ -1,10 +1,8 @@
 """The store-side learners of a whole chain, as arrays."""
 
 from collections import deque
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-import numba
 import numpy as np
 
 from fedbandit.learning import store_state as layout
@@ -13,14 +11,18 @@ from fedbandit.learning.index import DEFAULT_TUNING
 from fedbandit.learning.prior import MAX_RANK, Prior, create_default_prior
 from fedbandit.simulation import simd
 from fedbandit.simulation.engine import Campaign, Settings, Step
-from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, compile_decision_loop, shift_tables
+from fedbandit.simulation.parallel import run_store_ranges
+from fedbandit.simulation.store_kernels import (
+    StepArrays,
+    StoreArrays,
+    compile_decision_loop,
+    move_columns,
+    shift_tables,
+)
 
 BATCH_GROWTH = 0.02
-STORES_PER_TASK = 250
 PRIOR_ROW_COUNT = layout.PRIOR_LOADINGS + 1 + MAX_RANK
 NO_COLUMN = -1
-
-_executor = ThreadPoolExecutor(numba.config.NUMBA_NUM_THREADS)
 
 
 class Outcomes(NamedTuple):
@@ -38,7 +40,10 @@ class StorePopulation:
     In every step, call `run_shared_decisions` any number of times and then `run_private_decisions` once.
     """
 
-    def __init__(self, campaign: Campaign, settings: Settings, batch_growth: float = BATCH_GROWTH) -> None:
+    def __init__(
+        self, campaign: Campaign, settings: Settings, batch_growth: float = BATCH_GROWTH, records_outcomes: bool = False
+    ) -> None:
+        self._records_outcomes = records_outcomes or settings.outcome_delay_s > 0
         self._campaign, self._settings, self._batch_growth = campaign, settings, batch_growth
         self._rng = np.random.default_rng([settings.seed, 1])
         store_count, offer_count = campaign.store_count, campaign.offer_count
@@ -84,7 +89,8 @@ class StorePopulation:
 
     def shift_evidence(self, log_shift: FloatArray, segment: IntArray) -> None:
         """Tell each store that its log rates have changed by `log_shift[segment[store]]`, which covers all offers."""
-        shift_tables(self.state.tables, log_shift.take(self.offers, axis=1), segment)
+        tables, log_shift = self.state.tables, log_shift.take(self.offers, axis=1)
+        run_store_ranges(lambda first, end: shift_tables(tables[first:end], log_shift, segment[first:end]), len(tables))
 
     def run_shared_decisions(
         self, step: Step, stores: IntArray, offers: IntArray, counts: IntArray
@@ -100,8 +106,9 @@ class StorePopulation:
         served = self._select_active(Outcomes(stores, offers, shown, redeemed))
         cells = served.stores, self.columns[served.offers]
         np.add.at(self.state.vectors[:, layout.NEW_DECISION_COUNT], stores, shown)
-        np.add.at(self.state.shown, cells, served.shown)
-        np.add.at(self.state.redeemed, cells, served.redeemed)
+        if self._records_outcomes:
+            np.add.at(self.state.shown, cells, served.shown)
+            np.add.at(self.state.redeemed, cells, served.redeemed)
         np.add.at(self.state.tables[:, layout.PENDING], cells, served.shown)
         if not self._is_delayed(step):
             self._resolve_outcomes(served)
@@ -110,7 +117,7 @@ class StorePopulation:
     def run_private_decisions(self, step: Step) -> list[Outcomes]:
         """Serve the rest of the step.
 
-        Return the outcomes on active offers, shared ones too, that the stores know by its end.
+        With `records_outcomes`, return the outcomes on active offers, shared ones too, that the stores know by its end.
         """
         self._assign_columns(step.active)
         state, customers, is_delayed = self.state, step.customers, self._is_delayed(step)
@@ -118,6 +125,7 @@ class StorePopulation:
             start_s=step.start_s,
             end_s=step.end_s,
             is_delayed=is_delayed,
+            records_outcomes=self._records_outcomes,
             batch_growth=self._batch_growth,
             offers=self.offers,
             learning_end_s=self._select_columns(self._campaign.offer_end_s[None] - self._settings.outcome_delay_s),
@@ -128,14 +136,13 @@ class StorePopulation:
             streams=customers.streams,
             regret=customers.regret,
         )
-        store_count = self._campaign.store_count
-
-        def run_task(first_store: int) -> None:
-            end_store = min(first_store + STORES_PER_TASK, store_count)
-            self._run_decisions(state, arrays, first_store, end_store, DEFAULT_TUNING)
-
-        list(_executor.map(run_task, range(0, store_count, STORES_PER_TASK)))
+        if step.decision_count.any():
+            run_store_ranges(
+                lambda first, end: self._run_decisions(state, arrays, first, end, DEFAULT_TUNING), len(state.tables)
+            )
         step.decision_count[:] = 0
+        if not self._records_outcomes:
+            return []
 
         cells = stores, columns = np.divmod(np.flatnonzero(state.shown != 0), self._width)
         outcomes = Outcomes(stores, self.offers[columns], state.shown[cells], state.redeemed[cells])
@@ -153,9 +160,7 @@ class StorePopulation:
         offers, state = np.flatnonzero(active), self.state
         if np.array_equal(offers, self.offers):
             return
-        previous_columns = self.columns[offers]
-        state.tables[..., : len(offers)] = state.tables.take(previous_columns, axis=2)
-        state.tables[..., np.flatnonzero(previous_columns == NO_COLUMN)] = layout.create_offer_table(1)
+        move_columns(state.tables, self.columns[offers], layout.create_offer_table(1)[:, 0])
         state.priors[..., : len(offers)] = self._campaign_priors[..., offers]
         state.has_new_offers[:] = True
         self.offers, self.columns = offers, np.where(active, np.cumsum(active) - 1, NO_COLUMN)

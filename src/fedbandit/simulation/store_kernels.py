@@ -48,6 +48,7 @@ class StepArrays(NamedTuple):
     """One step's checkouts. Outcomes are applied at once unless `is_delayed`.
 
     Attributes:
+        records_outcomes: Whether to add the decisions to `shown` and `redeemed`.
         offers: The offer in each column.
         learning_end_s: One row with the columns of a table.
         class_values: One such row per class of customers: the offer's value, or 0 if the class is not eligible.
@@ -56,6 +57,7 @@ class StepArrays(NamedTuple):
     start_s: float
     end_s: float
     is_delayed: bool
+    records_outcomes: bool
     batch_growth: float
     offers: IntArray
     learning_end_s: FloatArray
@@ -106,8 +108,9 @@ def _serve_customers(
         redeemed = draw_redemptions(step.streams[store, offer], batch_size, rate)
         count -= batch_size
         step.regret[store] += batch_size * (step.best_value[store, customer_class] - value * rate)
-        state.shown[store, column] += batch_size
-        state.redeemed[store, column] += redeemed
+        if step.records_outcomes:
+            state.shown[store, column] += batch_size
+            state.redeemed[store, column] += redeemed
         if step.is_delayed:
             counters[layout.PENDING] += batch_size
         else:
@@ -140,6 +143,18 @@ def shift_tables(tables: FloatArray, log_shift: FloatArray, segment: IntArray) -
                 table[exposure_row, column] /= factor[row, column]
 
 
+@compile_kernel
+def move_columns(tables: FloatArray, source_columns: IntArray, initial_column: FloatArray) -> None:
+    """Fill each column of every table from its entry in `source_columns`, or with `initial_column` if that is -1."""
+    moved = np.empty(len(source_columns))
+    for store in range(len(tables)):
+        for row in range(tables.shape[1]):
+            for column, source in enumerate(source_columns):
+                moved[column] = tables[store, row, source] if source >= 0 else initial_column[row]
+            for column, value in enumerate(moved):
+                tables[store, row, column] = value
+
+
 @functools.cache
 def compile_decision_loop(width: int) -> Callable[[StoreArrays, StepArrays, int, int, Tuning], None]:
     """Return the kernel that serves a range of stores. `width` is as for `view_table`."""
@@ -168,7 +183,7 @@ def compile_decision_loop(width: int) -> Callable[[StoreArrays, StepArrays, int,
                     or (state.has_new_prior[store] and _has_prior_changed(table, prior, step.batch_growth))
                 ):
                     refresh_posterior(table, vector, prior, learning_end_s, now_s, tuning)
-                    state.has_new_prior[store] = state.has_new_offers[store] = False
+                state.has_new_prior[store] = state.has_new_offers[store] = False
                 count = min(total - served, posterior.count_decisions_until_refresh(vector))
                 rotation = int(vector[layout.DECISION_COUNT] + vector[layout.NEW_DECISION_COUNT])
                 for position in range(min(class_count, count)):

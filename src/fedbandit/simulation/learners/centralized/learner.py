@@ -29,7 +29,7 @@ class CentralizedLearner(Learner):
     def __init__(self, campaign: Campaign, settings: Settings) -> None:
         self._campaign, self._settings = campaign, settings
         self._rng = np.random.default_rng([settings.seed, 2])
-        self._population = StorePopulation(campaign, settings)
+        self._population = StorePopulation(campaign, settings, records_outcomes=True)
         labels, self._segment = np.unique(campaign.segment, return_inverse=True)
         self._members = [np.flatnonzero(campaign.segment == label) for label in labels]
         self._hierarchy = Hierarchy(self._members, campaign.offer_value, self._rng)
