@@ -14,10 +14,10 @@ from fedbandit.learning.model import Demand
 from fedbandit.learning.planner import MAX_PLAN_OFFER_COUNT
 from fedbandit.learning.pooling import pool_supply
 from fedbandit.learning.requirements import (
+    LOCAL_LEARNING_COUNT,
     Requirement,
     Supply,
     add_check_requirement,
-    add_spread_requirement,
     compute_mean_requirement,
 )
 from fedbandit.privacy.budget import compute_noise_variance
@@ -29,16 +29,20 @@ ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may 
 PACE_EXPONENT = 3.0
 
 SPEED = 1.1
+MAX_SHARED_FRACTION = 0.98
 MIN_WASTE_GAP = 0.01
-LOCAL_LEARNING_COUNT = 1500.0  # The decisions in which a store alone gains half of what it can.
 MAX_OVERSHOOT = 6.0  # A large chain starts this many more plans than it needs, and keeps the fastest.
 OVERSHOOT_STORE_COUNT = 250.0
 DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's age, at a gap of 1.
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 
-MULTI_OFFER_SHARE = 0.14  # The shared fraction of checkouts below which plans name more than one offer.
-SETTLED_OFFER_COUNT = 6.0
-DENSE_STORE_COUNT = 1300.0  # The chain size below which they always do.
+INCREMENT_PRICE = 300.0  # The worth of one increment's budget, in checkouts at the best revenue.
+PRICE_PACE_EXPONENT = 2.0
+PRICE_STORE_EXPONENT = 1.0
+MAX_TYPICAL_RUN_COUNT = 14.0
+PLAN_EXTENSION = 1.6  # The offers that a plan names, over those that a typical store serves.
+TRIGGER_SHARE = 0.6  # The runs at the trigger, over those that a typical store serves.
+HOLD_SCALE = 0.7
 PENDING_STORE_COUNT = 250.0  # The number of stores at which half of the error is left to the chain.
 
 
@@ -57,12 +61,18 @@ class ChainDemand:
 
 @dataclass(frozen=True, slots=True)
 class _Plans:
-    inclusion_probability: FloatArray
+    """As in `Demand`, by segment. `run_count` is the number of runs in a typical increment."""
+
+    weight: FloatArray
+    run_count: FloatArray
     start_probability: FloatArray
+    shared_fraction: FloatArray
+    min_run_count: FloatArray
+    hold_s: FloatArray
 
 
 def create_empty_demand(offer_count: int, segment_count: int, budget_limit: int) -> ChainDemand:
-    demand = Demand(0.0, _get_increment_cost(budget_limit), *np.zeros((4, offer_count)))
+    demand = Demand(0.0, _get_increment_cost(budget_limit), 0.0, 1.0, 0.0, *np.zeros((3, offer_count)))
     return ChainDemand(
         [demand] * segment_count, [CohortRule(1, 0.0)] * segment_count, np.zeros((offer_count, segment_count))
     )
@@ -74,23 +84,18 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     supply, cohort_rules = _get_supply(inputs, cost), [CohortRule(1, 0.0)] * len(inputs.store_count)
     if chain.is_aggregated:
         supply, cohort_rules = pool_supply(inputs, supply)
-    requirement = add_check_requirement(
-        add_spread_requirement(compute_mean_requirement(inputs, supply), inputs, supply), inputs, supply
-    )
+    requirement = add_check_requirement(compute_mean_requirement(inputs, supply), inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)
-    plan_offer_count = np.maximum(plans.inclusion_probability.sum(axis=0), 1)
     deadline_s = np.minimum(
         DEADLINE_PER_AGE * inputs.age_s / (comparison.gap**2 + 1e-6),
-        MAX_PLAN_TIME_SHARE * inputs.remaining_s / plan_offer_count,
+        MAX_PLAN_TIME_SHARE * inputs.remaining_s / plans.min_run_count,
     )
-    columns = np.zeros((4, *inputs.fit.cell_variance.shape))
-    open_columns = np.array(
-        [plans.inclusion_probability, requirement.run_length, requirement.trigger_count, deadline_s]
-    )
-    columns[:, inputs.is_open] = open_columns * requirement.is_useful
+    columns = np.zeros((3, *inputs.fit.cell_variance.shape))
+    columns[:, inputs.is_open] = np.array([plans.weight, requirement.run_length, deadline_s]) * requirement.is_useful
+    scalars = np.column_stack([plans.start_probability, plans.shared_fraction, plans.min_run_count, plans.hold_s])
     demands = [
-        Demand(float(probability), cost, *columns[:, :, index])
-        for index, probability in enumerate(plans.start_probability)
+        Demand(probability, cost, fraction, run_count, hold_s, *columns[:, :, index])
+        for index, (probability, fraction, run_count, hold_s) in enumerate(scalars.tolist())
     ]
     return ChainDemand(demands, cohort_rules, _get_pending_variance(inputs, requirement, supply))
 
@@ -110,22 +115,30 @@ def _get_supply(inputs: DemandInputs, cost: int) -> Supply:
 def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Supply) -> _Plans:
     row_count = requirement.row_count.sum(axis=0) + 1e-12
     mix = requirement.row_count / row_count
-    # One offer per plan answers soonest. Several cancel the store level and share one budget charge.
-    urgency = _compute_shared_fraction(
-        inputs, requirement, supply, mix, row_count, (mix * requirement.trigger_count).sum(axis=0)
-    )
-    low_load_count = np.minimum(
-        np.maximum(MULTI_OFFER_SHARE / (urgency + 1e-12), requirement.min_offer_count), SETTLED_OFFER_COUNT
-    )
-    low_budget_count = np.sqrt(DENSE_STORE_COUNT / inputs.store_count.sum()) / inputs.pace
-    offer_count = np.maximum(low_load_count, np.maximum(row_count / supply.increment_count, low_budget_count))
-    inclusion = np.minimum(np.minimum(offer_count, MAX_PLAN_OFFER_COUNT) * mix, 1)
-    increment_count = np.minimum(row_count / np.maximum(inclusion.sum(axis=0), 1e-12), supply.increment_count)
-    length = (inclusion * requirement.trigger_count).sum(axis=0)
+    run_length = (mix * requirement.run_length).sum(axis=0) + 1
+    # Each further run delays a round's evidence, and spreads its budget charge over one more row.
+    store_count = inputs.store_count
+    price = INCREMENT_PRICE / inputs.pace**PRICE_PACE_EXPONENT * (12000 / store_count.sum()) ** PRICE_STORE_EXPONENT
+    delay_loss = requirement.relative_loss * store_count * run_length + 1e-12
+    economic_count = np.minimum(np.sqrt(price * row_count / delay_loss), MAX_TYPICAL_RUN_COUNT)
+    run_count = np.maximum(
+        np.maximum(economic_count, requirement.min_offer_count), row_count / supply.increment_count
+    ).clip(1, MAX_PLAN_OFFER_COUNT / PLAN_EXTENSION)
+    weight = PLAN_EXTENSION * run_count * mix
+    run_count = np.minimum(run_count, np.minimum(weight, 1).sum(axis=0)).clip(1)
+    increment_count = np.minimum(row_count / run_count, supply.increment_count)
+    length = run_count * run_length
     fraction = _compute_shared_fraction(inputs, requirement, supply, mix, increment_count, length)
     # Busy stores spend their budget first, so the traffic that can take part falls faster than the budget.
-    fraction /= max(inputs.chain.budget_left_fraction, 0.1) ** 1.5
-    return _Plans(inclusion, np.minimum(fraction / (length + 1) / np.maximum(1 - fraction, 0.02), 1))
+    fraction = np.minimum(fraction / max(inputs.chain.budget_left_fraction, 0.1) ** 1.5, MAX_SHARED_FRACTION)
+    return _Plans(
+        weight=weight,
+        run_count=run_count,
+        start_probability=np.minimum(fraction / (1 - fraction) / length, 1),
+        shared_fraction=fraction,
+        min_run_count=np.maximum(TRIGGER_SHARE * run_count, 1),
+        hold_s=HOLD_SCALE * (run_count - 1) * run_length / inputs.checkouts_per_s,
+    )
 
 
 def _compute_shared_fraction(
@@ -155,7 +168,7 @@ def _compute_shared_fraction(
 def _get_pending_variance(inputs: DemandInputs, requirement: Requirement, supply: Supply) -> FloatArray:
     """What a large chain with budget left does not find worth measuring is not worth exploring for one store."""
     fit, store_count = inputs.fit, inputs.store_count
-    row_supply = MAX_PLAN_OFFER_COUNT * supply.increment_count.sum() / (requirement.row_count.sum() + 1e-12)
+    row_supply = MAX_TYPICAL_RUN_COUNT * supply.increment_count.sum() / (requirement.row_count.sum() + 1e-12)
     chain_variance = np.minimum(fit.chain_variance[:, None], fit.cell_variance)
     variance = chain_variance * store_count.sum() / (store_count.sum() + PENDING_STORE_COUNT)
     variance += (fit.cell_variance - chain_variance) * store_count / (store_count + PENDING_STORE_COUNT)

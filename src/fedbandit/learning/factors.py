@@ -4,15 +4,19 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray, FloatArray
-from fedbandit.learning.observations import Observations, sum_by_index
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
 from fedbandit.learning.prior import MAX_RANK
 from fedbandit.learning.spread import Spread
 
 MAX_FACTOR_OFFER_COUNT = 64
 MAX_FACTOR_STORE_COUNT = 20_000
 ITERATION_COUNT = 12
-MIN_SIGNIFICANCE_SD = 3.0
+FACTOR_SHARES = (0.3, 0.7)  # The hypotheses: the share of the store-offer variance that factors explain.
+TYPICAL_RANK = 3.0
+PRIOR_FACTOR_PROBABILITY = 0.15
+TYPICAL_STORE_VARIANCE = 0.07  # A wider spread makes factors more probable.
+MIN_FACTOR_PROBABILITY = 0.97  # Below it, the view has no factors.
 OFFER_SPREAD_ERROR = 0.15
 FACTOR_SPREAD_ERROR = 0.5
 MIN_LOADING = 0.05
@@ -21,10 +25,19 @@ MIN_OWN_SHARE = 0.2
 
 @dataclass(frozen=True, slots=True)
 class Factors:
-    """By offer, on the log scale: `loadings` of shape (rank, offer), and the store-offer variance that they leave."""
+    """By offer, on the log scale: `loadings` of shape (rank, offer), and the store-offer variance that they leave.
+
+    Attributes:
+        probability: That the store-offer effects have factors at all.
+        factor_variance: The variance that they would explain in a typical offer.
+        unresolved_variance: By offer, the part of `factor_variance` whose loadings are still unknown.
+    """
 
     loadings: FloatArray
     own_variance: FloatArray
+    probability: float
+    factor_variance: float
+    unresolved_variance: FloatArray
 
     @property
     def total_variance(self) -> FloatArray:
@@ -32,12 +45,29 @@ class Factors:
         return total
 
 
+@dataclass(frozen=True, slots=True)
+class _Covariances:
+    """Between each pair of `offers`, net of the store level: the estimate is `information / precision`."""
+
+    offers: IndexArray
+    precision: FloatArray
+    information: FloatArray
+    squared_score: FloatArray
+
+
 def estimate_factors(
     rows: Observations, residual: FloatArray, sampling_variance: FloatArray, trust: FloatArray, spread: Spread
 ) -> Factors:
     offer_count = len(rows.eligibility)
     weight = trust / (sampling_variance + spread.total_variance * rows.spread_share) / rows.repeat_count
-    loadings = _estimate_loadings(rows, residual, weight, spread.store_variance)
+    covariances = _measure_covariances(rows, residual, weight)
+    probability, factor_variance = _weigh_factor_hypotheses(covariances, spread.store_variance)
+    pair_precision = sum_by_index(covariances.offers, covariances.precision.sum(axis=1), offer_count)
+    unresolved_variance = factor_variance / (1 + (factor_variance / TYPICAL_RANK) ** 2 * pair_precision)
+    loadings = np.zeros((MAX_RANK, offer_count))
+    if probability > MIN_FACTOR_PROBABILITY and len(covariances.offers) > MAX_RANK:
+        loadings[:, covariances.offers] = _factorize_covariances(covariances, factor_variance / TYPICAL_RANK).T
+    loadings = loadings[np.abs(loadings).max(axis=1, initial=0) > MIN_LOADING]
     shared_variance = (loadings**2).sum(axis=0)
 
     square_weight = weight**2 * rows.spread_share
@@ -52,19 +82,16 @@ def estimate_factors(
     explained_share = np.minimum(shared_variance / total, 1 - MIN_OWN_SHARE)
     log_total = np.log1p(total)
     loadings *= np.sqrt(explained_share * log_total / (shared_variance + 1e-12))
-    return Factors(loadings, (1 - explained_share) * log_total)
+    return Factors(loadings, (1 - explained_share) * log_total, probability, factor_variance, unresolved_variance)
 
 
-def _estimate_loadings(
-    rows: Observations, residual: FloatArray, weight: FloatArray, store_variance: float
-) -> FloatArray:
-    """Return no factor unless the covariances differ significantly from the store level's constant one."""
+def _measure_covariances(rows: Observations, residual: FloatArray, weight: FloatArray) -> _Covariances:
     offer_count = len(rows.eligibility)
     paired = np.flatnonzero(np.bincount(rows.group)[rows.group] > rows.repeat_count)
     offer_weight = sum_by_index(rows.offer[paired], weight[paired], offer_count)
     offers = np.argsort(-offer_weight)[: min(MAX_FACTOR_OFFER_COUNT, np.count_nonzero(offer_weight))]
-    if len(offers) <= MAX_RANK:
-        return np.zeros((0, offer_count))
+    if not len(offers):
+        return _Covariances(offers, *np.zeros((3, 0, 0)))
     column = np.full(offer_count, -1)
     column[offers] = np.arange(len(offers))
     paired = paired[column[rows.offer[paired]] >= 0]
@@ -83,19 +110,24 @@ def _estimate_loadings(
     information -= precision * level
     square_sum = sum_products((weight * residual) ** 2) - 2 * level * sum_products(weight**2 * residual)
     square_sum += level**2 * sum_products(weight**2)
-    # The sum of squared standard scores, weighted by how much each pair could show.
-    gain = precision / (precision + 4 / store_variance**2)
-    excess = (gain * (information**2 / (np.abs(square_sum) + 1e-6) - 1)).sum() / 2
-    if excess <= MIN_SIGNIFICANCE_SD * np.sqrt((gain**2).sum()):
-        return np.zeros((0, offer_count))
-    loadings = np.zeros((MAX_RANK, offer_count))
-    loadings[:, offers] = _factorize_covariances(precision, information, store_variance / MAX_RANK).T
-    is_kept: BoolArray = np.abs(loadings).max(axis=1) > MIN_LOADING
-    return loadings[is_kept]
+    return _Covariances(offers, precision, information, information**2 / (np.abs(square_sum) + 1e-6))
 
 
-def _factorize_covariances(precision: FloatArray, information: FloatArray, prior_variance: float) -> FloatArray:
+def _weigh_factor_hypotheses(covariances: _Covariances, store_variance: float) -> tuple[float, float]:
+    """Return the probability of factors, and their variance. They would make the covariances scatter around 0."""
+    factor_variance = store_variance * np.array(FACTOR_SHARES)
+    signal = covariances.precision.ravel() * (factor_variance**2 / TYPICAL_RANK)[:, None]
+    # The matrices hold each pair twice.
+    log_ratio = (covariances.squared_score.ravel() * signal / (1 + signal) - np.log1p(signal)).sum(axis=1) / 4
+    prior_odds = PRIOR_FACTOR_PROBABILITY * (store_variance / TYPICAL_STORE_VARIANCE) ** 2 / len(FACTOR_SHARES)
+    odds = np.exp(log_ratio - log_ratio.max())
+    total_odds = prior_odds * odds.sum() * np.exp(min(log_ratio.max(), 30))
+    return float(total_odds / (1 + total_odds)), float(odds @ factor_variance / odds.sum())
+
+
+def _factorize_covariances(covariances: _Covariances, prior_variance: float) -> FloatArray:
     """Variational alternating least squares, which shrinks the factors that the data do not support to zero."""
+    precision, information = covariances.precision, covariances.information
     eigenvalues, eigenvectors = np.linalg.eigh(information / (precision + prior_variance**-2))
     loadings: FloatArray = eigenvectors[:, -MAX_RANK:] * np.sqrt(np.maximum(eigenvalues[-MAX_RANK:], 0))
     covariance: FloatArray = np.zeros((len(loadings), MAX_RANK, MAX_RANK))

@@ -142,7 +142,7 @@ def _create_start(offers: OfferColumns, segment_count: int, knot_s: FloatArray, 
         jumps_per_day=0.0,
         components=components,
         spread=previous.spread if previous else Spread(),
-        factors=Factors(np.zeros((0, offer_count)), np.zeros(offer_count)),
+        factors=Factors(np.zeros((0, offer_count)), np.zeros(offer_count), 0.0, 0.0, np.zeros(offer_count)),
     )
     if previous:
         source = find_indexes(previous.offer_numbers, offers.number)

@@ -36,24 +36,22 @@ class Demand:
     Attributes:
         start_probability: The probability per checkout that a store without a plan starts one.
         increment_cost: The budget to spend on one increment, in nanoepsilon.
-        inclusion_probability: The probability that a new plan names the offer.
-        run_length: The most shared decisions of the offer in one plan. 0 means that its evidence is not useful.
-        trigger_count: The number of shared decisions from which the offer's evidence is worth an upload.
-        deadline_s: A store serves the offer only while its traffic would reach `trigger_count` within this time.
+        shared_fraction: The fraction of checkouts that are shared decisions, at a store that follows this demand.
+        min_run_count: The trigger: the number of complete runs from which an increment is worth its budget.
+        hold_s: Until its plan is this old, a store adds further runs after the trigger. They cost no budget.
+        weight: The probability that a new plan names the offer. Beyond 1, it moves the offer towards the front.
+        run_length: The shared decisions of the offer in one plan. 0 means that its evidence is not useful.
+        deadline_s: A store serves the offer only while its traffic would complete the run within this time.
     """
 
     start_probability: float
     increment_cost: int
-    inclusion_probability: FloatArray
+    shared_fraction: float
+    min_run_count: float
+    hold_s: float
+    weight: FloatArray
     run_length: FloatArray
-    trigger_count: FloatArray
     deadline_s: FloatArray
-
-    @property
-    def shared_fraction(self) -> float:
-        """The fraction of checkouts that are shared decisions, at a store that follows this demand."""
-        odds = self.start_probability * float(self.inclusion_probability @ self.trigger_count)
-        return odds / (1 + odds)
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,9 +72,8 @@ class SegmentModel:
         indexes = self._find_offers(offer_numbers)
         return replace(
             self.demand,
-            inclusion_probability=np.append(self.demand.inclusion_probability, 0)[indexes],
+            weight=np.append(self.demand.weight, 0)[indexes],
             run_length=np.append(self.demand.run_length, 0)[indexes],
-            trigger_count=np.append(self.demand.trigger_count, 0)[indexes],
             deadline_s=np.append(self.demand.deadline_s, 0)[indexes],
         )
 
@@ -127,13 +124,13 @@ class _LogScale:
 
 _RATE = _LogScale(1e-6, 1, 2**16)
 _VARIANCE = _LogScale(1e-5, 10)
-_PROBABILITY = _LogScale(1e-4, 1, has_zero=True)
+_WEIGHT = _LogScale(1e-4, 100, has_zero=True)
 _COUNT = _LogScale(4, 1e5, has_zero=True)
 _AGE = _LogScale(1, 1e9)
 _LOADING_STEP = 1 / 64
 _SHARE_LEVEL_COUNT = 256
 _NUMBER_BYTES = 6
-_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 11
+_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 10
 
 _Variance = Annotated[float, Meta(ge=1e-9, le=10)]
 
@@ -148,6 +145,9 @@ class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
     download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
     start_probability: Annotated[float, Meta(ge=0, le=1)]
     increment_cost: Cost
+    shared_fraction: Annotated[float, Meta(ge=0, le=1)]
+    min_run_count: Annotated[float, Meta(ge=1, le=MAX_OFFER_COUNT)]
+    hold_s: Seconds
     offer_count: Annotated[int, Meta(ge=0, le=MAX_OFFER_COUNT)]
     rank: Annotated[int, Meta(ge=0, le=MAX_RANK)]
     columns: bytes
@@ -168,9 +168,8 @@ def encode_model(model: SegmentModel) -> bytes:
         _VARIANCE.encode_values(prior.store_variance),
         _VARIANCE.encode_values(prior.drift_variance_per_day),
         np.floor(pending_share * _SHARE_LEVEL_COUNT).astype(np.int64),
-        _PROBABILITY.encode_values(np.append(demand.inclusion_probability, 0)),
+        _WEIGHT.encode_values(np.append(demand.weight, 0)),
         _COUNT.encode_values(np.append(demand.run_length, 0)),
-        _COUNT.encode_values(np.append(demand.trigger_count, 0)),
         _AGE.encode_values(np.append(demand.deadline_s, 0)),
         _AGE.encode_values(np.append(model.evidence_age_s, np.inf)),
         *np.rint(np.clip(prior.loadings / _LOADING_STEP, -127, 127)).astype(np.int64) + 128,
@@ -186,6 +185,9 @@ def encode_model(model: SegmentModel) -> bytes:
             download_interval_s=float(model.download_interval_s),
             start_probability=float(demand.start_probability),
             increment_cost=demand.increment_cost,
+            shared_fraction=float(demand.shared_fraction),
+            min_run_count=float(demand.min_run_count),
+            hold_s=float(demand.hold_s),
             offer_count=len(model.offer_numbers),
             rank=len(prior.loadings),
             columns=zlib.compress(np.array(columns).astype(np.uint8).tobytes()),
@@ -203,7 +205,7 @@ def decode_model(data: bytes) -> SegmentModel:
         raise ProtocolError(f"invalid model: its columns do not describe {encoded.offer_count} offers") from error
     number_gaps = 256 ** np.arange(_NUMBER_BYTES) @ columns[:_NUMBER_BYTES, :-1]
     rate_high, rate_low, mean_variance, store_variance, drift_variance, pending_share = columns[_NUMBER_BYTES:][:6]
-    inclusion, run_length, trigger_count, deadline, age = columns[_NUMBER_BYTES + 6 : _FIXED_COLUMN_COUNT, :-1]
+    weight, run_length, deadline, age = columns[_NUMBER_BYTES + 6 : _FIXED_COLUMN_COUNT, :-1]
     return SegmentModel(
         offer_numbers=np.cumsum(number_gaps + 1) - 1,
         prior=Prior(
@@ -222,9 +224,11 @@ def decode_model(data: bytes) -> SegmentModel:
         demand=Demand(
             start_probability=encoded.start_probability,
             increment_cost=encoded.increment_cost,
-            inclusion_probability=_PROBABILITY.decode_levels(inclusion),
+            shared_fraction=encoded.shared_fraction,
+            min_run_count=encoded.min_run_count,
+            hold_s=encoded.hold_s,
+            weight=_WEIGHT.decode_levels(weight),
             run_length=_COUNT.decode_levels(run_length),
-            trigger_count=_COUNT.decode_levels(trigger_count),
             deadline_s=_AGE.decode_levels(deadline),
         ),
         evidence_age_s=np.where(age < _AGE.level_count - 1, _AGE.decode_levels(age), np.inf),

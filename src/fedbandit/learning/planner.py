@@ -4,7 +4,8 @@ Invariant: every input is public (views, times, counts of checkouts and of share
 own random numbers), so no output depends on an outcome. Whatever the views say, a store's shared decisions never
 exceed `SHARED_DECISION_BURST + MAX_SHARED_FRACTION * checkouts`.
 
-A plan names a few offers and yields at most one increment: idle -> serving -> maturing -> sealed or discarded.
+A plan is a list of offers, served in turn, and yields at most one increment: idle -> serving -> maturing -> sealed or
+discarded. A busy store gets further down its list than a quiet one before the trigger fires.
 """
 
 import numpy as np
@@ -14,14 +15,14 @@ from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, Demand
 from fedbandit.learning.observations import IndexArray
 from fedbandit.protocol.clock import DAY_S
 
-MAX_PLAN_OFFER_COUNT = 12
+MAX_PLAN_OFFER_COUNT = 32
 NO_OFFER = -1
 MAX_SHARED_FRACTION = 0.1
 SHARED_DECISION_BURST = 3_000.0
 DEMAND_LIFETIME_S = 3 * MAX_DOWNLOAD_INTERVAL_S
 COUNT_COST_SHARE = 0.08  # Of an increment's cost.
 MIN_COST_FRACTION = 0.4  # A store takes part only if it has this fraction of the demanded cost left.
-MIN_PLAN_FILL = 0.35  # A plan is worth its budget only above this fraction of the demanded number of offers.
+MIN_PLAN_FILL = 0.6  # A plan with nothing left to serve is sealed from this fraction of the trigger's run count.
 RETENTION = 2.5  # The factor by which the demand may fall before plans in progress are thinned.
 RETAINED_MISSING_SHARE = 0.3  # A plan with less than this left to do is never thinned.
 TRAFFIC_MEMORY_COUNT = 100.0
@@ -43,13 +44,16 @@ class Planner:
         self.is_maturing = np.zeros(store_count, dtype=np.bool_)
         self.shared_allowance = np.full(store_count, SHARED_DECISION_BURST)
         self._run_length = np.zeros(shape, dtype=np.int64)
-        self._trigger_count = np.zeros(shape, dtype=np.int64)
+        self._offer_ticket = np.zeros(shape)
+        self._is_included = np.zeros(shape, dtype=np.bool_)
         self._deadline_s = np.zeros(shape)
         self._recent_checkout_count = np.zeros(store_count)
         self._recent_duration_s = np.zeros(store_count)
         self._ticket = np.zeros(store_count)
         self._shared_fraction = np.zeros(store_count)
-        self._min_offer_count = np.zeros(store_count)
+        self._min_run_count = np.ones(store_count)
+        self._hold_s = np.zeros(store_count)
+        self._plan_age_s = np.zeros(store_count)
         self._demands = np.full(store_count, None, dtype=object)
         self._start_probability = np.zeros(store_count)
         self._increment_cost = np.full(store_count, 2, dtype=np.int64)
@@ -60,7 +64,8 @@ class Planner:
         self._demands[stores] = demand
         self._start_probability[stores] = demand.start_probability
         self._shared_fraction[stores] = demand.shared_fraction
-        self._min_offer_count[stores] = MIN_PLAN_FILL * min(demand.inclusion_probability.sum(), MAX_PLAN_OFFER_COUNT)
+        self._min_run_count[stores] = demand.min_run_count
+        self._hold_s[stores] = demand.hold_s
         self._increment_cost[stores] = max(demand.increment_cost, 2)
         self._download_interval_s[stores] = download_interval_s
         self._set_targets(stores[self.has_plan[stores]], demand)
@@ -75,6 +80,7 @@ class Planner:
     ) -> IntArray:
         """Start plans, and return how many of each store's checkouts came while it had a plan."""
         self.shared_allowance += MAX_SHARED_FRACTION * checkout_counts
+        self._plan_age_s += elapsed_s * self.has_plan
         retention = np.exp(-checkout_counts / TRAFFIC_MEMORY_COUNT - elapsed_s / TRAFFIC_MEMORY_S)
         self._recent_checkout_count = retention * self._recent_checkout_count + checkout_counts
         self._recent_duration_s = retention * self._recent_duration_s + elapsed_s
@@ -111,14 +117,12 @@ class Planner:
     ) -> tuple[IndexArray, IndexArray]:
         """Return the stores that seal now and those that discard their evidence. The caller ends both their plans."""
         stores = np.flatnonzero(self.has_plan)
-        is_demanded = (self._run_length[stores] > 0) & np.append(is_active, False)[self.offers[stores]]
-        is_useful = is_demanded.sum(axis=1) > self._min_offer_count[stores]
-        is_useful &= self._has_budget(budget_left)[stores] & self._find_retained_plans(stores)
-        is_reached = self.shared_counts[stores] >= self._trigger_count[stores]
-        is_unfinished = ~is_reached & self._find_servable_slots(stores, is_active)
-        is_complete = ((is_reached & is_demanded).sum(axis=1) > self._min_offer_count[stores]) & ~is_unfinished.any(
-            axis=1
-        )
+        run_count = self._count_runs(stores, is_active)
+        progress = run_count / self._min_run_count[stores]
+        is_exhausted = ~self._find_servable_slots(stores, is_active).any(axis=1)
+        is_complete = is_exhausted | (progress >= 1) & (self._plan_age_s[stores] >= self._hold_s[stores])
+        is_useful = ~is_exhausted | (progress >= MIN_PLAN_FILL)
+        is_useful &= self._has_budget(budget_left)[stores] & self._find_retained_plans(stores, progress)
         is_fresh = view_age_s[stores] <= 2 * self._download_interval_s[stores]
         is_ready = is_useful & is_fresh & may_upload[stores]
         self.is_maturing[stores[is_ready & is_complete]] = True
@@ -132,7 +136,8 @@ class Planner:
 
     def end_plans(self, stores: IndexArray) -> None:
         self.offers[stores] = NO_OFFER
-        self.shared_counts[stores] = self._run_length[stores] = self._trigger_count[stores] = 0
+        self.shared_counts[stores] = self._run_length[stores] = 0
+        self._offer_ticket[stores] = self._plan_age_s[stores] = 0
         self.has_plan[stores] = self.is_maturing[stores] = False
 
     def draw_download_delays_s(self, stores: IndexArray) -> FloatArray:
@@ -144,20 +149,23 @@ class Planner:
         self._download_debt_s[stores] = np.maximum(debt_s - delay_s, 0)
         return delay_s
 
-    def _find_retained_plans(self, stores: IndexArray) -> BoolArray:
+    def _count_runs(self, stores: IndexArray, is_active: BoolArray) -> FloatArray:
+        """Return the runs of demanded offers that each plan holds. An incomplete run counts as a fraction."""
+        run_length = self._run_length[stores] * np.append(is_active, False)[self.offers[stores]]
+        runs: FloatArray = np.minimum(self.shared_counts[stores], run_length) / np.maximum(run_length, 1)
+        return np.asarray(runs.sum(axis=1))
+
+    def _find_retained_plans(self, stores: IndexArray, progress: FloatArray) -> BoolArray:
         """When the demand falls, thin the plans in progress to match it. The furthest advanced ones stay."""
-        trigger_count = self._trigger_count[stores]
-        missing = np.maximum(trigger_count - self.shared_counts[stores], 0).sum(axis=1) / (
-            trigger_count.sum(axis=1) + 1
-        )
-        excess = np.maximum(missing - RETAINED_MISSING_SHARE, 0) / (1 - RETAINED_MISSING_SHARE)
+        excess = np.maximum(1 - progress / (1 - RETAINED_MISSING_SHARE), 0)
         is_retained: BoolArray = self._ticket[stores] * excess**2 <= RETENTION * self._shared_fraction[stores]
         return is_retained
 
     def _find_servable_slots(self, stores: IndexArray, is_active: BoolArray) -> BoolArray:
-        deadline_counts = self._get_checkouts_per_s(stores)[:, None] * self._deadline_s[stores]
-        is_in_time = self._trigger_count[stores] - self.shared_counts[stores] <= deadline_counts
-        is_servable: BoolArray = is_in_time & np.append(is_active, False)[self.offers[stores]]
+        missing_count = self._run_length[stores] - self.shared_counts[stores]
+        is_in_time = missing_count <= self._get_checkouts_per_s(stores)[:, None] * self._deadline_s[stores]
+        is_servable: BoolArray = (missing_count > 0) & is_in_time & np.append(is_active, False)[self.offers[stores]]
+        is_servable &= self._is_included[stores] | (self.shared_counts[stores] > 0)
         return is_servable
 
     def _get_checkouts_per_s(self, stores: IndexArray) -> FloatArray:
@@ -167,16 +175,20 @@ class Planner:
         return (budget_left >= MIN_COST_FRACTION * self._increment_cost) & (budget_left >= 2)
 
     def _start_plan(self, store: np.intp, is_active: BoolArray) -> None:
-        """Systematic sampling in random order gives each offer its inclusion probability and the plan a fixed size."""
+        """Sequential Poisson sampling: any prefix of the plan is a sample in proportion to the weights."""
         demand: Demand = self._demands[store]
-        candidates = self._random_source.permutation(np.flatnonzero(demand.inclusion_probability * is_active))
-        points = self._random_source.random() + np.arange(MAX_PLAN_OFFER_COUNT)
-        chosen = np.searchsorted(demand.inclusion_probability[candidates].cumsum(), points, side="right")
-        offers = candidates[chosen[chosen < len(candidates)]]
         stores = np.array([store])
-        offers = offers[demand.trigger_count[offers] <= self._get_checkouts_per_s(stores) * demand.deadline_s[offers]]
-        if len(offers) > self._min_offer_count[store]:
-            self.offers[store, : len(offers)] = offers
+        candidates = np.flatnonzero(demand.weight * is_active)
+        tickets = self._random_source.random(len(candidates))
+        order = np.argsort(tickets / demand.weight[candidates])[:MAX_PLAN_OFFER_COUNT]
+        offers, tickets = candidates[order], tickets[order]
+        tickets[: int(demand.min_run_count)] = 0
+        is_in_time = demand.run_length[offers] <= self._get_checkouts_per_s(stores) * demand.deadline_s[offers]
+        is_kept = is_in_time & (tickets < demand.weight[offers])
+        offer_count = int(is_kept.sum())
+        if offer_count >= MIN_PLAN_FILL * demand.min_run_count:
+            self.offers[store, :offer_count] = offers[is_kept]
+            self._offer_ticket[store, :offer_count] = tickets[is_kept]
             self.has_plan[store] = True
             self._ticket[store] = self._random_source.random() * self._shared_fraction[store]
             self._set_targets(stores, demand)
@@ -185,4 +197,4 @@ class Planner:
         offers = self.offers[stores]
         self._run_length[stores] = np.append(demand.run_length, 0)[offers]
         self._deadline_s[stores] = np.append(demand.deadline_s, 0)[offers]
-        self._trigger_count[stores] = np.minimum(np.append(demand.trigger_count, 0)[offers], self._run_length[stores])
+        self._is_included[stores] = self._offer_ticket[stores] <= np.append(demand.weight, 0)[offers]

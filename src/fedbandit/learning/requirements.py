@@ -9,6 +9,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.demand_inputs import DemandInputs
+from fedbandit.learning.factors import TYPICAL_RANK
 from fedbandit.learning.prior_inflation import compute_inflation_weight
 from fedbandit.protocol.clock import DAY_S
 
@@ -30,10 +31,16 @@ MAX_PRECISION_GROWTH = 7.0  # Per round, so that poor offers are dropped before 
 MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
 SPREAD_ERROR_SCALE = 1.0
 SPREAD_ROW_SHARE = 0.3
-SPREAD_OFFER_COUNT = 4.0
+SPREAD_OFFER_COUNT = 6.0
 SPREAD_LOSS = 0.002
 CONTENDER_DENSITY = 0.1  # Relative to the highest density.
 SETTLED_VARIANCE = 0.02
+
+FACTOR_VALUE_SCALE = 0.3
+FACTOR_OFFER_COUNT = 16.0
+MAX_FACTOR_GROWTH = 1.0
+LOCAL_LEARNING_COUNT = 1500.0  # The decisions in which a store alone gains half of what it can.
+EXPLORATION_DISCOUNT = 0.8
 
 JUMP_LOSS = 0.012  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
 CHECK_SCALE = 2.6  # The redemptions that a check expects from a contender, in standard deviations of noise.
@@ -75,8 +82,15 @@ class Requirement:
     is_useful: BoolArray
     relative_loss: FloatArray
     run_length: FloatArray
-    trigger_count: FloatArray
     min_offer_count: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class _FullRun:
+    """A run that buys the most precision per decision."""
+
+    length: FloatArray
+    precision: float
 
 
 def compute_mean_requirement(inputs: DemandInputs, supply: Supply) -> Requirement:
@@ -112,17 +126,57 @@ def compute_mean_requirement(inputs: DemandInputs, supply: Supply) -> Requiremen
     )
     noise_share = np.maximum(1 - trigger_precision * row_spread, 0.01)
     redemptions = np.minimum(np.sqrt(supply.noise_variance * trigger_precision / noise_share), full_redemptions)
-    return Requirement(
+    mean_requirement = Requirement(
         row_count=precision / get_row_precision(redemptions),
         is_useful=KEEP_FACTOR * np.maximum(chain_target * chain_variance, own_target * own_variance) > 1,
         relative_loss=(comparison.density * removed).sum(axis=0) / 2,
-        run_length=run_length,
-        trigger_count=run_length * redemptions / full_redemptions,
+        run_length=run_length * redemptions / full_redemptions,
         min_offer_count=np.ones_like(inputs.store_count),
+    )
+    full_run = _FullRun(np.broadcast_to(run_length, price.shape), float(get_row_precision(full_redemptions).min()))
+    requirement = _add_spread_requirement(mean_requirement, inputs, supply, full_run)
+    return _add_factor_requirement(requirement, inputs, supply, full_run, chain_target)
+
+
+def _add_dense_rows(
+    requirement: Requirement,
+    row_count: FloatArray,
+    is_useful: BoolArray,
+    relative_loss: FloatArray | float,
+    full_run: _FullRun,
+    offer_count: float,
+) -> Requirement:
+    """Add a need for full runs in plans of `offer_count` offers. Such rows serve the other needs too."""
+    total_count = np.maximum(requirement.row_count, row_count) + 1e-12
+    dense_share = row_count.sum(axis=0) / total_count.sum(axis=0)
+    return Requirement(
+        row_count=total_count,
+        is_useful=requirement.is_useful | is_useful,
+        relative_loss=requirement.relative_loss + relative_loss,
+        run_length=requirement.run_length + row_count / total_count * (full_run.length - requirement.run_length),
+        min_offer_count=np.maximum(requirement.min_offer_count, 1 + (offer_count - 1) * dense_share),
     )
 
 
-def add_spread_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
+def _add_factor_requirement(
+    requirement: Requirement, inputs: DemandInputs, supply: Supply, full_run: _FullRun, chain_target: FloatArray
+) -> Requirement:
+    """Variance that unknown loadings leave unexplained costs as much as the same error variance of a mean."""
+    factors = inputs.fit.factors
+    variance = factors.unresolved_variance[inputs.is_open, None]
+    # A row measures a loading only as well as the increment's other rows measure the store's factors.
+    signal = factors.factor_variance / TYPICAL_RANK * FACTOR_OFFER_COUNT * full_run.precision
+    efficiency = signal / (1 + signal) / TYPICAL_RANK
+    ratio = chain_target * variance * np.sqrt(FACTOR_VALUE_SCALE * factors.probability * efficiency)
+    growth = np.clip(ratio - 1, 0, MAX_FACTOR_GROWTH) * _get_settled_share(inputs)
+    share = supply.spread_weight / (supply.spread_weight.sum() + 1e-12)
+    row_count = growth / variance / efficiency / full_run.precision * share
+    removed = factors.probability * variance * growth / (1 + growth)
+    loss = FACTOR_VALUE_SCALE * (inputs.comparison.density * removed).sum(axis=0) / 2
+    return _add_dense_rows(requirement, row_count, (KEEP_FACTOR * ratio > 1) & (share > 0), loss, full_run, FACTOR_OFFER_COUNT)
+
+
+def _add_spread_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply, full_run: _FullRun) -> Requirement:
     """Stores explore in proportion to the spread, so it must be known before they have done so."""
     comparison, growth = inputs.comparison, compute_spread_growth(inputs)
     share = comparison.density * supply.spread_weight
@@ -130,23 +184,20 @@ def add_spread_requirement(requirement: Requirement, inputs: DemandInputs, suppl
         supply.spread_weight > 0
     )
     row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
-    spread_share = row_count / (requirement.row_count + row_count + 1e-12)
-    return Requirement(
-        row_count=requirement.row_count + row_count,
-        is_useful=requirement.is_useful | is_contender & (KEEP_FACTOR * _get_spread_ratio(inputs) > 1),
-        relative_loss=requirement.relative_loss + SPREAD_LOSS * growth,
-        run_length=requirement.run_length,
-        trigger_count=requirement.trigger_count + spread_share * (requirement.run_length - requirement.trigger_count),
-        min_offer_count=1
-        + SPREAD_OFFER_COUNT * row_count.sum(axis=0) / ((requirement.row_count + row_count).sum(axis=0) + 1e-12),
-    )
+    is_useful = is_contender & (KEEP_FACTOR * _get_spread_ratio(inputs) > 1)
+    return _add_dense_rows(requirement, row_count, is_useful, SPREAD_LOSS * growth, full_run, SPREAD_OFFER_COUNT)
 
 
 def compute_spread_growth(inputs: DemandInputs) -> float:
-    """Return how far the spread's precision is below its target, from 0 to 1. It waits for the contenders' means."""
+    """Return how far the spread's precision is below its target, from 0 to 1."""
+    return float(np.clip(_get_spread_ratio(inputs) - 1, 0, 1)) * _get_settled_share(inputs)
+
+
+def _get_settled_share(inputs: DemandInputs) -> float:
+    """Return about 1 once the contenders' means are known. Dense plans are slow, and would delay that."""
     comparison = inputs.comparison
     mean_variance = (comparison.density * comparison.chain_variance).sum() / comparison.density.sum()
-    return float(np.clip(_get_spread_ratio(inputs) - 1, 0, 1) * np.exp(-mean_variance / SETTLED_VARIANCE))
+    return float(np.exp(-mean_variance / SETTLED_VARIANCE))
 
 
 def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
@@ -165,7 +216,6 @@ def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply
         is_useful=requirement.is_useful | is_due,
         relative_loss=requirement.relative_loss + JUMP_LOSS * (np.minimum(odds, 1) * is_due).sum(),
         run_length=np.where(requirement.is_useful, requirement.run_length, length),
-        trigger_count=np.where(requirement.is_useful, requirement.trigger_count, length),
         min_offer_count=requirement.min_offer_count,
     )
 
@@ -173,7 +223,10 @@ def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply
 def _get_decision_cost(inputs: DemandInputs) -> FloatArray:
     """Return the regret of one shared decision, marked up while the budget runs ahead of its period."""
     comparison = inputs.comparison
-    cost: FloatArray = (comparison.final_gap + MIN_GAP) * comparison.best_revenue / inputs.pace**PACE_PRICE_EXPONENT
+    # Until a store has explored, its private decisions are no better than the view's best offer.
+    unexplored = LOCAL_LEARNING_COUNT / (LOCAL_LEARNING_COUNT + inputs.checkouts_per_s * inputs.age_s)
+    gap = comparison.final_gap - EXPLORATION_DISCOUNT * unexplored * (comparison.final_gap - comparison.gap)
+    cost: FloatArray = (gap + MIN_GAP) * comparison.best_revenue / inputs.pace**PACE_PRICE_EXPONENT
     return cost
 
 

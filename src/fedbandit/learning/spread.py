@@ -9,11 +9,13 @@ from fedbandit.learning.observations import Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_STORE_VARIANCE
 
 PRIOR_LEVEL_VARIANCE = 0.05
-PRIOR_STANDARD_ERROR = 0.025
-PRIOR_STORE_SHARE = 0.45
-MIN_VARIANCE = 5e-4
-MAX_VARIANCE = 3.0
-STORE_VARIANCE_MARGIN = 0.2
+PRIOR_STANDARD_ERROR = 0.04
+PRIOR_LOG_SD = 1.0  # Of the sum of both variances.
+PRIOR_SHARE_SHAPES = (0.8, 1.2)  # Of the Beta distribution of the store-offer variance's share in that sum.
+STORE_VARIANCE_MARGIN = 0.0
+
+_TOTAL_NODES = np.geomspace(2e-3, 3.0, 120)[:, None]
+_SHARE_NODES = np.linspace(0.05, 0.97, 60) ** 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,6 +29,17 @@ class Spread:
     @property
     def total_variance(self) -> float:
         return self.store_variance + self.level_variance
+
+
+@dataclass(frozen=True, slots=True)
+class _Moment:
+    """The estimate `weighted_excess / weight` of a variance. Its precision is `weight / 2`."""
+
+    weighted_excess: float
+    weight: float
+
+    def compute_log_likelihood(self, variance: FloatArray) -> FloatArray:
+        return variance * (self.weighted_excess - self.weight * variance / 2) / 2
 
 
 def estimate_other_level(
@@ -47,11 +60,7 @@ def estimate_spread(
     `sampling_variance` is the variance that a residual would have if all stores were equal. `trust` weighs the rows.
     """
     total_weight = trust * rows.spread_share / (sampling_variance + previous.total_variance * rows.spread_share) ** 2
-    total, _ = _pool_moments(
-        float(total_weight @ (residual**2 - sampling_variance)),
-        float(total_weight @ rows.spread_share),
-        Spread().total_variance,
-    )
+    total = _Moment(float(total_weight @ (residual**2 - sampling_variance)), float(total_weight @ rows.spread_share))
     weight = trust / (sampling_variance + previous.store_variance) / rows.repeat_count
     other_weight = sum_by_index(rows.group, weight)[rows.group] - weight
     # A store's repeated rows for one offer share its store-offer effect, so their contrast would hide it.
@@ -66,21 +75,22 @@ def estimate_spread(
     multiple = 1 + sum_other_rows(weight**2 * rows.repeat_count) / other_weight**2
     # The n contrasts of a store have n - 1 degrees of freedom.
     contrast_weight = trust[paired] / multiple / (contrast_noise + multiple * previous.store_variance) ** 2
-    store_variance, standard_error = _pool_moments(
-        float(contrast_weight @ (contrast**2 - contrast_noise)),
-        float(contrast_weight @ multiple),
-        PRIOR_STORE_SHARE * total,
-    )
-    store_variance = min(store_variance, total)
-    return Spread(
-        store_variance + STORE_VARIANCE_MARGIN * standard_error,
-        max(total - store_variance, 0.1 * total),
-        standard_error,
-    )
+    store = _Moment(float(contrast_weight @ (contrast**2 - contrast_noise)), float(contrast_weight @ multiple))
+    return _compute_posterior(total, store)
 
 
-def _pool_moments(weighted_excess: float, weight: float, prior_variance: float) -> tuple[float, float]:
-    """Combine a moment estimate, whose precision is `weight` / 2, with a prior. Return it with its standard error."""
-    prior_weight = 2 / max(PRIOR_STANDARD_ERROR, 0.4 * prior_variance) ** 2
-    estimate = (weighted_excess + prior_weight * prior_variance) / (weight + prior_weight)
-    return float(np.clip(estimate, MIN_VARIANCE, MAX_VARIANCE)), float(np.sqrt(2 / (weight + prior_weight)))
+def _compute_posterior(total: _Moment, store: _Moment) -> Spread:
+    """Integrate over a grid of the total variance and the store-offer variance's share of it."""
+    store_variance = _TOTAL_NODES * _SHARE_NODES
+    log_density = (
+        total.compute_log_likelihood(_TOTAL_NODES)
+        + store.compute_log_likelihood(store_variance)
+        - 0.5 * (np.log(_TOTAL_NODES / Spread().total_variance) / PRIOR_LOG_SD + 0.5 * PRIOR_LOG_SD) ** 2
+        + (PRIOR_SHARE_SHAPES[0] - 0.5) * np.log(_SHARE_NODES)
+        + (PRIOR_SHARE_SHAPES[1] - 1) * np.log1p(-_SHARE_NODES)
+    )
+    probability = np.exp(log_density - log_density.max())
+    probability /= probability.sum()
+    mean = float((probability * store_variance).sum())
+    error = float(np.sqrt((probability * (store_variance - mean) ** 2).sum()))
+    return Spread(mean + STORE_VARIANCE_MARGIN * error, float((probability * _TOTAL_NODES).sum()) - mean, error)
