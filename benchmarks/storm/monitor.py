@@ -3,14 +3,28 @@
 import contextlib
 import os
 import time
+from collections import Counter
 from collections.abc import Collection
 
 import psutil
+
+from fedbandit.coordinator.publisher import ESTIMATOR_NAME
+from fedbandit.server.ingress import WORKER_NAME
 
 
 def _read_cpu_s(pid: int) -> float:
     """Read Linux's CPU clock of a process (see clock_getcpuclockid), which is finer than the ticks in /proc."""
     return time.clock_gettime(~pid << 3 | 2)
+
+
+def _get_role(process: psutil.Process) -> str:
+    """The workers of the peers are forks of the benchmark."""
+    arguments = process.cmdline()
+    if process.name() in ("etcd", "postgres"):
+        return process.name()
+    if ESTIMATOR_NAME in arguments:
+        return "estimator"
+    return "worker" if WORKER_NAME in arguments or arguments == psutil.Process().cmdline() else "core"
 
 
 class ServerMonitor:
@@ -20,11 +34,14 @@ class ServerMonitor:
         self._server_cpus = set(server_cpus)
         self._start_cpu_s: dict[int, float] = {}
         self._last_cpu_s: dict[int, float] = {}
+        self._roles: dict[int, str] = {}
         self.peak_memory_bytes = 0
 
-    @property
-    def cpu_s(self) -> float:
-        return sum(cpu_s - self._start_cpu_s.get(pid, 0.0) for pid, cpu_s in self._last_cpu_s.items())
+    def get_cpu_s_by_role(self) -> Counter[str]:
+        cpu_s_by_role: Counter[str] = Counter()
+        for pid, cpu_s in self._last_cpu_s.items():
+            cpu_s_by_role[self._roles[pid]] += cpu_s - self._start_cpu_s.get(pid, 0.0)
+        return cpu_s_by_role
 
     def start_measurement(self) -> None:
         self.sample_processes()
@@ -36,6 +53,8 @@ class ServerMonitor:
         for process in psutil.Process().children(recursive=True):
             with contextlib.suppress(psutil.Error, OSError):
                 if os.sched_getaffinity(process.pid) <= self._server_cpus:
+                    if process.pid not in self._roles:
+                        self._roles[process.pid] = _get_role(process)
                     self._last_cpu_s[process.pid] = _read_cpu_s(process.pid)
                     memory_bytes += process.memory_info().rss
         self.peak_memory_bytes = max(self.peak_memory_bytes, memory_bytes)

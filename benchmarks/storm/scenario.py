@@ -136,7 +136,9 @@ def _measure_storm(
             is_finished.set()
     fault_s = futures[0].result()
     figures = summarize_load(result, scenario.store_count)
-    figures["exchanges_per_core_s"] = scenario.store_count / monitor.cpu_s
+    cpu_s_by_role = monitor.get_cpu_s_by_role()
+    figures["exchanges_per_core_s"] = scenario.store_count / cpu_s_by_role.total()
+    figures["exchange_cpu_us"] = {role: round(1e6 * s / scenario.store_count) for role, s in cpu_s_by_role.items()}
     figures["peak_server_rss_mib"] = monitor.peak_memory_bytes / 2**20
     if scenario.fault == "restart-all":
         figures["last_acknowledgement_after_restart_s"] = max(result.finished_s) - fault_s
