@@ -22,7 +22,6 @@ from benchmarks.storm.connection import Connection
 from benchmarks.storm.exchanges import build_exchange
 from fedbandit.admin.client import AdminClient
 from fedbandit.cli.output import json_option, write_json
-from fedbandit.client.transport import create_tls_context
 from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
@@ -36,13 +35,12 @@ TIMEOUT_S = 60.0
 
 
 async def _upload_increments(configs: Sequence[StoreConfig], urls: Sequence[str], sequences: range) -> None:
-    tls_context = create_tls_context(configs[0].ca_certificate)
     catalogue_tag, random_source = compute_tag(encode_message(configs[0].catalogue)), random.Random(sequences.start)
     remaining_configs = iter(configs)
 
     async def run_connection(url: str) -> None:
         with contextlib.closing(Connection(TIMEOUT_S)) as connection:
-            await connection.connect(urlsplit(url).hostname, urlsplit(url).port, tls_context)
+            await connection.connect(urlsplit(url).hostname, urlsplit(url).port, configs[0].ca_certificate)
             for config in remaining_configs:
                 for sequence in sequences:
                     exchange = build_exchange(config, catalogue_tag, time.time(), random_source, sequence)

@@ -10,7 +10,6 @@ import uvloop
 
 from benchmarks.storm.chain import Chain
 from benchmarks.storm.connection import Connection, encode_request
-from fedbandit.client.transport import create_tls_context
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
 from fedbandit.protocol.view import KnownSections
@@ -26,7 +25,7 @@ async def _run_abuse(chain: Chain, is_started) -> None:
 
     async def open_connection(replica_url: str) -> Connection:
         connection, url = Connection(MAX_DURATION_S), urlsplit(replica_url)
-        await connection.connect(url.hostname, url.port, create_tls_context(chain.admin_config.ca_certificate))
+        await connection.connect(url.hostname, url.port, chain.admin_config.ca_certificate)
         return connection
 
     async def flood_replica(replica_url: str) -> None:

@@ -1,13 +1,13 @@
-"""A minimal HTTPS client on a non-blocking socket. asyncio's TLS transport costs the generator too much CPU."""
+"""A minimal HTTPS client on a non-blocking socket. asyncio's transports cost the generator too much CPU."""
 
 import asyncio
-import contextlib
-import os
+import functools
 import random
 import re
 import socket
-import ssl
 
+from benchmarks.storm.tls import ClientHello, TlsSession
+from fedbandit.client.transport import create_tls_context
 from fedbandit.protocol.codec import CONTENT_TYPE
 
 _IP_BIND_ADDRESS_NO_PORT = 24
@@ -22,6 +22,11 @@ def encode_request(path: str, token: str, body: bytes) -> bytes:
     return head.encode() + body
 
 
+@functools.cache
+def _get_client_hello(ca_certificate: str, host: str) -> ClientHello:
+    return ClientHello(create_tls_context(ca_certificate), host)
+
+
 class Connection:
     """Each wait raises `TimeoutError` after `timeout_s` without progress, as in the real client."""
 
@@ -34,23 +39,25 @@ class Connection:
     def close(self) -> None:
         self._socket.close()
 
-    async def connect(self, host: str, port: int, tls_context: ssl.SSLContext) -> None:
+    async def connect(self, host: str, port: int, ca_certificate: str) -> None:
         if host == "127.0.0.1":  # One source address has too few ports for an overload.
             self._socket.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
             self._socket.bind((f"127.0.0.{random.randint(2, 254)}", 0))
         self._socket.connect_ex((host, port))
-        await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer)
-        if code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-            raise OSError(code, os.strerror(code))
-        self._socket = tls_context.wrap_socket(self._socket, server_hostname=host, do_handshake_on_connect=False)
-        while True:
-            with contextlib.suppress(ssl.SSLWantReadError):
-                return self._socket.do_handshake()
-            await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader)
+        hello = _get_client_hello(ca_certificate, host)
+        try:
+            self._socket.send(hello.record)
+        except BlockingIOError:
+            await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer)
+            self._socket.send(hello.record)  # Raises the error of a failed connection attempt.
+        self._session = TlsSession(hello)
+        while not self._session.finished_records:
+            await self._receive()
+        self._socket.send(self._session.finished_records)
 
     def send(self, data: bytes) -> None:
         """`data` must fit in the socket's send buffer."""
-        self._socket.sendall(data)
+        self._socket.sendall(self._session.encrypt_data(data))
 
     async def post(self, request: bytes) -> tuple[int, bytes]:
         """Return the reply's status and body."""
@@ -65,12 +72,11 @@ class Connection:
         return int(head[9:12]), body
 
     async def _receive(self) -> bytes:
-        while True:
-            await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader)
-            with contextlib.suppress(ssl.SSLWantReadError):
-                if data := self._socket.recv(32 * 1024):
-                    return data
-                raise ConnectionResetError("the server closed the connection")
+        """Return the next application data, which can be empty."""
+        await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader)
+        if received := self._socket.recv(32 * 1024):
+            return self._session.receive_bytes(received)
+        raise ConnectionResetError("the server closed the connection")
 
     async def _wait_for_socket(self, add_callback, remove_callback) -> None:
         future = self._loop.create_future()

@@ -20,7 +20,6 @@ import uvloop
 from benchmarks.storm.connection import Connection
 from benchmarks.storm.exchanges import Exchange
 from fedbandit.client.failover import Failover
-from fedbandit.client.transport import create_tls_context
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import UploadReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
@@ -59,7 +58,6 @@ class _Generator:
     def __init__(self, load: Load, seed: int) -> None:
         self._load = load
         self._random_source = random.Random(seed)
-        self._tls_context = create_tls_context(load.ca_certificate)
         self._addresses = {url: (urlsplit(url).hostname, urlsplit(url).port) for url in load.replica_urls}
         self.result = LoadResult()
 
@@ -79,7 +77,7 @@ class _Generator:
             retry_after_s = 0.0
             try:
                 with contextlib.closing(Connection(failover.timeout_s)) as connection:
-                    await connection.connect(*self._addresses[failover.replica_url], self._tls_context)
+                    await connection.connect(*self._addresses[failover.replica_url], self._load.ca_certificate)
                     if not is_granted:
                         await self._post(connection, exchange.reserve_request)
                         is_granted = True
