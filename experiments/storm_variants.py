@@ -58,6 +58,9 @@ class WorkerLog:
     async def append(self, record: bytes) -> int:
         return await store.append_record(self._client, record)
 
+    def propose(self, record: bytes) -> bool:
+        return False
+
     async def read_commit_position(self) -> int:
         return await store.read_commit_position(self._client)
 

@@ -19,7 +19,7 @@ from fedbandit.replication.certificates import (
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.control import MAX_MESSAGE_BYTES, ControlTransport
-from fedbandit.replication.supervisor.messages import Done, GetFingerprint
+from fedbandit.replication.supervisor.messages import Done, GetFingerprint, Propose
 from tests.replication.cluster import Deployment
 
 
@@ -33,12 +33,33 @@ def send_request(deployment, sender_configuration, name="b"):
         return Done()
 
     async def run():
-        with closing(await ControlTransport(deployment.get_configuration("a")).listen(handle_request)):
+        with closing(await ControlTransport(deployment.get_configuration("a")).listen(handle_request, pytest.fail)):
             return await ControlTransport(sender_configuration).send(
                 deployment.members["a"], 1, GetFingerprint(name), 30
             )
 
     return asyncio.run(run())
+
+
+def test_proposals_share_a_connection_that_is_opened_again_after_it_closes(deployment):
+    async def run():
+        received, sender = asyncio.Queue(), ControlTransport(deployment.get_configuration("b"))
+        receiver = ControlTransport(deployment.get_configuration("a"))
+        server = await receiver.listen(pytest.fail, lambda *arguments: received.put_nowait(arguments))
+        with closing(server), closing(sender):
+            for record in (b"first", b"second", bytes(MAX_MESSAGE_BYTES)):
+                while not sender.post(deployment.members["a"], 1, Propose("b", record)):
+                    await asyncio.sleep(0.01)
+            assert [await received.get() for _ in range(2)] == [
+                (1, Propose("b", b"first")),
+                (1, Propose("b", b"second")),
+            ]
+            while received.empty():  # The oversized message closed the connection.
+                sender.post(deployment.members["a"], 2, Propose("b", b"third"))
+                await asyncio.sleep(0.01)
+            assert await received.get() == (2, Propose("b", b"third"))
+
+    asyncio.run(run())
 
 
 def use_credential(deployment, credential):

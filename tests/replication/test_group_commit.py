@@ -9,10 +9,9 @@ import pytest
 
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.replication import group_commit
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, LogStatus, LogUnavailableError, Snapshot
-from fedbandit.replication.state_machine import Record, ReplicatedState, encode_genesis
+from fedbandit.replication.state_machine import FORMAT_VERSION, Record, ReplicatedState, encode_genesis, encode_record
 
 
 class ListMachine:
@@ -50,6 +49,9 @@ class MemoryLog:
         if fault in ("lost", "unanswered", "delayed"):
             raise LogUnavailableError(fault)
         return len(self.records)
+
+    def propose(self, record):
+        return False
 
     async def follow(self):
         position = -1
@@ -159,15 +161,51 @@ def test_requests_fail_without_a_quorum_and_succeed_after_it_returns():
 
 def test_snapshot_between_fragments_keeps_the_batch_and_its_deduplication():
     batch = encode_message([1, 2])
-    records = [Record(1, "a", b"nonce", index, index, 2, part) for index, part in enumerate([batch[:1], batch[1:]])]
+    records = [
+        Record(FORMAT_VERSION, "a", b"nonce", index, index, 2, part)
+        for index, part in enumerate([batch[:1], batch[1:]])
+    ]
     before, after = ReplicatedState(ListMachine()), ReplicatedState(ListMachine())
-    before.apply_entry(Entry(1, encode_message(records[0])))
+    before.apply_entry(Entry(1, encode_record(records[0])))
     after.restore_snapshot(Snapshot(1, b"".join(before.capture_state())))
     for position, index in enumerate([0, 1, 0, 1], start=2):
-        after.apply_entry(Entry(position, encode_message(records[index])))
+        after.apply_entry(Entry(position, encode_record(records[index])))
     assert after.machine.commands == [1, 2]
 
 
 def test_record_of_a_later_format_stops_the_replica():
-    with pytest.raises(ProtocolError, match="position 7 has format version 2"):
-        ReplicatedState(ListMachine()).apply_entry(Entry(7, encode_message([group_commit.FORMAT_VERSION + 1])))
+    with pytest.raises(ProtocolError, match=f"position 7 has format version {FORMAT_VERSION + 1}"):
+        ReplicatedState(ListMachine()).apply_entry(Entry(7, encode_record([FORMAT_VERSION + 1])))
+
+
+def test_entry_applies_the_records_of_several_replicas_and_no_copy():
+    first, second = (
+        encode_record(Record(FORMAT_VERSION, name, b"nonce", 0, 0, 1, encode_message([name]))) for name in "ab"
+    )
+    replicated = ReplicatedState(ListMachine())
+    outcomes = replicated.apply_entry(Entry(1, first + second + first))
+    assert [took_effect for _, took_effect in outcomes] == [True, True, False]
+    assert replicated.machine.commands == ["a", "b"]
+
+
+@pytest.mark.parametrize("fault", ["none", "lost", "delayed"])
+def test_proposal_is_applied_once_and_a_missing_one_is_appended(fault):
+    class ProposingLog(MemoryLog):
+        def propose(self, record):
+            proposals.append(record)
+            if fault == "none":
+                self.records.append(record)
+            return True
+
+    async def run():
+        log = ProposingLog()
+        async with run_replica(log, "a") as replica:
+            await replica.commit(1)
+            if fault == "delayed":
+                log.records += proposals
+            await replica.commit(2)
+            assert get_commands(replica) == [1, 2]
+
+    proposals = []
+    asyncio.run(run())
+    assert proposals

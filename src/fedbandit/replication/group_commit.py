@@ -15,13 +15,16 @@ import msgspec
 
 from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.log import MAX_RECORD_BYTES, Log, LogUnavailableError, Snapshot
-from fedbandit.replication.state_machine import FORMAT_VERSION, MachineT, Record, ReplicatedState
+from fedbandit.replication.state_machine import FORMAT_VERSION, MachineT, Record, ReplicatedState, encode_record
 
 logger = logging.getLogger(__name__)
 
 ROUND_INTERVAL_S = 0.02
 """At most one round starts in each such interval, because a round costs milliseconds of CPU time whatever its size."""
 RETRY_DELAY_S = 0.02
+PROPOSAL_TIMEOUT_S = 0.25
+PROPOSAL_PAUSE_S = 5.0
+"""After a proposal times out, records are appended for this long, so that a slow disk gets few duplicates."""
 TIMER_RESOLUTION_S = 0.001
 FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
 ENTRY_OVERHEAD_BYTES = 500
@@ -57,6 +60,7 @@ class GroupCommit(Generic[MachineT]):
         self._has_advanced = asyncio.Event()
         self._proposed_record: Record | None = None
         self._took_effect: bool | None = None
+        self._next_proposal_s = 0.0
         self._min_snapshot_interval_bytes = min_snapshot_interval_bytes
         self._snapshot_bytes = 0
         self._logged_bytes = 0
@@ -113,9 +117,9 @@ class GroupCommit(Generic[MachineT]):
                 self._snapshot_bytes, self._logged_bytes = len(item.state), 0
                 self._proposed_record = None  # The snapshot may hold its first copy.
             else:
-                record, took_effect = self.replicated.apply_entry(item)
-                if record == self._proposed_record:
-                    self._proposed_record, self._took_effect = None, took_effect
+                for record, took_effect in self.replicated.apply_entry(item):
+                    if record == self._proposed_record:
+                        self._proposed_record, self._took_effect = None, took_effect
                 self._logged_bytes += len(item.record) + ENTRY_OVERHEAD_BYTES
                 if self._logged_bytes > max(self._min_snapshot_interval_bytes, self._snapshot_bytes):
                     self._is_snapshot_due.set()
@@ -166,14 +170,25 @@ class GroupCommit(Generic[MachineT]):
 
     async def _commit_record(self, record: Record) -> bool | None:
         """Return whether the record took effect, or None if that is unknown."""
-        encoded = encode_message(record)
+        encoded = encode_record(record)
         self._proposed_record, self._took_effect = record, None
 
         async def append_unless_seen() -> int:
             return self.replicated.position if self._proposed_record is None else await self.log.append(encoded)
 
-        await self._reach_position(append_unless_seen)
+        if time.monotonic() >= self._next_proposal_s and self.log.propose(encoded):
+            await self._wait_for_proposal()
+        if self._proposed_record is not None:
+            await self._reach_position(append_unless_seen)
         return self._took_effect
+
+    async def _wait_for_proposal(self) -> None:
+        try:
+            async with asyncio.timeout(PROPOSAL_TIMEOUT_S):
+                while self._proposed_record is not None:
+                    await self._wait_for_position(self.replicated.position + 1)
+        except TimeoutError:
+            self._next_proposal_s = time.monotonic() + PROPOSAL_PAUSE_S
 
     async def _reach_position(self, get_position: Callable[[], Awaitable[int]]) -> None:
         """Call `get_position` until it succeeds, and apply the log up to its result, or raise `TimeoutError`."""

@@ -43,6 +43,12 @@ class Log(Protocol):
     async def append(self, record: bytes) -> int:
         """Commit `record` and return its position."""
 
+    def propose(self, record: bytes) -> bool:
+        """Start to commit `record` more cheaply than `append`, or return False. No outcome is reported.
+
+        Its entry can be the concatenation of the records of several replicas.
+        """
+
     def follow(self) -> AsyncIterator[Snapshot | Entry]:
         """Yield the newest snapshot, then every later entry in order, through outages, until the log is closed.
 

@@ -107,6 +107,9 @@ class SqliteLog:
         validate_record(record)
         return await self._write(lambda: self._database.append(record))
 
+    def propose(self, record: bytes) -> bool:
+        return False  # No other replica could share the write.
+
     async def follow(self) -> AsyncIterator[Snapshot | Entry]:
         position = -1
         while not self._is_closed:

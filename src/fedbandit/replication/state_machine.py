@@ -23,7 +23,7 @@ class StateMachine(Protocol):
     """Deterministic and without I/O."""
 
     def apply_batch(self, position: int, encoded_commands: bytes) -> None:
-        """Apply a MessagePack array of commands."""
+        """Apply a MessagePack array of commands. Consecutive batches can have the same position."""
 
     def capture_state(self) -> Iterator[bytes]:
         """Capture the state now, and return an iterator that encodes it in short steps, whatever is applied later."""
@@ -66,6 +66,11 @@ class _Versioned(msgspec.Struct, frozen=True, array_like=True):
     format_version: int
 
 
+def encode_record(record: Record) -> bytes:
+    """A log entry is one such encoding, or the concatenation of several."""
+    return b"".join(_frame_parts(encode_message(record), ()))
+
+
 def check_format_version(encoded: bytes | memoryview, expected: int, description: str) -> None:
     """Check an encoded array whose first element is its format version."""
     version = decode_message(encoded, _Versioned).format_version
@@ -80,21 +85,14 @@ class ReplicatedState(Generic[MachineT]):
         """The last position applied, or -1 before the first snapshot."""
         self._proposers: dict[str, Proposer] = {}
 
-    def apply_entry(self, entry: Entry) -> tuple[Record, bool]:
-        """Return the entry's record and whether it took effect."""
-        check_format_version(entry.record, FORMAT_VERSION, f"the log record at position {entry.position}")
-        record = decode_message(entry.record, Record)
+    def apply_entry(self, entry: Entry) -> list[tuple[Record, bool]]:
+        """Return each record of the entry, and whether it took effect."""
+        records = []
+        for part in _split_parts(entry.record, "log entry"):
+            check_format_version(part, FORMAT_VERSION, f"the log record at position {entry.position}")
+            records.append(decode_message(part, Record))
         self.position = entry.position
-        proposer = self._proposers.get(record.replica_name, Proposer())
-        fragments = proposer.fragments if proposer.nonce == record.nonce else ()
-        if proposer.position > record.after_position or len(fragments) != record.fragment_index:
-            return record, False
-        fragments += (record.payload,)
-        if len(fragments) == record.fragment_count:
-            self.machine.apply_batch(entry.position, b"".join(fragments))
-            fragments = ()
-        self._proposers[record.replica_name] = Proposer(entry.position, record.nonce, fragments)
-        return record, True
+        return [(record, self._apply_record(record)) for record in records]
 
     def capture_state(self) -> Iterator[bytes]:
         """Return an iterator over chunks whose concatenation is the state of a snapshot at `position`."""
@@ -102,11 +100,23 @@ class ReplicatedState(Generic[MachineT]):
         return _frame_parts(header, self.machine.capture_state())
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
-        header, *parts = _split_parts(snapshot.state)
+        header, *parts = _split_parts(snapshot.state, "snapshot")
         check_format_version(header, FORMAT_VERSION, "the snapshot")
         self.machine.restore_state(parts)
         self._proposers = decode_message(header, _Header).proposers
         self.position = snapshot.position
+
+    def _apply_record(self, record: Record) -> bool:
+        proposer = self._proposers.get(record.replica_name, Proposer())
+        fragments = proposer.fragments if proposer.nonce == record.nonce else ()
+        if proposer.position > record.after_position or len(fragments) != record.fragment_index:
+            return False
+        fragments += (record.payload,)
+        if len(fragments) == record.fragment_count:
+            self.machine.apply_batch(self.position, b"".join(fragments))
+            fragments = ()
+        self._proposers[record.replica_name] = Proposer(self.position, record.nonce, fragments)
+        return True
 
 
 def encode_genesis(machine: StateMachine) -> bytes:
@@ -121,13 +131,13 @@ def _frame_parts(header: bytes, parts: Iterable[bytes]) -> Iterator[bytes]:
         yield part
 
 
-def _split_parts(state: bytes) -> list[memoryview]:
+def _split_parts(framed: bytes, kind: str) -> list[memoryview]:
     parts: list[memoryview] = []
-    remainder = memoryview(state)
+    remainder = memoryview(framed)
     while remainder or not parts:
         end = _LENGTH_BYTES + int.from_bytes(remainder[:_LENGTH_BYTES])
         if end > len(remainder):
-            raise ProtocolError(f"the snapshot of {len(state)} bytes is truncated or is not a snapshot")
+            raise ProtocolError(f"the {kind} of {len(framed)} bytes is truncated or is not a {kind}")
         parts.append(remainder[_LENGTH_BYTES:end])
         remainder = remainder[end:]
     return parts

@@ -1,4 +1,4 @@
-"""Transport between supervisors: one request and one reply per mutual-TLS connection."""
+"""Transport between supervisors: a mutual-TLS connection carries one request and its reply, or many proposals."""
 
 import asyncio
 import ssl
@@ -11,10 +11,11 @@ import msgspec
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.log import LogUnavailableError
-from fedbandit.replication.supervisor.messages import PROTOCOL_VERSION, Envelope, Refusal, Reply, Request
+from fedbandit.replication.supervisor.messages import PROTOCOL_VERSION, Envelope, Propose, Refusal, Reply, Request
 
-MAX_MESSAGE_BYTES = 65_536
+MAX_MESSAGE_BYTES = 262_144
 LENGTH_BYTES = 4
+RECONNECT_DELAY_S = 1.0
 
 _TRANSPORT_ERRORS = (OSError, EOFError, msgspec.DecodeError, UnicodeDecodeError)
 
@@ -25,19 +26,14 @@ class ControlTransport:
         self._client_context = _create_context(configuration, ssl.PROTOCOL_TLS_CLIENT)
         self._server_context = _create_context(configuration, ssl.PROTOCOL_TLS_SERVER)
         self._server_context.num_tickets = 0
+        self._proposal_connections: dict[Member, asyncio.Task[asyncio.StreamWriter | None]] = {}
 
     async def send(self, member: Member, epoch: int, request: Request, timeout_s: float) -> Reply:
         """Raise LogUnavailableError if `member` refuses or does not answer."""
-        envelope = Envelope(
-            cluster_id=self._configuration.cluster_id, epoch=epoch, recipient=member.name, request=request
-        )
         try:
-            async with asyncio.timeout(self._configuration.probe_timeout_s):
-                reader, writer = await asyncio.open_connection(
-                    member.host, member.control_port, ssl=self._client_context
-                )
+            reader, writer = await self._connect(member)
             with closing(writer):
-                _write_message(writer, envelope)
+                _write_message(writer, self._build_envelope(member, epoch, request))
                 async with asyncio.timeout(timeout_s):
                     reply: Reply = await _read_message(reader, Reply)
         except _TRANSPORT_ERRORS as error:
@@ -46,20 +42,50 @@ class ControlTransport:
             raise LogUnavailableError(f"{member.name} refused: {reply.reason}")
         return reply
 
-    async def listen(self, handle_request: Callable[[int, Request], Awaitable[Reply]]) -> asyncio.Server:
-        """`handle_request` gets the sender's epoch, and refuses by raising FedbanditError."""
+    def post(self, member: Member, epoch: int, proposal: Propose) -> bool:
+        """Send `proposal` if a connection is open and not congested. Without one, start to open it."""
+        connection = self._proposal_connections.get(member)
+        if connection is not None and not connection.done():
+            return False
+        writer = connection.result() if connection else None
+        if writer is None or writer.is_closing():
+            self._proposal_connections[member] = asyncio.create_task(self._open_proposal_connection(member))
+            return False
+        if writer.transport.get_write_buffer_size():
+            return False
+        _write_message(writer, self._build_envelope(member, epoch, proposal))
+        return True
+
+    def close(self) -> None:
+        for connection in self._proposal_connections.values():
+            if not connection.cancel() and (writer := connection.result()):
+                writer.close()
+        self._proposal_connections.clear()
+
+    async def listen(
+        self,
+        handle_request: Callable[[int, Request], Awaitable[Reply]],
+        handle_proposal: Callable[[int, Propose], None],
+    ) -> asyncio.Server:
+        """Both handlers get the sender's epoch. `handle_request` refuses by raising FedbanditError."""
         configuration = self._configuration
 
-        async def handle_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            # Python 3.11 logs an error for a connection handler that is cancelled at shutdown.
-            with closing(writer), suppress(*_TRANSPORT_ERRORS, asyncio.CancelledError):
+        async def answer_messages(reader: asyncio.StreamReader) -> Reply:
+            while True:
                 async with asyncio.timeout(configuration.request_timeout_s):
                     envelope: Envelope = await _read_message(reader, Envelope)
                 try:
                     self._validate(envelope)
-                    reply = await handle_request(envelope.epoch, envelope.request)
+                    if not isinstance(envelope.request, Propose):
+                        return await handle_request(envelope.epoch, envelope.request)
+                    handle_proposal(envelope.epoch, envelope.request)
                 except (FedbanditError, OSError) as error:
-                    reply = Refusal(str(error))
+                    return Refusal(str(error))
+
+        async def handle_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            # Python 3.11 logs an error for a connection handler that is cancelled at shutdown.
+            with closing(writer), suppress(*_TRANSPORT_ERRORS, asyncio.CancelledError):
+                reply = await answer_messages(reader)
                 if not writer.is_closing():
                     _write_message(writer, reply)
 
@@ -69,6 +95,20 @@ class ControlTransport:
             return await asyncio.start_server(handle_connection, host, port, ssl=self._server_context)
         except OSError as error:
             raise ConfigurationError(f"cannot listen on host {host}, control_port {port}: {error}") from error
+
+    async def _connect(self, member: Member) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        async with asyncio.timeout(self._configuration.probe_timeout_s):
+            return await asyncio.open_connection(member.host, member.control_port, ssl=self._client_context)
+
+    async def _open_proposal_connection(self, member: Member) -> asyncio.StreamWriter | None:
+        try:
+            return (await self._connect(member))[1]
+        except _TRANSPORT_ERRORS:
+            await asyncio.sleep(RECONNECT_DELAY_S)
+            return None
+
+    def _build_envelope(self, member: Member, epoch: int, request: Request | Propose) -> Envelope:
+        return Envelope(cluster_id=self._configuration.cluster_id, epoch=epoch, recipient=member.name, request=request)
 
     def _validate(self, envelope: Envelope) -> None:
         expected = (PROTOCOL_VERSION, self._configuration.cluster_id, self._configuration.name)

@@ -6,7 +6,7 @@ from fedbandit.replication.configuration import Member
 from fedbandit.replication.data_directory import BootstrapMarker
 from fedbandit.replication.etcd.wal import RaftState
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -85,6 +85,13 @@ class Fingerprint(Message, frozen=True):
     value: tuple[int, ...]
 
 
+class Propose(Message, frozen=True):
+    """Asks the leader to include `record` in its next write. It has no reply, and the connection stays open."""
+
+    name: str
+    record: bytes
+
+
 class Done(Message, frozen=True):
     pass
 
@@ -102,4 +109,4 @@ class Envelope(msgspec.Struct, frozen=True, kw_only=True):
     cluster_id: str
     epoch: int
     recipient: str
-    request: Request
+    request: Request | Propose

@@ -5,10 +5,11 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
+from fedbandit.replication.configuration import Member
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.control import ControlTransport
 from fedbandit.replication.supervisor.local_member import LocalMember
-from fedbandit.replication.supervisor.messages import GetReport, Message, Report, Request
+from fedbandit.replication.supervisor.messages import GetReport, Message, Propose, Report, Request
 
 BUSY_POLL_INTERVAL_S = 0.15
 # An available replica polls only to notice a higher epoch.
@@ -35,7 +36,7 @@ class Peers:
 
     async def send(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
         configuration = self._local.configuration
-        member = next((member for member in configuration.members if member.name == name), None)
+        member = self._find_member(name)
         if member is None:
             raise LogUnavailableError(f"{name} is no longer a member")
         operation_timeout_s = configuration.request_timeout_s * OPERATION_TIMEOUT_FACTOR
@@ -44,6 +45,11 @@ class Peers:
         if not isinstance(reply, reply_type):
             raise LogUnavailableError(f"{name} replied with {type(reply).__name__}; expected {reply_type.__name__}")
         return reply
+
+    def post(self, name: str, proposal: Propose) -> bool:
+        """Return whether `proposal` was sent. It may not arrive."""
+        member = self._find_member(name)
+        return member is not None and self._transport.post(member, self._local.epoch, proposal)
 
     async def collect_replies(
         self, request: Request, reply_type: type[ReplyType], is_complete: Callable[[list[ReplyType]], bool]
@@ -77,6 +83,10 @@ class Peers:
     def close(self) -> None:
         for task in self._polls.values():
             task.cancel()
+        self._transport.close()
+
+    def _find_member(self, name: str) -> Member | None:
+        return next((member for member in self._local.configuration.members if member.name == name), None)
 
     async def _refresh_report(self, name: str) -> None:
         try:

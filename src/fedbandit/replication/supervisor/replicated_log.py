@@ -9,19 +9,24 @@ from fedbandit.replication.etcd import store
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, validate_record
 from fedbandit.replication.supervisor.local_member import LocalMember
+from fedbandit.replication.supervisor.shared_writes import SharedWrites
 
 FOLLOW_RETRY_INTERVAL_S = 0.05
 
 
 class ReplicatedLog:
-    def __init__(self, local: LocalMember, get_wait_reason: Callable[[], str]) -> None:
+    def __init__(self, local: LocalMember, shared_writes: SharedWrites, get_wait_reason: Callable[[], str]) -> None:
         self._local = local
+        self._shared_writes = shared_writes
         self._get_wait_reason = get_wait_reason
         self._is_closed = False
 
     async def append(self, record: bytes) -> int:
         validate_record(record)
         return await store.append_record(await self._get_client(), record)
+
+    def propose(self, record: bytes) -> bool:
+        return not self._is_closed and self._shared_writes.propose_record(record)
 
     async def follow(self) -> AsyncIterator[Snapshot | Entry]:
         cursor = store.Cursor()

@@ -15,6 +15,7 @@ from fedbandit.replication.supervisor.control import ControlTransport
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.peers import Peers
 from fedbandit.replication.supervisor.replicated_log import ReplicatedLog
+from fedbandit.replication.supervisor.shared_writes import SharedWrites
 from fedbandit.replication.supervisor.supervisor import Supervisor
 
 logger = logging.getLogger(__name__)
@@ -37,14 +38,15 @@ async def open_supervised_log(
     local = LocalMember(configuration, directory)
     peers = Peers(local, transport)
     supervisor = Supervisor(local, peers)
-    server = await transport.listen(supervisor.handle_request)
+    shared_writes = SharedWrites(local, peers)
+    server = await transport.listen(supervisor.handle_request, shared_writes.handle_proposal)
     try:
         # If the supervisor fails, the task group cancels the caller: an unsupervised replica must not keep running.
         async with asyncio.TaskGroup() as task_group:
             tasks = [task_group.create_task(supervisor.run())]
             if load_members:
                 tasks.append(task_group.create_task(_reload_members(local, load_members)))
-            with closing(ReplicatedLog(local, supervisor.get_wait_reason)) as log:
+            with closing(ReplicatedLog(local, shared_writes, supervisor.get_wait_reason)) as log:
                 yield log
             for task in tasks:
                 task.cancel()
