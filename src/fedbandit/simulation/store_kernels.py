@@ -132,15 +132,16 @@ def _has_prior_changed(table: FloatArray, prior: FloatArray, batch_growth: float
 @compile_kernel
 def shift_tables(tables: FloatArray, log_shift: FloatArray, segment: IntArray) -> None:
     """Rescale all evidence from before the last refresh as if the log rates had been `log_shift` higher."""
-    factor = np.exp(log_shift)
+    factor, columns = np.exp(log_shift), range(log_shift.shape[1])
     for store in range(len(tables)):
-        table, row = tables[store], segment[store]
-        for column in range(log_shift.shape[1]):
-            table[layout.LOG_RATE, column] += log_shift[row, column]
-            table[layout.VIEW_LOG_MEAN, column] += log_shift[row, column]
-            table[layout.RATE, column] *= factor[row, column]
-            for exposure_row in (layout.EXPOSURE, layout.BLOCK_EXPOSURE, layout.LAST_BLOCK_EXPOSURE):
-                table[exposure_row, column] /= factor[row, column]
+        for row in (layout.LOG_RATE, layout.VIEW_LOG_MEAN):
+            for column in columns:
+                tables[store, row, column] += log_shift[segment[store], column]
+        for column in columns:
+            tables[store, layout.RATE, column] *= factor[segment[store], column]
+        for row in (layout.EXPOSURE, layout.BLOCK_EXPOSURE, layout.LAST_BLOCK_EXPOSURE):
+            for column in columns:
+                tables[store, row, column] /= factor[segment[store], column]
 
 
 @compile_kernel

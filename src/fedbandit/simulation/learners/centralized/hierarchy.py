@@ -34,12 +34,15 @@ RELEVANCE_PENALTY = 2.0
 MAX_OUTLIER_STORE_COUNT = 3000
 MIN_OUTLIER_TEST_VARIANCE = 0.02
 LOADING_STEP = 0.7
+MAX_NEGLIGIBLE_SQUARED_STEP = 0.005
+"""A step of the means below this share of the residuals' variance leaves the residuals as they are."""
 LOADING_PERTURBATION = 0.003
 
 
 class Evidence(NamedTuple):
     """Shape (stores, offers): a Gaussian approximation of each likelihood, on the scale of the log rate.
 
+    Stores are sorted by segment. Single precision is enough, and halves the time of a refit.
     The variances are what the store has added to its prior's because one offer, or all of them, contradict it.
     `had_alarm` marks the stores that have discounted their evidence after a sudden change.
     """
@@ -67,7 +70,7 @@ class _Residuals(NamedTuple):
 class Hierarchy:
     """`log_mean[segment, offer]` is the mean log rate. Row 0 of `loadings` is the store level's."""
 
-    def __init__(self, members: list[Columns], offer_value: FloatArray, rng: np.random.Generator) -> None:
+    def __init__(self, members: list[slice], offer_value: FloatArray, rng: np.random.Generator) -> None:
         self._members, self._rng = members, rng
         self._offer_features = np.column_stack([np.ones(len(offer_value)), np.log(offer_value / offer_value.mean())])
         shape = len(members), len(offer_value)
@@ -84,29 +87,34 @@ class Hierarchy:
 
     def refit(self, evidence: Evidence, offers: Columns) -> None:
         """Take one step for every parameter. `evidence` has one column for each of `offers`."""
-        residuals = self._compute_residuals(evidence, offers)
+        residuals, previous_log_mean = self._compute_residuals(evidence, offers), self.log_mean[:, offers]
         self._fit_means(residuals, offers)
-        residuals = self._compute_residuals(evidence, offers)
+        mean_precision = np.array([residuals.precision[stores].mean(axis=0) for stores in self._members])
+        squared_step = mean_precision * (self.log_mean[:, offers] - previous_log_mean) ** 2
+        if squared_step.mean(axis=0).max() > MAX_NEGLIGIBLE_SQUARED_STEP:
+            residuals = self._compute_residuals(evidence, offers)
         self._fit_outlier_probability(evidence, residuals, offers)
         self._fit_store_variance(residuals, ~evidence.had_alarm, offers)
         self._fit_loadings(residuals, offers)
 
     def _compute_residuals(self, evidence: Evidence, offers: Columns) -> _Residuals:
-        loadings = self.loadings[:, offers]
-        rank = len(loadings)
-        log_mean = np.empty_like(evidence.information)
-        for segment, stores in enumerate(self._members):
-            log_mean[stores] = self.log_mean[segment, offers]
-        variance = self.store_variance[offers] + evidence.outlier_variance + evidence.misfit_variance
+        loadings, dtype = self.loadings[:, offers], evidence.information.dtype
+        rank, store_counts = len(loadings), [stores.stop - stores.start for stores in self._members]
+        log_mean = np.repeat(self.log_mean[:, offers].astype(dtype), store_counts, axis=0)
+        variance = self.store_variance[offers].astype(dtype) + evidence.outlier_variance + evidence.misfit_variance
         weight = 1 / (1 + evidence.information * variance)
         precision = evidence.information * weight
         score = (evidence.weighted_log_rate - evidence.information * log_mean) * weight
+        loadings = loadings.astype(dtype)
         products = (loadings[:, None] * loadings).reshape(rank * rank, -1)
-        covariance = np.linalg.inv(np.eye(rank) + (precision @ products.T).reshape(-1, rank, rank))
-        factors = np.einsum("sij,sj->si", covariance, score @ loadings.T)
-        whitened = (np.linalg.cholesky(covariance).mT.reshape(-1, rank) @ loadings).reshape(len(score), rank, -1)
-        whitened *= precision[:, None]
-        curvature = precision - np.einsum("sik,sik->sk", whitened, whitened)
+        root = _invert_cholesky(np.eye(rank)[..., None] + (products @ precision.T).reshape(rank, rank, -1)).astype(
+            dtype
+        )
+        covariance = np.einsum("kis,kjs->ijs", root, root)
+        factors = np.einsum("ijs,js->si", covariance, loadings @ score.T)
+        whitened = root.mT @ loadings
+        whitened *= precision
+        curvature = precision - np.einsum("isk,isk->sk", whitened, whitened)
         return _Residuals(precision, score - precision * (factors @ loadings), curvature, factors, covariance, whitened)
 
     def _fit_means(self, residuals: _Residuals, offers: Columns) -> None:
@@ -115,11 +123,10 @@ class Hierarchy:
         information = np.empty((len(self._members), len(offers), len(offers)))
         linear = np.empty(information.shape[:2])
         for segment, stores in enumerate(self._members):
-            whitened = residuals.whitened[stores].reshape(-1, len(offers))
-            information[segment] = np.diag(residuals.precision[stores].sum(axis=0)) - whitened.T @ whitened
-            linear[segment] = information[segment] @ self.log_mean[segment, offers] + residuals.score[stores].sum(
-                axis=0
-            )
+            whitened, score = residuals.whitened[:, stores], residuals.score[stores].sum(axis=0, dtype=float)
+            information[segment] = np.diag(residuals.precision[stores].sum(axis=0, dtype=float))
+            information[segment] -= (whitened.mT @ whitened).sum(axis=0)
+            linear[segment] = information[segment] @ self.log_mean[segment, offers] + score
         covariance = np.linalg.inv(information + identity / between)
         shrinkage, own_part = covariance / between, np.einsum("gkl,gl->gk", covariance, linear)
 
@@ -176,10 +183,9 @@ class Hierarchy:
 
     def _fit_store_variance(self, residuals: _Residuals, is_used: BoolArray, offers: Columns) -> None:
         """Fisher scoring for each offer's variance, shrunk to the offers' common variance."""
-        information = 0.5 * is_used @ residuals.curvature**2
-        weighted = information * self.store_variance[offers] + 0.5 * is_used @ (
-            residuals.score**2 - residuals.curvature
-        )
+        store_weight = is_used.astype(residuals.score.dtype) / 2
+        information = store_weight @ residuals.curvature**2
+        weighted = information * self.store_variance[offers] + store_weight @ (residuals.score**2 - residuals.curvature)
         common = self._common_store_variance
         spread_precision = OFFER_SPREAD_PRECISION / common**2
         weight = spread_precision / (spread_precision + information)
@@ -197,7 +203,7 @@ class Hierarchy:
         """A damped scoring step. Zero loadings are a saddle point, so each step adds a small perturbation."""
         factors, loadings = residuals.factors, self.loadings[:, offers]
         store_count, rank = factors.shape
-        covariance = residuals.factor_covariance.reshape(store_count, -1)
+        covariance = residuals.factor_covariance.reshape(-1, store_count).T
         expected = (residuals.precision.T @ covariance).reshape(-1, rank, rank)
         gradient = residuals.score.T @ factors - np.einsum("kij,jk->ki", expected, loadings)
         products = (factors[:, 1:, None] * factors[:, None, 1:]).reshape(store_count, -1)
@@ -222,3 +228,17 @@ def _update_variance(sum_of_squares: float, degrees_of_freedom: float, initial_v
     """MacKay's fixed-point update of a variance component, shrunk to `initial_variance`."""
     total = sum_of_squares + PRIOR_DEGREES_OF_FREEDOM * initial_variance
     return max(float(total / (degrees_of_freedom + PRIOR_DEGREES_OF_FREEDOM)), MIN_COMPONENT_VARIANCE)
+
+
+def _invert_cholesky(matrices: FloatArray) -> FloatArray:
+    """Return the inverse Cholesky factor of each `matrices[:, :, store]`, none of whose eigenvalues is below 1.
+
+    `np.linalg` would spend most of its time on the overhead of each small matrix.
+    """
+    inverse = np.zeros_like(matrices)
+    for row in range(len(matrices)):
+        overlap = np.einsum("ijs,js->is", inverse[:row, :row], matrices[row, :row])
+        inverse[row, :row] = -np.einsum("is,ijs->js", overlap, inverse[:row, :row])
+        inverse[row, row] = 1
+        inverse[row] /= np.sqrt(np.maximum(matrices[row, row] - (overlap**2).sum(axis=0), 1))
+    return inverse

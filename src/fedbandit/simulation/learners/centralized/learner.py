@@ -1,16 +1,22 @@
 """The centralized learner's step: explore for the chain, decide per store, track drift, refit the prior."""
 
+import functools
+import itertools
+
 import numpy as np
+from numpy.typing import NDArray
 
 from fedbandit.learning import store_state as layout
-from fedbandit.learning.arrays import BoolArray, FloatArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
 from fedbandit.learning.prior import DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, Prior
 from fedbandit.learning.store_fit import linearize_likelihood
 from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.simulation.compilation import compile_kernel
 from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
 from fedbandit.simulation.learners.centralized.drift import DriftFilter
 from fedbandit.simulation.learners.centralized.hierarchy import Evidence, Hierarchy
+from fedbandit.simulation.parallel import run_store_ranges
 from fedbandit.simulation.population import Outcomes, StorePopulation
 
 REFIT_GROWTH = 0.15
@@ -23,6 +29,15 @@ MODEL_ERROR_VARIANCE = 2e-4
 COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01
 SETTLING_S = 1800.0
 MONITORING_SCALE = 0.02
+EVIDENCE_ROWS = (
+    layout.REDEEMED,
+    layout.EXPOSURE,
+    layout.LOG_RATE,
+    layout.RATE,
+    layout.OUTLIER_VARIANCE,
+    layout.MISFIT_VARIANCE,
+    layout.PENDING,
+)
 
 
 class CentralizedLearner(Learner):
@@ -32,7 +47,10 @@ class CentralizedLearner(Learner):
         self._population = StorePopulation(campaign, settings, records_outcomes=True)
         labels, self._segment = np.unique(campaign.segment, return_inverse=True)
         self._members = [np.flatnonzero(campaign.segment == label) for label in labels]
-        self._hierarchy = Hierarchy(self._members, campaign.offer_value, self._rng)
+        self._sorted_stores = np.concatenate(self._members)
+        bounds = itertools.accumulate(map(len, self._members), initial=0)
+        self._spans = list(itertools.starmap(slice, itertools.pairwise(bounds)))
+        self._hierarchy = Hierarchy(self._spans, campaign.offer_value, self._rng)
         self._shape = shape = len(labels), campaign.offer_count
         # Change that is common to all offers, to one offer in all segments, and to one offer in one segment.
         self._drift_filters = {(0, 1): DriftFilter((1, 1)), (0,): DriftFilter((1, shape[1])), (): DriftFilter(shape)}
@@ -165,31 +183,35 @@ class CentralizedLearner(Learner):
             score, information = score - information * np.expm1(shift), information * np.exp(shift)
             total_shift += shift * (is_settled & step.active)
         hierarchy.log_mean += total_shift
-        self._population.shift_evidence(total_shift, self._segment)
+        if total_shift.any():
+            self._population.shift_evidence(total_shift, self._segment)
 
     def _refit_hierarchy(self) -> None:
         offers, tables = self._population.offers, self._population.state.tables
 
-        def get_row(row: int) -> FloatArray:
-            return tables[:, row, : len(offers)].copy()
-
-        redeemed = get_row(layout.REDEEMED) + get_row(layout.NEW_REDEEMED)
-        exposure = get_row(layout.EXPOSURE) + get_row(layout.NEW_EXPOSURE)
-        likelihood = linearize_likelihood(redeemed, exposure, get_row(layout.LOG_RATE), get_row(layout.RATE))
+        rows = np.empty((len(EVIDENCE_ROWS), len(tables), len(offers)), np.float32)
+        run_store_ranges(functools.partial(_gather_rows, tables, self._sorted_stores, rows), len(tables))
+        redeemed, exposure, log_rate, rate, outlier_variance, misfit_variance, pending_count = rows
+        likelihood = linearize_likelihood(redeemed, exposure, log_rate, rate)
+        had_alarm = self._population.state.vectors[self._sorted_stores, layout.ALARM_COUNT] > 0
         self._hierarchy.refit(
-            Evidence(
-                redeemed,
-                exposure,
-                *likelihood,
-                get_row(layout.OUTLIER_VARIANCE),
-                get_row(layout.MISFIT_VARIANCE),
-                self._population.state.vectors[:, layout.ALARM_COUNT] > 0,
-            ),
-            offers,
+            Evidence(redeemed, exposure, *likelihood, outlier_variance, misfit_variance, had_alarm), offers
         )
-        pending_count = get_row(layout.PENDING)
-        self._pending_probes[:, offers] = [pending_count[stores].sum(axis=0) for stores in self._members]
+        self._pending_probes[:, offers] = [pending_count[span].sum(axis=0) for span in self._spans]
         self._store_drift_per_day = DAY_S * measure_store_drift(self._population.state.vectors)
+
+
+@compile_kernel
+def _gather_rows(tables: FloatArray, stores: IntArray, rows: NDArray[np.float32], first: int, end: int) -> None:
+    """Copy the `EVIDENCE_ROWS` of `stores[first:end]` to `rows`, with the new outcomes added to the first two."""
+    for position in range(first, end):
+        table = tables[stores[position]]
+        for index, row in enumerate(EVIDENCE_ROWS):
+            for column in range(rows.shape[2]):
+                rows[index, position, column] = table[row, column]
+        for column in range(rows.shape[2]):
+            rows[0, position, column] += table[layout.NEW_REDEEMED, column]
+            rows[1, position, column] += table[layout.NEW_EXPOSURE, column]
 
 
 def measure_store_drift(vectors: FloatArray) -> float:
