@@ -133,7 +133,7 @@ class FederatedLearner(Learner):
         # The first view is fetched before the campaign starts, so there was time to repeat a lost request.
         received = due[~step.draw_reply_loss(due)] if now_s else due
         self._add_traffic(step, due, REQUEST_BYTES + self._coordinator.view_bytes)
-        self._apply_views(np.union1d(received, acknowledged), now_s)
+        self._apply_views(np.flatnonzero(np.bincount(np.append(received, acknowledged))), now_s)
         if now_s == 0:
             delay_s = np.maximum(self._planner.draw_download_delays_s(received), min_interval_s)
             self._next_download_s[received] = delay_s * self._rng.random(len(received))
@@ -152,7 +152,7 @@ class FederatedLearner(Learner):
         stores = stores[self._view_number[stores] != coordinator.view_number]
         self._view_number[stores] = coordinator.view_number
         offer_numbers, segment = np.arange(self._campaign.offer_count), self._campaign.segment[stores]
-        for index in np.unique(segment):
+        for index in np.flatnonzero(np.bincount(segment)):
             model, members = coordinator.models[index], stores[segment == index]
             self._population.set_prior(members, model.get_prior(offer_numbers))
             self._planner.set_demand(members, model.get_demand(offer_numbers), model.download_interval_s)
