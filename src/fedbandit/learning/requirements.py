@@ -173,10 +173,14 @@ def _add_factor_requirement(
     row_count = growth / variance / efficiency / full_run.precision * share
     removed = factors.probability * variance * growth / (1 + growth)
     loss = FACTOR_VALUE_SCALE * (inputs.comparison.density * removed).sum(axis=0) / 2
-    return _add_dense_rows(requirement, row_count, (KEEP_FACTOR * ratio > 1) & (share > 0), loss, full_run, FACTOR_OFFER_COUNT)
+    return _add_dense_rows(
+        requirement, row_count, (KEEP_FACTOR * ratio > 1) & (share > 0), loss, full_run, FACTOR_OFFER_COUNT
+    )
 
 
-def _add_spread_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply, full_run: _FullRun) -> Requirement:
+def _add_spread_requirement(
+    requirement: Requirement, inputs: DemandInputs, supply: Supply, full_run: _FullRun
+) -> Requirement:
     """Stores explore in proportion to the spread, so it must be known before they have done so."""
     comparison, growth = inputs.comparison, compute_spread_growth(inputs)
     share = comparison.density * supply.spread_weight

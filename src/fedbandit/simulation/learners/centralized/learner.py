@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -189,7 +190,7 @@ class CentralizedLearner(Learner):
     def _refit_hierarchy(self) -> None:
         offers, tables = self._population.offers, self._population.state.tables
 
-        rows = np.empty((len(EVIDENCE_ROWS), len(tables), len(offers)), np.float32)
+        rows: NDArray[Any] = np.empty((len(EVIDENCE_ROWS), len(tables), len(offers)), np.float32)
         run_store_ranges(functools.partial(_gather_rows, tables, self._sorted_stores, rows), len(tables))
         redeemed, exposure, log_rate, rate, outlier_variance, misfit_variance, pending_count = rows
         likelihood = linearize_likelihood(redeemed, exposure, log_rate, rate)
