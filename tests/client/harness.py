@@ -95,7 +95,7 @@ class Coordinator:
     def publish_demand(self, cost=INCREMENT_COST, download_interval_s=30.0, **prior_fields):
         """Ask every store for 4 to 8 shared decisions of every offer."""
         state, count = self.machine.state, len(OFFER_IDS)
-        demand = Demand(1.0, cost, np.ones(count), np.full(count, 8.0), np.full(count, 4.5), np.full(count, 1e6))
+        demand = Demand(1.0, cost, 1.0, count, 0.0, np.ones(count), np.full(count, 8.5), np.full(count, 1e6))
         prior = replace(create_default_prior(np.ones(count + 1), self.clock.true_s), **prior_fields)
         model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), download_interval_s))
         update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())

@@ -19,7 +19,7 @@ OFFER_COUNT = 20
 def test_without_evidence_every_offer_is_in_demand():
     model = estimate_first_model(create_evidence_table(), describe_chain(OFFER_COUNT, 0.0))
     assert model.demand.start_probability > 0
-    assert (model.demand.inclusion_probability > 0).all()
+    assert (model.demand.weight > 0).all()
     assert np.isinf(model.evidence_age_s).all()
 
 
@@ -115,7 +115,7 @@ def test_a_dropped_offer_is_checked_again():
     table = chain.draw_rows(3000)
     assert estimate_first_model(table, describe_chain(OFFER_COUNT, HOUR_S)).demand.run_length[0] == 0
     later = estimate_first_model(table, describe_chain(OFFER_COUNT, 2 * DAY_S)).demand
-    assert later.start_probability * later.inclusion_probability[0] > 0
+    assert later.start_probability * later.weight[0] > 0
 
 
 @pytest.mark.parametrize(("start_s", "end_s"), [(0.0, 14 * DAY_S), (1.8e9, None)], ids=["dated", "undated"])

@@ -92,4 +92,4 @@ def test_any_columns_decode_to_values_in_range(data):
     assert (np.diff(model.offer_numbers) > 0).all()
     assert ((model.prior.mean_rate > 0) & (model.prior.mean_rate <= 1 + 1e-9)).all()
     assert (model.prior.pending_variance < model.prior.mean_variance).all()
-    assert (model.demand.inclusion_probability <= 1 + 1e-9).all()
+    assert (model.demand.weight <= 100 + 1e-9).all()

@@ -23,9 +23,9 @@ from tests.learning.evidence_samples import BUDGET, create_catalogue
 CATALOGUE = create_catalogue(3)
 
 
-def create_demand(inclusion=(1, 1, 0), run_length=30, trigger_count=20, deadline_s=1e9, start_probability=1.0):
-    columns = np.array(np.broadcast_arrays(inclusion, run_length, trigger_count, deadline_s), dtype=float)
-    return Demand(start_probability, BUDGET, *columns)
+def create_demand(weight=(1, 1, 0), run_length=30, deadline_s=1e9, start_probability=1.0, min_run_count=2, hold_s=0):
+    columns = np.array(np.broadcast_arrays(weight, run_length, deadline_s), dtype=float)
+    return Demand(start_probability, BUDGET, 1.0, min_run_count, hold_s, *columns)
 
 
 def create_model(download_interval_s=600.0, **options):
@@ -53,12 +53,26 @@ class Store:
         return None
 
 
-def test_a_plan_is_sealed_when_every_offer_reaches_its_trigger_count():
+def test_a_plan_is_sealed_when_its_runs_are_complete():
     store = Store(create_model())
     seal = store.run_until_action(100)
     assert sorted(seal.offer_ids) == ["offer-0", "offer-1"]
-    assert max(store.counts.values()) == 30 and 20 <= min(store.counts.values()) < 25
+    assert list(store.counts.values()) == [30, 30]
     assert seal.count_cost + seal.sum_cost == BUDGET and 0 < seal.count_cost < seal.sum_cost
+
+
+@pytest.mark.parametrize(("hold_s", "run_count"), [(0, 1), (45, 2), (1e6, 3)])
+def test_a_store_adds_runs_after_the_trigger_until_the_hold_time(hold_s, run_count):
+    store = Store(create_model(weight=(1, 1, 1), min_run_count=1, hold_s=hold_s))
+    assert isinstance(store.run_until_action(200), Seal)
+    assert sum(count > 5 for count in store.counts.values()) == run_count
+
+
+def test_a_run_is_not_begun_once_its_offer_has_lost_its_weight():
+    store = Store(create_model(weight=(100, 1, 0), min_run_count=1, hold_s=1e6))
+    store.run_until_action(15)
+    store.planner.set_model(create_model(weight=(100, 1e-4, 0), min_run_count=1, hold_s=1e6), CATALOGUE)
+    assert store.run_until_action(100).offer_ids == ("offer-0",)
 
 
 @pytest.mark.parametrize("obstacle", [{"is_mature": False}, {"earliest_seal_s": np.inf}, {"view_age_s": 1500.0}])
@@ -84,14 +98,14 @@ def test_a_seal_never_costs_more_than_is_left():
 def test_evidence_that_is_no_longer_useful_is_discarded():
     store = Store(create_model())
     store.run_until_action(10)
-    store.planner.set_model(create_model(inclusion=(0, 0, 1), run_length=(0, 0, 30)), CATALOGUE)
+    store.planner.set_model(create_model(weight=(0, 0, 1), run_length=(0, 0, 30)), CATALOGUE)
     assert store.run_until_action(1) == Discard()
 
 
 def test_an_offer_that_ends_is_not_served_and_does_not_block_the_seal():
     store = Store(create_model())
     offers = (msgspec.structs.replace(CATALOGUE.offers[0], end_s=5.0), *CATALOGUE.offers[1:])
-    store.planner.set_model(create_model(), msgspec.structs.replace(CATALOGUE, offers=offers))
+    store.planner.set_model(create_model(min_run_count=1.5), msgspec.structs.replace(CATALOGUE, offers=offers))
     assert isinstance(store.run_until_action(100), Seal)
     assert store.counts["offer-0"] < 5
 
@@ -103,12 +117,12 @@ def test_a_store_too_slow_for_the_deadline_shares_nothing():
 
 
 def test_a_hostile_model_cannot_lift_the_cap_on_shared_decisions():
-    store, shared_count = Store(create_model(run_length=1e5, trigger_count=1e5)), 0
+    store, shared_count = Store(create_model(run_length=1e5)), 0
     for second in range(200):
         shared_count += sum(store.planner.select_shared_offer() is not None for _ in range(500))
         if second % 20 == 0:
             store.planner = StorePlanner.load(store.planner.dump(), np.random.default_rng(second))
-            store.planner.set_model(create_model(run_length=1e5, trigger_count=1e5), CATALOGUE)
+            store.planner.set_model(create_model(run_length=1e5), CATALOGUE)
         store.planner.advance(replace(store.status, now_s=second))
     assert 0.08 * 100_000 < shared_count <= SHARED_DECISION_BURST + MAX_SHARED_FRACTION * 100_000
 
@@ -125,9 +139,9 @@ def test_a_plan_survives_a_restart_and_a_reordered_catalogue():
     store.run_until_action(35)
     store.planner = StorePlanner.load(store.planner.dump(), np.random.default_rng(1))
     reordered = msgspec.structs.replace(CATALOGUE, offers=CATALOGUE.offers[::-1])
-    store.planner.set_model(create_model(inclusion=(0, 0, 1)), reordered)
+    store.planner.set_model(create_model(weight=(0, 0, 1)), reordered)
     assert sorted(store.run_until_action(100).offer_ids) == ["offer-0", "offer-1"]
-    assert max(store.counts.values()) == 30 and 20 <= min(store.counts.values()) < 25
+    assert list(store.counts.values()) == [30, 30]
 
 
 def test_saved_state_of_another_version_is_refused():
@@ -136,12 +150,11 @@ def test_saved_state_of_another_version_is_refused():
 
 
 def test_plans_start_and_name_offers_with_the_demanded_probabilities():
-    store_count, inclusion = 4000, np.array([0.9, 0.6, 0.5])
+    store_count, weight = 4000, np.array([0.9, 0.6, 0.5])
     planner = Planner(store_count, np.random.default_rng(0))
-    planner.set_demand(np.arange(store_count), create_demand(inclusion, start_probability=0.01), 600.0)
+    planner.set_demand(np.arange(store_count), create_demand(weight, start_probability=0.01, min_run_count=1), 600.0)
     budget_left = np.full(store_count, BUDGET)
     planner.add_checkouts(np.full(store_count, 100), 10.0, np.zeros(store_count), budget_left, np.ones(3, bool))
     plans = planner.offers[planner.has_plan]
     assert planner.has_plan.mean() == pytest.approx(1 - np.exp(-1), abs=0.03)
-    assert ((plans >= 0).sum(axis=1) == 2).all()
-    np.testing.assert_allclose(np.bincount(plans[plans >= 0]) / len(plans), inclusion, atol=0.04)
+    np.testing.assert_allclose(np.bincount(plans[plans >= 0]) / len(plans), weight, atol=0.04)

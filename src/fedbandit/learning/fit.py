@@ -31,6 +31,9 @@ KNOT_AGE_RATIO = 1.7
 MAX_KNOT_COUNT = 22
 
 OUTLIER_SD = 4.0
+NOISE_OUTLIER_SD = 7.0  # Laplace noise exceeds this as rarely as Gaussian noise exceeds 4.
+MIN_UPPER_QUARTILE = 0.8  # Of the squared standard scores. It is 1.3 for a Gaussian.
+MIN_QUANTILE_ROW_COUNT = 50
 PRIOR_SEGMENT_LEVEL_VARIANCE = 0.02
 SEGMENT_DRIFT_SHARE = 0.05  # The drift of a segment effect, relative to that of the path.
 VOLATILITY_PRIOR_WEIGHT = 4.0  # In offers whose step in an interval is measured exactly.
@@ -162,10 +165,8 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     fit_variance = cell_variance + fit.components.intercept_variance
     residual = rows.rate / rate - 1
     sampling_variance = (rows.noise_variance / rate + np.maximum(1 - rate, 0.1) / rows.exposure) / rate
-    # Rates are skewed to the right, so the outlier threshold grows faster than their standard deviation.
     between_variance = fit.spread.total_variance * rows.spread_share + fit_variance
-    limit = OUTLIER_SD**2 * (sampling_variance + between_variance * (1 + 4 * np.sqrt(between_variance)))
-    trust = np.minimum(1, limit / np.maximum(residual**2, 1e-12)) ** 2
+    trust = _compute_trust(residual, sampling_variance, rows.noise_variance / rate**2, between_variance)
 
     store_variance = fit.spread.store_variance * rows.spread_share * rows.repeat_count
     level, level_variance = estimate_other_level(
@@ -195,6 +196,21 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
+
+
+def _compute_trust(
+    residual: FloatArray, sampling_variance: FloatArray, noise_variance: FloatArray, between_variance: FloatArray
+) -> FloatArray:
+    """Return the factor of each row's weight: 1, or less for a residual beyond the outlier threshold."""
+    if len(residual) >= MIN_QUANTILE_ROW_COUNT:
+        # Outliers that had inflated the spread would otherwise keep the threshold above themselves.
+        quartile = np.quantile(residual**2 / (sampling_variance + between_variance), 0.75)
+        between_variance = between_variance * min(1, quartile / MIN_UPPER_QUARTILE)
+    # Rates are skewed to the right, so the threshold grows faster than their standard deviation.
+    limit = OUTLIER_SD**2 * (sampling_variance + between_variance * (1 + 4 * np.sqrt(between_variance)))
+    limit += (NOISE_OUTLIER_SD**2 - OUTLIER_SD**2) * noise_variance
+    trust: FloatArray = np.minimum(1, limit / np.maximum(residual**2, 1e-12)) ** 2
+    return trust
 
 
 def _detect_jumps(
