@@ -36,7 +36,7 @@ OVERSHOOT_STORE_COUNT = 250.0
 DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's age, at a gap of 1.
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 
-INCREMENT_PRICE = 300.0  # The worth of one increment's budget, in checkouts at the best revenue.
+INCREMENT_PRICE = 40.0  # The worth of one increment's budget, in checkouts at the best revenue.
 PRICE_PACE_EXPONENT = 2.0
 PRICE_STORE_EXPONENT = 1.0
 MAX_TYPICAL_RUN_COUNT = 14.0
