@@ -16,7 +16,7 @@ from fedbandit.coordinator.changes import SetExcluded
 from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.privacy.masking import create_mask
-from fedbandit.privacy.noise import add_noise
+from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.aggregation import BatchReply, BatchRequest
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ConfigurationError, ProtocolError
@@ -36,6 +36,7 @@ from tests.aggregator.harness import (
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
 
 TEA, COFFEE = 0, 1
+add_noise = NoisePool().add_noise
 
 
 def get_totals(coordinator, segment="city"):

@@ -4,7 +4,6 @@ Store `a` is honest. Views show the totals, and the aggregator knows every other
 """
 
 import itertools
-import time
 
 import pytest
 from msgspec.structs import replace
@@ -12,7 +11,6 @@ from msgspec.structs import replace
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
 from fedbandit.learning.cohorts import STORE_NOISE_SHARE, CohortRule
 from fedbandit.privacy.budget import compute_share_cost, convert_to_epsilon
-from fedbandit.privacy.noise import PADDING_PER_VALUE_S, add_noise_with_padding
 from fedbandit.protocol.aggregation import BatchReply
 from tests.aggregator.harness import MEMO_KEY, InMemoryAggregator, add_no_noise, close_batch, merge_pending
 from tests.aggregator.test_cohorts import get_totals, upload_masked
@@ -77,12 +75,6 @@ def test_denied_batch_gets_one_new_draw_after_a_restore():
         coordinator.exchange(sealed, granted_epoch=1)
         merge_pending(coordinator, InMemoryAggregator())
     assert count_honest_merges(coordinator) == 1
-
-
-def test_servers_sampler_takes_at_least_its_padding():
-    start_s = time.monotonic()
-    assert len(add_noise_with_padding([0] * 2_000, 10**6)) == 2_000
-    assert time.monotonic() - start_s >= 2_000 * PADDING_PER_VALUE_S
 
 
 def test_documented_epsilon_if_both_servers_collude():

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedbandit.client.audit import read_releases
 from fedbandit.client.uploader import ReleaseState
 from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
-from fedbandit.privacy.noise import add_noise
+from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, Grant, UploadReply, ViewReply
 from fedbandit.server.http import hash_token
@@ -45,7 +45,7 @@ def test_default_planner_uploads_on_demand(coordinator, tmp_path):
 
 @pytest.mark.parametrize("path", [RESERVE_PATH, UPLOAD_PATH])
 def test_lost_replies_and_a_crash_change_neither_bytes_nor_cost(coordinator, tmp_path, path):
-    store = Store(coordinator, tmp_path, sampler=add_noise)
+    store = Store(coordinator, tmp_path, sampler=NoisePool().add_noise)
     store.link.lost_reply_paths = {path}
     store.release_increment()
     assert store.status.pending_sequence == 1

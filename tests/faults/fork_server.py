@@ -2,9 +2,9 @@
 
 import gc
 
-from fedbandit.privacy.noise import add_noise
+from fedbandit.privacy.noise import NoisePool
 from tests.faults import store_process  # noqa: F401
 from tests.faults.planner import BASE_COST
 
-add_noise([0], BASE_COST)
+NoisePool().add_noise([0], BASE_COST)
 gc.freeze()

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedbandit.client.store_client import StoreClient
 from fedbandit.client.uploader import Uploader
-from fedbandit.privacy.noise import add_noise
+from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, pack_values
@@ -32,7 +32,7 @@ class RedrawingUploader(Uploader):
             return request
         increment = decode_message(release.sealed_bytes, Increment)
         counts, sums = (
-            add_noise(increment.decision_counts, increment.count_cost),
+            NoisePool().add_noise(increment.decision_counts, increment.count_cost),
             [s for _, s in increment.unpack_values()],
         )
         increment = replace(increment, noised_values=pack_values(zip(counts, sums, strict=True)))

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedbandit.privacy.noise import add_noise
+from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import StoreConfig
 from tests.faults.controls import CrashStep, open_control
@@ -84,10 +84,11 @@ def run_store(assignment: StoreAssignment) -> None:
 def _open_client(assignment: StoreAssignment, control: np.void, recorder: Recorder):
     config, load, random_source = assignment.config, assignment.load, random.Random()
     transport = FaultyTransport(config, control, recorder, random_source)
+    noise_pool = NoisePool()
 
     def draw_noise(values, cost):
         transport.crash_soon_at(CrashStep.DURING_SEAL)
-        return add_noise(values, cost)
+        return noise_pool.add_noise(values, cost)
 
     def create_plan_id() -> int:
         control["plan_count"] += 1

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedbandit.client.open_decisions import OutcomeResult
 from fedbandit.coordinator.changes import RetireOffers, UpsertOffers
 from fedbandit.coordinator.operator_commands import apply_change
-from fedbandit.privacy.noise import add_noise
+from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import UPLOAD_PATH, UploadReply
@@ -112,7 +112,7 @@ def test_noise_ignores_global_seeds():
     for _ in range(2):
         random.seed(0)
         np.random.seed(0)
-        draws.add(tuple(add_noise([0] * 16, BASE_COST)))
+        draws.add(tuple(NoisePool().add_noise([0] * 16, BASE_COST)))
     assert len(draws) == 2
 
 

@@ -1,51 +1,100 @@
+import itertools
+import math
 import multiprocessing
 import random
-from fractions import Fraction
+import threading
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
+from scipy.stats import chisquare, dlaplace
 
-from fedbandit.privacy.budget import compute_noise_variance
-from fedbandit.privacy.noise import add_noise, create_measurement
+from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool, create_unit_measurement, rescale_noise
 from fedbandit.protocol.increment import pack_values, unpack_values
 
-
-@settings(derandomize=True, deadline=None)
-@given(cost=st.integers(1, 2**53))
-def test_privacy_map_equals_the_cost_rounded_down(cost):
-    epsilon = Fraction(cost, 10**9)
-    assert epsilon * Fraction(1 - 1e-12) <= Fraction(create_measurement(cost).map(1)) <= epsilon
+INHERITED_POOL = NoisePool()
 
 
-def test_noise_has_the_stated_moments_and_is_not_clipped():
-    """The sampler cannot be seeded, so each tolerance is more than 7 standard errors."""
-    noise = np.array(add_noise([0] * 20_000, 10**9 // 7))
-    assert abs(noise.mean()) < 0.5
-    assert noise.var() == pytest.approx(compute_noise_variance(10**9 // 7), rel=0.12)
-    assert np.abs(noise).mean() == pytest.approx(1 / np.sinh(1 / 7), rel=0.05)
-    assert noise.min() < -40 and noise.max() > 40
+def test_opendp_charges_one_nanoepsilon_for_a_draw():
+    assert create_unit_measurement().map(1) == 1e-9
+
+
+@pytest.mark.parametrize("factor", [1, 2, 7, 40])
+def test_rescaled_noise_is_exactly_discrete_laplace(factor):
+    """Sums the probabilities of all pairs of draws, at a unit of 0.1 epsilon."""
+    first, second = (each.ravel() for each in np.meshgrid(*[np.arange(-600, 601)] * 2))
+    noise, probabilities = rescale_noise(first, second, factor), dlaplace.pmf(first, 0.1) * dlaplace.pmf(second, 0.1)
+    for value in range(-5, 6):
+        assert probabilities[noise == value].sum() == pytest.approx(dlaplace.pmf(value, 0.1 * factor), rel=1e-9, abs=0)
+
+
+@pytest.mark.parametrize("epsilon", [0.08, 0.92])
+def test_pool_adds_discrete_laplace_noise_of_the_cost(epsilon):
+    """The sampler cannot be seeded, so the test fails wrongly with a probability of about 1e-8."""
+    noise = np.array(NoisePool().add_noise([5] * 20_000, round(epsilon * 1e9))) - 5
+    edges = np.concatenate([[-np.inf], np.arange(-4, 5) * math.ceil(0.9 / epsilon) + 0.5, [np.inf]])
+    expected_counts = len(noise) * np.diff(dlaplace.cdf(edges, epsilon))
+    assert chisquare(np.histogram(noise, edges)[0], expected_counts).pvalue > 1e-8
+
+
+def test_largest_cost_adds_no_noise():
+    assert NoisePool().add_noise([3, -4], 2**53) == [3, -4]
+
+
+@pytest.mark.parametrize("cost", [0, -1])
+def test_cost_below_the_unit_is_refused(cost):
+    with pytest.raises(ValueError, match="at least 1 nanoepsilon"):
+        NoisePool().add_noise([0], cost)
 
 
 def test_noise_of_the_smallest_cost_fits_an_increment():
-    noise = add_noise([0] * 1_000, 1)
+    noise = NoisePool().add_noise([0] * 1_000, 1)
     assert max(noise) >= 2**31
-    wrapped_noise = [value for pair in unpack_values(pack_values(zip(noise, noise, strict=True))) for value in pair]
-    assert wrapped_noise[::2] == np.array(noise).astype(np.int32).tolist()
+    wrapped_noise = [count for count, _ in unpack_values(pack_values(zip(noise, noise, strict=True)))]
+    assert wrapped_noise == np.array(noise).astype(np.int32).tolist()
 
 
-def draw_noise_after_seeding():
+def test_no_draw_is_used_twice():
+    """Each draw is another power of two, so a noise value identifies both of its draws."""
+    exponents = itertools.count()
+    pool = NoisePool(8, lambda count: 2 ** np.array(list(itertools.islice(exponents, count))))
+    noise = [abs(value) for size in (1, 2, 9, 1, 1, 5) for value in pool.add_noise([0] * size, 1)]
+    draws = [draw for value in noise for draw in (value & -value, value + (value & -value))]
+    assert len(set(draws)) == 2 * 19
+    assert all(draw.bit_count() == 1 for draw in draws)
+
+
+def test_noise_does_not_wait_for_the_next_block():
+    is_started, may_finish, calling_threads = threading.Event(), threading.Event(), []
+
+    def draw_block(count):
+        calling_threads.append(threading.current_thread())
+        if len(calling_threads) > 1:
+            is_started.set()
+            may_finish.wait()
+        return np.zeros(count, np.int64)
+
+    pool = NoisePool(draw_block=draw_block)
+    try:
+        assert pool.add_noise([1] * (STORE_BLOCK_SIZE // 4), 1) == [1] * (STORE_BLOCK_SIZE // 4)
+        assert is_started.wait(60)
+        assert pool.add_noise([2] * 24, 1) == [2] * 24
+    finally:
+        may_finish.set()
+    calling_threads[1].join()
+
+
+def draw_noise_after_seeding(is_pool_inherited=False):
     random.seed(0)
     np.random.seed(0)
-    return add_noise([0] * 32, 10**6)
+    return (INHERITED_POOL if is_pool_inherited else NoisePool()).add_noise([0] * 32, 10**6)
 
 
 def test_noise_ignores_global_seeds():
     assert draw_noise_after_seeding() != draw_noise_after_seeding()
 
 
-def test_forked_processes_draw_different_noise():
-    draw_noise_after_seeding()
+@pytest.mark.parametrize("is_pool_inherited", [False, True])
+def test_forked_processes_draw_different_noise(is_pool_inherited):
     with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as pool:
-        assert pool.apply(draw_noise_after_seeding) != pool.apply(draw_noise_after_seeding)
+        first, second = (pool.apply(draw_noise_after_seeding, [is_pool_inherited]) for _ in range(2))
+    assert first != second

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.aggregator.machine import AggregatorMachine, StoreBatch
 from fedbandit.privacy.masking import CohortLayout, expand_mask, open_envelope
-from fedbandit.privacy.noise import Sampler, add_noise_with_padding
+from fedbandit.privacy.noise import SERVER_BLOCK_SIZE, NoisePool, Sampler
 from fedbandit.protocol.aggregation import BATCH_PATH, BatchReply, BatchRequest
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
@@ -33,7 +33,7 @@ class Aggregator:
     parsers_name = f"{__name__}:PARSERS"
     request_type: Any = HttpRequest
 
-    def __init__(self, group_commit: GroupCommit[AggregatorMachine], sampler: Sampler = add_noise_with_padding) -> None:
+    def __init__(self, group_commit: GroupCommit[AggregatorMachine], sampler: Sampler) -> None:
         self.group_commit = group_commit
         self.response_counts: Counter[int] = Counter()
         self.routes: Routes[Any] = {("POST", BATCH_PATH): Route(_handle_batch_request)}
@@ -105,4 +105,4 @@ async def _handle_batch_request(aggregator: Aggregator, request: HttpRequest) ->
 
 
 def create_aggregator(config: ReplicaConfig, log: Log) -> Aggregator:
-    return Aggregator(config.create_group_commit(log, AggregatorMachine()))
+    return Aggregator(config.create_group_commit(log, AggregatorMachine()), NoisePool(SERVER_BLOCK_SIZE).add_noise)

@@ -88,6 +88,8 @@ class Decider:
             decision_id = None
             if offer_id is not None:
                 decision_id = self._open.add_decision(offer_id, now_s, self._windows_s[offer_id])
+            else:
+                self._learner.add_checkout_without_offer()
             if shared is not None:
                 shared.decision_id = decision_id if is_shared else None
                 self._shared.add_decision(shared)
@@ -175,10 +177,11 @@ class Decider:
         with self._lock:
             self._open.close_windows(now_s)
             self._advance_learner(self._timeline.get_campaign_s())
-            is_learner_due = now_s >= self._next_learner_save_s and self._open.has_unlearned_changes
+            is_learner_due = now_s >= self._next_learner_save_s
             if self._open.evict_blocks(now_s, unsaved) or is_learner_due:
                 unsaved.put_section(Section.LEARNER, self._learner.dump())
                 self._open.mark_learner_saved()
+            if is_learner_due:
                 self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * self._timeline.clock.scale
             self._open.save_state(now_s, unsaved)
             self._shared.save_state(unsaved)

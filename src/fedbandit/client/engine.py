@@ -5,8 +5,9 @@ Invariants:
 - Each commit holds a snapshot of the whole state, so a shared decision leaves the unreleased set in the transaction
   that seals it. Snapshots are taken on a fixed grid and after replies, so the set of decisions that survives a crash
   depends on no outcome.
-- The running time of the learner, the sampler and a commit depends on outcomes or on the noise. A step therefore uses
-  only the time at which it started or got its reply, and no step or network operation follows before `padding_end_s`.
+- Before a network operation, whether a step refreshes the learner, saves it or commits is public, and neither a refresh
+  nor the sampler branches on an outcome or on the noise. To hide the microseconds that remain, a step uses only the
+  time at which it started or got its reply, and no step or network operation follows before `padding_end_s`.
 """
 
 import math
@@ -22,7 +23,7 @@ from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.failover import Failover
 from fedbandit.client.records import Records, Section
 from fedbandit.client.results import StoreStatus
-from fedbandit.client.sealing import build_increment, compute_seal_padding_real_s, load_mask
+from fedbandit.client.sealing import build_increment, load_mask
 from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
 from fedbandit.client.synchronizer import Synchronizer
 from fedbandit.client.timeline import Timeline
@@ -47,7 +48,7 @@ KEEP_ALIVE_REAL_S = 20.0
 MIN_INCREMENT_COST = 2
 STEP_PADDING_REAL_S = 0.02
 STEP_PADDING_PER_OFFER_REAL_S = 2e-5
-"""With `STEP_PADDING_REAL_S`, about eight times the slowest refresh of the learner that a view can cause."""
+"""With `STEP_PADDING_REAL_S`, about eight times a refresh of the learner."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -200,7 +201,9 @@ class Engine:
         if self._dependencies.decision_log is not None:
             self._dependencies.decision_log.write_events()
         # Not with every commit: a late outcome causes one, and the saved time can shift the schedule after a reboot.
-        if self._is_durable_commit_due or now_s >= self._next_time_save_s:
+        # Before a request it forces a commit, whose running time would otherwise show that late outcome.
+        is_request_near = self._clock.to_real_s(self._get_next_request_s() - now_s) <= PERSIST_INTERVAL_REAL_S
+        if self._is_durable_commit_due or is_request_near or now_s >= self._next_time_save_s:
             self._timeline.save_state(self._unsaved)
             self._next_time_save_s = now_s + TIME_SAVE_INTERVAL_REAL_S * self._clock.scale
         if not self._unsaved.tables:
@@ -266,7 +269,6 @@ class Engine:
             self._seal_increment(seal, decisions, now_s)
 
     def _seal_increment(self, seal: Seal, decisions: list[SharedDecision], now_s: float) -> None:
-        self._padding_real_s += compute_seal_padding_real_s(seal)
         evidence = sum_evidence(decisions, seal.offer_ids, now_s)
         if evidence is None:
             return

@@ -74,10 +74,6 @@ class OpenDecisions:
         for block in self._unlearned.values():
             self._replay_block(block)
 
-    @property
-    def has_unlearned_changes(self) -> bool:
-        return bool(self._unlearned)
-
     def add_decision(self, offer_id: str, now_s: float, window_s: float) -> str:
         """Return the new decision's ID."""
         block, offer_index = self._current, self._offer_indexes.get(offer_id)
@@ -111,7 +107,7 @@ class OpenDecisions:
         block.offer_indexes[index] = block.offer_ids.index(offer_id)
         _DEADLINE.pack_into(block.deadlines, index * _DEADLINE.size, now_s - block.start_s + window_s)
         block.states[index] = _PENDING
-        self._learner.add_decision(offer_id)
+        self._learner.add_past_decision(offer_id)
         return decision_id
 
     def record_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
@@ -218,7 +214,7 @@ class OpenDecisions:
                 continue
             offer_id = block.offer_ids[offer_index]
             if old_state == _ABSENT:
-                self._learner.add_decision(offer_id)
+                self._learner.add_past_decision(offer_id)
             if state != _PENDING:
                 self._update_learner(offer_id, max(old_state, _PENDING), state)
 

@@ -12,9 +12,6 @@ from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.limits import MAX_TIME_S, SALT_BYTES
 from fedbandit.protocol.store_config import PrivacyConfig
 
-SEAL_PADDING_REAL_S = 0.03
-SEAL_PADDING_PER_OFFER_REAL_S = 0.001
-"""About twenty times the sampler's mean running time for the two values of an offer."""
 EVIDENCE_TIME_STEP_S = 10.0
 """The exact time of a decision would show how long its checkout waited for the learner."""
 
@@ -28,11 +25,6 @@ def load_mask(privacy: PrivacyConfig) -> Mask | None:
     from fedbandit.privacy.masking import create_mask
 
     return create_mask(privacy.aggregator_key)
-
-
-def compute_seal_padding_real_s(seal: Seal) -> float:
-    """Return what a seal adds to the padding of its step, to hide the sampler's running time."""
-    return SEAL_PADDING_REAL_S + SEAL_PADDING_PER_OFFER_REAL_S * len(seal.offer_ids)
 
 
 def build_increment(

@@ -23,7 +23,7 @@ from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, Store
 from fedbandit.client.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
 from fedbandit.learning.store_planner import StorePlanner
-from fedbandit.privacy.noise import Sampler, add_noise
+from fedbandit.privacy.noise import NoisePool, Sampler
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import ProtocolError, StorageError
@@ -54,7 +54,7 @@ class StoreClient:
         decision_log_path: str | os.PathLike[str] | None = None,
         clock: Clock = _REAL_TIME_CLOCK,
         transport: Transport | None = None,
-        sampler: Sampler = add_noise,
+        sampler: Sampler | None = None,
         random_source: random.Random | None = None,
         planner: StorePlanner | None = None,
         start_thread: bool = True,
@@ -69,7 +69,7 @@ class StoreClient:
         self._dependencies = Dependencies(
             clock=clock,
             transport=transport or HttpsTransport(config),
-            sampler=sampler,
+            sampler=sampler or NoisePool().add_noise,
             random_source=random_source,
             create_planner=create_planner,
             uploader_class=self.uploader_class,

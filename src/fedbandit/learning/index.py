@@ -21,6 +21,11 @@ class Tuning(NamedTuple):
     carry_over: float = 1.0
     excess_drift_scale: float = 1.0
     cusum_threshold: float = 11.0
+    is_constant_time: bool = False
+    """Whether a refresh also does the work that cannot change its result, so that its running time hides the outcomes.
+
+    `StoreLearner` always sets it. The simulator does not, because it triples a refresh (journal/timing-channels.md).
+    """
 
 
 DEFAULT_TUNING = Tuning()

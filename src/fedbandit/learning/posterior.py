@@ -49,6 +49,17 @@ def get_checkouts_per_s(store: FloatArray) -> float:
     return float((store[layout.DECISION_COUNT] + 1.0) / (store[layout.OBSERVED_S] + 10.0))
 
 
+def record_refresh(store: FloatArray, now_s: float) -> float:
+    """Move the new decisions into the checkout rate, and return the time since the previous refresh."""
+    elapsed_s = max(0.0, now_s - store[layout.REFRESH_TIME_S])
+    store[layout.REFRESH_TIME_S] = now_s
+    retention = np.exp(-elapsed_s / CHECKOUT_RATE_MEMORY_S)
+    store[layout.DECISION_COUNT] = retention * store[layout.DECISION_COUNT] + store[layout.NEW_DECISION_COUNT]
+    store[layout.OBSERVED_S] = retention * store[layout.OBSERVED_S] + min(elapsed_s, DAY_S)
+    store[layout.NEW_DECISION_COUNT] = 0.0
+    return float(elapsed_s)
+
+
 def refresh_posterior(
     table: FloatArray, store: FloatArray, prior: FloatArray, learning_end_s: FloatArray, now_s: float, tuning: Tuning
 ) -> None:
@@ -56,13 +67,7 @@ def refresh_posterior(
 
     `learning_end_s` is, per offer, the time after which a new decision's outcome would come too late to be used.
     """
-    elapsed_s = max(0.0, now_s - store[layout.REFRESH_TIME_S])
-    store[layout.REFRESH_TIME_S] = now_s
-    retention = np.exp(-elapsed_s / CHECKOUT_RATE_MEMORY_S)
-    store[layout.DECISION_COUNT] = retention * store[layout.DECISION_COUNT] + store[layout.NEW_DECISION_COUNT]
-    store[layout.OBSERVED_S] = retention * store[layout.OBSERVED_S] + min(elapsed_s, DAY_S)
-    store[layout.NEW_DECISION_COUNT] = 0.0
-
+    elapsed_s = record_refresh(store, now_s)
     store_drift_per_s = estimate_store_drift_per_s(store, prior, tuning)
     discount_evidence(table, prior, store_drift_per_s, elapsed_s, now_s, tuning)
     store[layout.ALARM_COUNT] += detect_sudden_change(table, tuning)
@@ -70,7 +75,7 @@ def refresh_posterior(
     table[layout.REDEEMED] += table[layout.NEW_REDEEMED]
     table[layout.EXPOSURE] += table[layout.NEW_EXPOSURE]
     table[layout.NEW_REDEEMED : layout.NEW_EXPOSURE + 1] = 0.0
-    predicted_log_rate, outlier_odds = fit_log_rates(table, prior)
+    predicted_log_rate, outlier_odds = fit_log_rates(table, prior, tuning)
 
     precision = compute_exploration_precision(table, prior, now_s)
     table[layout.SUCCESSES] = np.maximum(1.0 - table[layout.RATE], MIN_DISPERSION) * precision
@@ -102,7 +107,7 @@ def explore_outliers(table: FloatArray, predicted_log_rate: FloatArray, odds: Fl
     prior_rate = np.minimum(OUTLIER_RATIO * np.exp(predicted_log_rate), 0.5)
     trials = OUTLIER_SHAPE / prior_rate + table[layout.EXPOSURE]
     is_worthwhile = horizon > trials
-    if not is_worthwhile.any():
+    if not is_worthwhile.any() and not tuning.is_constant_time:
         return
     successes, pending_count = OUTLIER_SHAPE + table[layout.REDEEMED], table[layout.PENDING]
     index = compute_index(table[layout.SUCCESSES], table[layout.TRIALS], pending_count, table[layout.HORIZON], tuning)

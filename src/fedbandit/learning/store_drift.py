@@ -77,7 +77,8 @@ def detect_sudden_change(table: FloatArray, tuning: Tuning) -> bool:
     is_quiet = np.maximum(rise, fall) < tuning.cusum_threshold
     table[layout.RISE_CUSUM] = rise * is_quiet
     table[layout.FALL_CUSUM] = fall * is_quiet
-    if is_quiet.all():
+    has_alarm = not is_quiet.all()
+    if not has_alarm and not tuning.is_constant_time:
         return False
     ratio = (table[layout.NEW_REDEEMED] + ALARM_PSEUDO_COUNT) / (expected + ALARM_PSEUDO_COUNT)
     squared_change = np.log(ratio) ** 2 * (1.0 - is_quiet)
@@ -90,7 +91,7 @@ def detect_sudden_change(table: FloatArray, tuning: Tuning) -> bool:
     table[layout.CHAIN_DRIFT_SHARE] /= loss
     for row in range(layout.BLOCK_REDEEMED, layout.LAST_BLOCK_EXPOSURE + 1):  # A large jump is no measure of drift.
         table[row] *= squared_change < LARGE_JUMP**2
-    return True
+    return has_alarm
 
 
 def measure_drift(table: FloatArray, store: FloatArray, elapsed_s: float) -> None:

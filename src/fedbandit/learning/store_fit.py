@@ -4,6 +4,7 @@ import numpy as np
 
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.index import Tuning
 
 MAX_NEWTON_STEPS = 12
 NEWTON_TOLERANCE = 0.05
@@ -16,12 +17,12 @@ UNRELATED_VARIANCE = 0.35
 MISFIT_LEVEL_VARIANCE = 0.2
 
 
-def fit_log_rates(table: FloatArray, prior: FloatArray) -> tuple[FloatArray, FloatArray]:
+def fit_log_rates(table: FloatArray, prior: FloatArray, tuning: Tuning) -> tuple[FloatArray, FloatArray]:
     """Update the posterior by Newton's method from the previous fit.
 
     Return each offer's log rate as predicted without its own evidence, and its odds of being an outlier.
     """
-    log_rate = table[layout.LOG_RATE]
+    log_rate, rate = 1.0 * table[layout.LOG_RATE], 1.0 * table[layout.RATE]  # Copies.
     loadings = prior[layout.PRIOR_LOADINGS :].copy()
     view_mean = prior[layout.PRIOR_LOG_MEAN] - 0.5 * prior[layout.PRIOR_STORE_VARIANCE]
     for factor in range(len(loadings)):
@@ -29,7 +30,7 @@ def fit_log_rates(table: FloatArray, prior: FloatArray) -> tuple[FloatArray, Flo
     view_variance = table[layout.VIEW_VARIANCE] + prior[layout.PRIOR_STORE_VARIANCE]
 
     information, weighted_log_rate = linearize_likelihood(
-        table[layout.REDEEMED], table[layout.EXPOSURE], log_rate, table[layout.RATE]
+        table[layout.REDEEMED], table[layout.EXPOSURE], log_rate, rate
     )
     flat_mean = view_mean.mean()
     loose, unrelated = weigh_hypotheses(
@@ -54,14 +55,16 @@ def fit_log_rates(table: FloatArray, prior: FloatArray) -> tuple[FloatArray, Flo
         score = (weighted_log_rate - information * prior_mean) * prior_weight
         factor_mean, factor_variance, _ = infer_factors(loadings, precision, score)
         step = prior_mean + prior_weight * factor_mean + prior_variance * score - log_rate
-        log_rate = clamp_log_rate(log_rate + np.minimum(np.maximum(step, -1.0), 1.0))
+        next_log_rate = clamp_log_rate(log_rate + np.minimum(np.maximum(step, -1.0), 1.0))
         variance = np.minimum(prior_weight * (prior_variance + prior_weight * factor_variance), layout.MAX_VARIANCE)
-        table[layout.LOG_RATE], table[layout.LOG_VARIANCE] = log_rate, variance
-        table[layout.RATE] = np.minimum(np.exp(log_rate + 0.5 * variance), MAX_FITTED_RATE)
-        if np.abs(step).max() < NEWTON_TOLERANCE:
+        next_rate = np.minimum(np.exp(next_log_rate + 0.5 * variance), MAX_FITTED_RATE)
+        table[layout.LOG_RATE], table[layout.LOG_VARIANCE], table[layout.RATE] = next_log_rate, variance, next_rate
+        if np.abs(step).max() >= NEWTON_TOLERANCE:
+            log_rate, rate = next_log_rate, next_rate
+        elif not tuning.is_constant_time:  # The remaining iterations would repeat this one.
             break
         information, weighted_log_rate = linearize_likelihood(
-            table[layout.REDEEMED], table[layout.EXPOSURE], log_rate, table[layout.RATE]
+            table[layout.REDEEMED], table[layout.EXPOSURE], log_rate, rate
         )
 
     ratio = compute_outlier_ratio(

@@ -2,6 +2,8 @@
 
 A decision or an outcome touches one offer's counters. Everything that involves all offers happens in `advance`
 and `set_offers`.
+
+Invariant: when a refresh runs, and which operations it executes, depend on no outcome and on no eligibility.
 """
 
 import math
@@ -14,13 +16,14 @@ import numpy as np
 from fedbandit.learning import store_state as layout
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
-from fedbandit.learning.posterior import get_checkouts_per_s, is_refresh_due, refresh_posterior
+from fedbandit.learning.posterior import get_checkouts_per_s, is_refresh_due, record_refresh, refresh_posterior
 from fedbandit.learning.prior import Prior, create_default_prior
 from fedbandit.learning.ranking import INACTIVE, OfferCounters, Ranking
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import ProtocolError
 
 STATE_FORMAT_VERSION = 1
+_TUNING = DEFAULT_TUNING._replace(is_constant_time=True)
 _COUNTER_ROWS = (
     layout.NEW_REDEEMED,
     layout.NEW_EXPOSURE,
@@ -70,7 +73,9 @@ class StoreLearner:
         self._prior = layout.pack_prior(create_default_prior(np.zeros(0), now_s))
         self._values = self._start_s = self._end_s = self._learning_end_s = np.zeros(0)
         self._catalogue_span_s = (-math.inf, math.inf)  # The active offers stay the same within this span.
-        self._new_decision_count = 0
+        self._new_decision_count = self._new_checkout_count = 0
+        self._schedule = layout.create_store_vector(now_s)
+        """Like `_store`, but it counts checkouts, which are public, instead of decisions. It is not saved."""
         self._counters: dict[str, OfferCounters] = {}
         self._ranking = Ranking({}, [])
 
@@ -116,7 +121,15 @@ class StoreLearner:
         return self._ranking.sort_offers()
 
     def add_decision(self, offer_id: str) -> None:
-        """Register a private or shared decision whose outcome is pending."""
+        """Register a checkout, and its private or shared decision, whose outcome is pending."""
+        self._new_checkout_count += 1
+        self.add_past_decision(offer_id)
+
+    def add_checkout_without_offer(self) -> None:
+        self._new_checkout_count += 1
+
+    def add_past_decision(self, offer_id: str) -> None:
+        """Register a pending decision that a terminal or an earlier process made. It makes no refresh due."""
         self._new_decision_count += 1
         counters = self._counters.get(offer_id)
         if counters is not None:
@@ -147,8 +160,8 @@ class StoreLearner:
 
     def advance(self, now_s: float) -> None:
         """Apply drift, the horizon and offer start and end times. Call it about once a second."""
-        self._store[layout.NEW_DECISION_COUNT] = self._new_decision_count
-        is_due = self._ranking.leader_id is not None and is_refresh_due(self._store, now_s)
+        self._schedule[layout.NEW_DECISION_COUNT] = self._new_checkout_count
+        is_due = self._ranking.leader_id is not None and is_refresh_due(self._schedule, now_s)
         if is_due or not self._catalogue_span_s[0] <= now_s < self._catalogue_span_s[1]:
             self._flush_counters()
             self._refresh(list(self._counters), now_s)
@@ -198,14 +211,16 @@ class StoreLearner:
         indexes = np.full(len(offer_ids), INACTIVE)
         if is_active.any():
             table, prior = self._table.compress(is_active, axis=1), self._prior.compress(is_active, axis=1)
-            refresh_posterior(table, self._store, prior, self._learning_end_s[is_active], now_s, DEFAULT_TUNING)
-            self._table[:, is_active], self._new_decision_count = table, 0
+            refresh_posterior(table, self._store, prior, self._learning_end_s[is_active], now_s, _TUNING)
+            self._schedule[layout.NEW_DECISION_COUNT] = self._new_checkout_count
+            record_refresh(self._schedule, now_s)
+            self._table[:, is_active], self._new_decision_count, self._new_checkout_count = table, 0, 0
             indexes[is_active] = self._values[is_active] * compute_index(
                 table[layout.SUCCESSES],
                 table[layout.TRIALS],
                 table[layout.PENDING],
                 table[layout.HORIZON],
-                DEFAULT_TUNING,
+                _TUNING,
             )
         self._create_counters(offer_ids, self._values * is_active)
         self._ranking = Ranking(self._counters, indexes.tolist())

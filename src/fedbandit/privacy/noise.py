@@ -1,52 +1,96 @@
-"""OpenDP's exact discrete Laplace mechanism.
+"""Exact discrete Laplace noise, from draws that OpenDP made in advance.
 
-Invariant: OpenDP's own privacy map, at L1 sensitivity 1, is at most the cost that is charged. The noise comes from
-the operating system's entropy through OpenSSL, cannot be seeded, and is never clipped.
+Invariants:
+- The noise for a cost has exactly the distribution of OpenDP's `make_laplace` at that cost and L1 sensitivity 1.
+- OpenDP takes longer for a larger draw, so it runs only on whole blocks, before their use is known. Turning draws into
+  noise takes the same operations whatever their values are.
+- No draw is used twice. Draws come from the operating system's entropy through OpenSSL, and cannot be seeded.
 """
 
 import functools
-import math
+import threading
 from collections.abc import Callable, Sequence
-from fractions import Fraction
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
 from opendp.domains import atom_domain, vector_domain
 from opendp.measurements import make_laplace
 from opendp.metrics import l1_distance
 from opendp.mod import enable_features
 
 from fedbandit.privacy.budget import NANOEPSILON_PER_EPSILON
-from fedbandit.privacy.padding import pad_running_time
 
+Draws = NDArray[np.int64]
 Sampler = Callable[[Sequence[int], int], list[int]]
 """Maps integers of L1 sensitivity 1, and a cost in nanoepsilon, to the noised integers."""
 
-PADDING_S = 1e-3
-PADDING_PER_VALUE_S = 6e-5
-"""About three times the sampler's mean running time, which varies less the more values there are."""
+STORE_BLOCK_SIZE = 512
+"""An increment of 12 offers takes 48 draws. A block takes about 5 ms."""
+SERVER_BLOCK_SIZE = 16_384
 
 enable_features("contrib")  # OpenDP puts make_laplace behind this flag.
 
 
-def add_noise(values: Sequence[int], cost: int) -> list[int]:
-    """Return `values` with independent discrete Laplace noise that costs at most `cost` nanoepsilon."""
-    noised_values: list[int] = create_measurement(cost)(list(values))
-    return noised_values
+@functools.cache
+def create_unit_measurement() -> Any:
+    """Return OpenDP's discrete Laplace mechanism at a cost of 1 nanoepsilon."""
+    return make_laplace(vector_domain(atom_domain(T="i64")), l1_distance(T="i64"), scale=float(NANOEPSILON_PER_EPSILON))
 
 
-def add_noise_with_padding(values: Sequence[int], cost: int) -> list[int]:
-    """`add_noise` for a server whose response time is observed. The sampler takes longer for larger noise."""
-    create_measurement(cost)  # Slow at the first call, and independent of the noise.
-    with pad_running_time(PADDING_S + PADDING_PER_VALUE_S * len(values)):
-        return add_noise(values, cost)
+def draw_unit_noise(count: int) -> Draws:
+    return np.array(create_unit_measurement()([0] * count), dtype=np.int64)
 
 
-@functools.lru_cache(maxsize=64)
-def create_measurement(cost: int) -> Any:
-    """Return the OpenDP measurement with the smallest scale whose privacy map does not exceed `cost` nanoepsilon."""
-    scale = NANOEPSILON_PER_EPSILON / cost
-    while True:
-        measurement = make_laplace(vector_domain(atom_domain(T="i64")), l1_distance(T="i64"), scale=scale)
-        if Fraction(measurement.map(1)) <= Fraction(cost, NANOEPSILON_PER_EPSILON):
-            return measurement
-        scale = math.nextafter(scale, math.inf)
+def rescale_noise(first_draws: Draws, second_draws: Draws, factor: int) -> Draws:
+    """Turn two independent discrete Laplace draws with the ratio q into one with the ratio q ** factor, exactly.
+
+    Mapping a negative draw x to -x - 1 gives a geometric variable with the ratio q. Its integer quotient by `factor` is
+    geometric with the ratio q ** factor, and the difference of two of those is discrete Laplace.
+    """
+    first, second = (np.maximum(draws, ~draws) // factor for draws in (first_draws, second_draws))
+    noise: Draws = first - second
+    return noise
+
+
+class NoisePool:
+    """Thread-safe. It draws one block when it is created, and the next in another thread when half a block is left."""
+
+    def __init__(
+        self, block_size: int = STORE_BLOCK_SIZE, draw_block: Callable[[int], Draws] = draw_unit_noise
+    ) -> None:
+        self._block_size = block_size
+        self._draw_block = draw_block
+        self._lock = threading.Lock()
+        self._draws = draw_block(block_size)
+        self._next_block: Future[Draws] | None = None
+
+    def add_noise(self, values: Sequence[int], cost: int) -> list[int]:
+        """Return `values` with independent discrete Laplace noise that costs `cost` nanoepsilon."""
+        if cost < 1:
+            raise ValueError(f"cost must be at least 1 nanoepsilon, not {cost}")
+        first_draws, second_draws = np.split(self._take_draws(2 * len(values)), 2)
+        noised_values: list[int] = (
+            np.array(values, np.int64) + rescale_noise(first_draws, second_draws, cost)
+        ).tolist()
+        return noised_values
+
+    def _take_draws(self, count: int) -> Draws:
+        with self._lock:
+            # The reserve keeps the choice below wide.
+            while len(self._draws) < count + self._block_size // 4:
+                block, self._next_block = self._next_block or self._start_block(), None
+                self._draws = np.concatenate([self._draws, block.result()])
+            # Chosen with fresh entropy, so that two copies of a process's memory do not add the same noise.
+            indexes = np.random.default_rng().choice(len(self._draws), count, replace=False)
+            draws, self._draws = self._draws[indexes], np.delete(self._draws, indexes)
+            if self._next_block is None and len(self._draws) <= self._block_size // 2:
+                self._next_block = self._start_block()
+            return draws
+
+    def _start_block(self) -> Future[Draws]:
+        executor = ThreadPoolExecutor(1, thread_name_prefix="fedbandit-noise")
+        block = executor.submit(self._draw_block, self._block_size)
+        executor.shutdown(wait=False)  # The thread ends with its block, so an idle store has none.
+        return block

@@ -16,7 +16,7 @@ from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.commands import CloseCohorts, DropIncrements, MergeCohorts
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.privacy.noise import add_noise_with_padding
+from fedbandit.privacy.noise import SERVER_BLOCK_SIZE, NoisePool
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -36,6 +36,7 @@ class CohortDriver:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._memo_key = connection.memo_key
+        self._sampler = NoisePool(SERVER_BLOCK_SIZE).add_noise
         self._transport = HttpsTransport(connection.link)
         self._failover = Failover(connection.link.replica_urls, random.Random(), clock_scale=1.0)
         self._is_stopped = threading.Event()
@@ -78,7 +79,7 @@ class CohortDriver:
         return True
 
     def _request_batch(self, batch: ClosedBatch) -> MergeCohorts | DropIncrements:
-        request, failover = encode_message(build_request(batch, self._memo_key, add_noise_with_padding)), self._failover
+        request, failover = encode_message(build_request(batch, self._memo_key, self._sampler)), self._failover
         start_s, timeout_s = time.monotonic(), max(MIN_TIMEOUT_S, failover.timeout_s)
         try:
             status, body = self._transport.post(

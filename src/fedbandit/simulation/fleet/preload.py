@@ -23,7 +23,7 @@ from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import EVIDENCE_DTYPE, ChainDescription
 from fedbandit.privacy.budget import convert_to_nanoepsilon
-from fedbandit.privacy.noise import add_noise
+from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import Clock
@@ -70,7 +70,7 @@ def preload_store_code(config: StoreConfig) -> None:
     def run_store() -> None:
         _run_store(config, transport)
         _request_view(config)
-        add_noise([0], budget)
+        NoisePool().add_noise([0], budget)
 
     for message_type in (messages.Grant, messages.UploadReply, Refusal):
         with suppress(ProtocolError):
