@@ -10,9 +10,8 @@ That is a lower bound, because it lets a sum over any number of stores carry one
 
 import numpy as np
 
-from fedbandit.privacy.budget import NANORHO_PER_RHO, compute_noise_variance, convert_to_epsilon, convert_to_nanoepsilon
+from experiments.gaussian_noise import convert_epsilon_to_rho, convert_rho_to_epsilon
 
-DELTA = 1e-6
 SUPPORT = np.arange(-400, 401)
 RENYI_ORDERS = np.linspace(1.1, 30, 60)
 
@@ -29,16 +28,16 @@ def compute_sum_log_pmf(share_variance: float, share_count: int) -> np.ndarray:
     return total
 
 
-def compute_cost(log_pmf: np.ndarray) -> int:
-    """Return the largest Renyi divergence per order between the distribution and its shift by 1, in nanoepsilon."""
+def compute_rho(log_pmf: np.ndarray) -> float:
+    """Return the largest Renyi divergence per order between the distribution and its shift by 1."""
     orders = RENYI_ORDERS[:, None]
     log_moments = np.logaddexp.reduce(orders * log_pmf[1:] + (1 - orders) * log_pmf[:-1], axis=1)
-    return round(NANORHO_PER_RHO * (log_moments / (RENYI_ORDERS - 1) / RENYI_ORDERS).max())
+    return float((log_moments / (RENYI_ORDERS - 1) / RENYI_ORDERS).max())
 
 
 if __name__ == "__main__":
-    full_variance = compute_noise_variance(convert_to_nanoepsilon(1.0))
+    full_variance = 1 / (2 * convert_epsilon_to_rho(1.0))
     print("minimum cohort  epsilon with all, half and one of its stores honest")
     for size in (4, 16, 64, 128, 256):
-        costs = (compute_cost(compute_sum_log_pmf(full_variance / size, count)) for count in (size, size // 2, 1))
-        print(f"{size:14}", *(f"{convert_to_epsilon(cost, DELTA):7.2f}" for cost in costs))
+        costs = (compute_rho(compute_sum_log_pmf(full_variance / size, count)) for count in (size, size // 2, 1))
+        print(f"{size:14}", *(f"{convert_rho_to_epsilon(cost):7.2f}" for cost in costs))

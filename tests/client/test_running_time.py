@@ -1,6 +1,11 @@
 """The running time of work that reads outcomes or draws noise does not show in what leaves the store."""
 
+import functools
+import sys
 import time
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -8,8 +13,12 @@ import pytest
 from fedbandit import StoreClient
 from fedbandit.client.database import Database
 from fedbandit.client.engine import KEEP_ALIVE_REAL_S, STEP_PADDING_REAL_S
+from fedbandit.learning.prior import create_default_prior
+from fedbandit.learning.store_learner import Offer, StoreLearner
 from fedbandit.learning.store_planner import StorePlanner
-from tests.client.harness import START_S, Coordinator, FakeLink, ManualClock, Store
+from tests.client.harness import OFFER_IDS, START_S, Coordinator, FakeLink, ManualClock, Store
+
+REFRESH_CALL, SAVE_CALL = ("posterior", "refresh_posterior"), ("store_learner", "dump")
 
 
 def run_store(directory, slow_part, running_time_s, download_interval_s=30.0):
@@ -93,3 +102,74 @@ def test_increment_does_not_hold_the_exact_time_of_a_checkout(tmp_path):
         (increment,) = store.link.list_increments()
         spans_s.append((increment.evidence_start_s, increment.evidence_end_s))
     assert spans_s[0] == spans_s[1]
+
+
+def record_calls(function):
+    """Return the source file and the name of each Python function and built-in method that `function` calls."""
+    calls = []
+
+    def record_call(frame, event, argument):
+        if event in ("call", "c_call"):
+            name = frame.f_code.co_name if event == "call" else argument.__name__
+            calls.append((Path(frame.f_code.co_filename).stem, name))
+
+    sys.setprofile(record_call)
+    try:
+        function()
+    finally:
+        sys.setprofile(None)
+    return calls
+
+
+@pytest.mark.parametrize("outlier_probability", [1e-9, 0.03])
+def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability):
+    """The histories differ in the Newton steps that they need, in change alarms and in the search for outliers."""
+    offers = [Offer(offer_id) for offer_id in OFFER_IDS]
+    prior = replace(create_default_prior(np.ones(len(offers)), 0.0), outlier_probability=outlier_probability)
+    traces = []
+    for decision_count, redeemed_count in [(0, 0), (1, 1), (3_000, 0), (3_000, 100), (3_000, 3_000)]:
+        learner = StoreLearner(0.0)
+        learner.set_offers(offers, 0.0, prior)
+        for index in range(decision_count):
+            learner.add_decision("apple")
+            learner.add_outcome("apple", index < redeemed_count)
+        traces.append(record_calls(functools.partial(learner.set_offers, offers, 1.0, prior)))
+    assert ("store_fit", "infer_factors") in traces[0]
+    assert all(trace == traces[0] for trace in traces)
+
+
+def test_refreshes_and_saves_of_the_learner_do_not_depend_on_eligibility(tmp_path):
+    traces = []
+    for eligible_offer_ids in (None, ()):
+        store = Store(Coordinator(ManualClock()), tmp_path / str(eligible_offer_ids))
+        traces.append([])
+        for second in range(70):
+            store.serve_customers(3, eligible_offer_ids=eligible_offer_ids)
+            calls = record_calls(functools.partial(store.run_for, 1))
+            traces[-1] += [(second, call) for call in calls if call in (REFRESH_CALL, SAVE_CALL)]
+    assert traces[0] == traces[1]
+    assert Counter(call for _, call in traces[0]) >= Counter({REFRESH_CALL: 10, SAVE_CALL: 1})
+
+
+def test_late_outcome_adds_no_commit_before_a_request(tmp_path):
+    def record_commits(has_late_outcome):
+        clock, commit_times_s = ManualClock(), []
+
+        class RecordingDatabase(Database):
+            def commit_records(self, records, *, is_durable):
+                commit_times_s.append(clock.true_s)
+                super().commit_records(records, is_durable=is_durable)
+
+        class RecordingClient(StoreClient):
+            database_class = RecordingDatabase
+
+        store = Store(Coordinator(clock), tmp_path / str(has_late_outcome), client_class=RecordingClient)
+        decision = store.client.select_offer()
+        store.run_for(59.1)
+        if has_late_outcome:
+            store.client.record_outcome(decision.decision_id, True)
+        store.run_for(2)
+        assert store.link.exchanges[-1].time_s == pytest.approx(START_S + 60, abs=0.1)
+        return commit_times_s
+
+    assert record_commits(True) == record_commits(False)

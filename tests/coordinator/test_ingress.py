@@ -98,7 +98,7 @@ def test_wrong_token_is_refused(client, token_kind):
 
 
 def test_unknown_path_is_refused_in_json(client):
-    status, body = client.send("POST", "/v2/reserve", None, {})
+    status, body = client.send("POST", "/v1/reserve", None, {})
     assert (status, json.loads(body)["code"]) == (404, "not_found")
 
 

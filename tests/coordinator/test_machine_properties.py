@@ -141,8 +141,8 @@ def test_damaged_snapshot_is_refused(backup):
 
 
 def test_snapshot_of_a_later_format_is_refused_by_version():
-    with pytest.raises(ProtocolError, match="format version 2"):
-        CoordinatorMachine().restore_state([memoryview(encode_message([2, "future"])), memoryview(b"")])
+    with pytest.raises(ProtocolError, match="format version 99"):
+        CoordinatorMachine().restore_state([memoryview(encode_message([99, "future"])), memoryview(b"")])
 
 
 @given(st.sampled_from(sorted(PARSERS)), st.integers(0, 120), st.binary(max_size=4), st.integers(0, 4))

@@ -27,7 +27,7 @@ Sampler = Callable[[Sequence[int], int], list[int]]
 """Maps integers of L1 sensitivity 1, and a cost in nanoepsilon, to the noised integers."""
 
 STORE_BLOCK_SIZE = 512
-"""An increment of 12 offers takes 48 draws. A block takes about 5 ms."""
+"""An increment of 32 offers takes 128 draws. A block takes about 5 ms."""
 SERVER_BLOCK_SIZE = 16_384
 
 enable_features("contrib")  # OpenDP puts make_laplace behind this flag.
