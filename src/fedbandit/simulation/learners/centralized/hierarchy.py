@@ -10,13 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning.arrays import BoolArray, FloatArray
-from fedbandit.learning.outliers import (
-    NODE_WEIGHTS,
-    NODES,
-    OUTLIER_LOG_RATIO,
-    OUTLIER_LOG_VARIANCE,
-    estimate_outlier_probability,
-)
 from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_OUTLIER_PROBABILITY, MAX_RANK
 
 Columns = NDArray[np.intp]
@@ -31,8 +24,15 @@ OFFER_SPREAD_PRECISION = 20.0
 MIN_LOADING_PRECISION = 20.0
 MAX_LOADING_PRECISION = 1000.0
 RELEVANCE_PENALTY = 2.0
-MAX_OUTLIER_STORE_COUNT = 3000
-MIN_OUTLIER_TEST_VARIANCE = 0.02
+MAX_LEVEL_PER_MEDIAN = 7.0
+MIN_OUTLIER_REDEMPTIONS = 10.0
+OUTLIER_TEST_VARIANCE_MARGIN = 0.005
+OUTLIER_Z_SCORE = 4.5
+MIN_OUTLIER_LOG_RATIO = 0.7
+MIN_OUTLIER_COUNT = 1.5
+FALSE_OUTLIER_SHARE = 2e-5
+OUTLIER_SCALE = 1.5
+MIN_OUTLIER_PROBABILITY = 2e-3
 LOADING_STEP = 0.7
 MAX_NEGLIGIBLE_SQUARED_STEP = 0.005
 """A step of the means below this share of the residuals' variance leaves the residuals as they are."""
@@ -94,8 +94,9 @@ class Hierarchy:
         if squared_step.mean(axis=0).max() > MAX_NEGLIGIBLE_SQUARED_STEP:
             residuals = self._compute_residuals(evidence, offers)
         self._fit_outlier_probability(evidence, residuals, offers)
-        self._fit_store_variance(residuals, ~evidence.had_alarm, offers)
-        self._fit_loadings(residuals, offers)
+        is_typical = _find_typical_stores(residuals)
+        self._fit_store_variance(residuals, is_typical & ~evidence.had_alarm, offers)
+        self._fit_loadings(residuals, is_typical, offers)
 
     def _compute_residuals(self, evidence: Evidence, offers: Columns) -> _Residuals:
         loadings, dtype = self.loadings[:, offers], evidence.information.dtype
@@ -157,29 +158,24 @@ class Hierarchy:
         )
 
     def _fit_outlier_probability(self, evidence: Evidence, residuals: _Residuals, offers: Columns) -> None:
-        """Compare each cell's Poisson likelihood at the rate that the other offers predict and at a higher one."""
-        cells = np.nonzero(evidence.exposure[:MAX_OUTLIER_STORE_COUNT] >= 1)
-        information, curvature = evidence.information[cells], np.maximum(residuals.curvature[cells], 1e-9)
-        mean = evidence.weighted_log_rate[cells] / information - residuals.score[cells] / curvature
-        variance = (
-            np.maximum(1 / curvature - 1 / information - evidence.outlier_variance[cells], 0)
-            + MIN_OUTLIER_TEST_VARIANCE
-        )
-        variance += self.mean_variance.max(axis=0)[offers[cells[1]]]
-        # Fewer counts widen the likelihood, so that it does not fall between two quadrature nodes.
-        scale = 1 / (1 + evidence.redeemed[cells] * variance)
-        redeemed, exposure = scale * evidence.redeemed[cells], scale * evidence.exposure[cells]
+        """Count the cells that are far above the rate that the store's other offers predict.
 
-        def compute_likelihood(log_mean: FloatArray, log_variance: FloatArray) -> FloatArray:
-            expected = exposure * np.exp(np.minimum(log_mean + np.sqrt(log_variance) * NODES[:, None], 0))
-            log_ratio = redeemed * np.log(expected / (redeemed + 1e-9) + 1e-99) + redeemed - expected
-            likelihood: FloatArray = NODE_WEIGHTS @ np.exp(log_ratio) + 1e-12
-            return likelihood
-
-        outlier_likelihood = compute_likelihood(mean + OUTLIER_LOG_RATIO, variance + OUTLIER_LOG_VARIANCE)
-        self.outlier_probability = estimate_outlier_probability(
-            cells[1], outlier_likelihood / compute_likelihood(mean, variance)
-        )
+        Before the stores search, only the offers that they show anyway can be counted, hence the lower bound.
+        The offer with the highest count is left out of the test, so that its chain-wide change does not count.
+        """
+        cells = np.nonzero(evidence.redeemed >= MIN_OUTLIER_REDEMPTIONS)
+        redeemed, information = evidence.redeemed[cells], evidence.information[cells]
+        curvature = np.maximum(residuals.curvature[cells], 1e-9)
+        predicted = evidence.weighted_log_rate[cells] / information - residuals.score[cells] / curvature
+        variance = np.maximum(1 / curvature - 1 / information - evidence.outlier_variance[cells], 0)
+        variance += self.mean_variance.max(axis=0)[offers[cells[1]]] + OUTLIER_TEST_VARIANCE_MARGIN
+        excess = np.log(redeemed / evidence.exposure[cells].clip(1e-9)) - predicted
+        # The geometric mean of the observed and the predicted count keeps Poisson skewness from raising the z-score.
+        z_score = excess / np.sqrt(variance + np.exp(np.minimum(excess, 50) / 2) / redeemed)
+        counts = np.bincount(cells[1][(z_score > OUTLIER_Z_SCORE) & (excess > MIN_OUTLIER_LOG_RATIO)], minlength=1)
+        is_significant = counts.sum() - counts.max() >= MIN_OUTLIER_COUNT + FALSE_OUTLIER_SHARE * len(redeemed)
+        probability = max(OUTLIER_SCALE * counts.sum() / evidence.redeemed.size, MIN_OUTLIER_PROBABILITY)
+        self.outlier_probability = float(probability) if is_significant else DEFAULT_OUTLIER_PROBABILITY
 
     def _fit_store_variance(self, residuals: _Residuals, is_used: BoolArray, offers: Columns) -> None:
         """Fisher scoring for each offer's variance, shrunk to the offers' common variance."""
@@ -199,11 +195,11 @@ class Hierarchy:
         own = (weighted + spread_precision * common) / (information + spread_precision)
         self.store_variance[offers] = np.clip(own, common / 3, common * 30)
 
-    def _fit_loadings(self, residuals: _Residuals, offers: Columns) -> None:
+    def _fit_loadings(self, residuals: _Residuals, is_used: BoolArray, offers: Columns) -> None:
         """A damped scoring step. Zero loadings are a saddle point, so each step adds a small perturbation."""
-        factors, loadings = residuals.factors, self.loadings[:, offers]
+        factors, loadings = residuals.factors * is_used[:, None], self.loadings[:, offers]
         store_count, rank = factors.shape
-        covariance = residuals.factor_covariance.reshape(-1, store_count).T
+        covariance = residuals.factor_covariance.reshape(-1, store_count).T * is_used[:, None]
         expected = (residuals.precision.T @ covariance).reshape(-1, rank, rank)
         gradient = residuals.score.T @ factors - np.einsum("kij,jk->ki", expected, loadings)
         products = (factors[:, 1:, None] * factors[:, None, 1:]).reshape(store_count, -1)
@@ -219,7 +215,7 @@ class Hierarchy:
         self._loading_precision = np.clip(relevance, MIN_LOADING_PRECISION, MAX_LOADING_PRECISION)
 
         level_variance = _update_variance(
-            loadings[0, 0] ** 2 * (factors[:, 0] ** 2).sum(), (1 - covariance[:, 0]).sum(), INITIAL_LEVEL_VARIANCE
+            loadings[0, 0] ** 2 * (factors[:, 0] ** 2).sum(), (is_used - covariance[:, 0]).sum(), INITIAL_LEVEL_VARIANCE
         )
         self.loadings[0] = level_variance**0.5
 
@@ -242,3 +238,12 @@ def _invert_cholesky(matrices: FloatArray) -> FloatArray:
         inverse[row, row] = 1
         inverse[row] /= np.sqrt(np.maximum(matrices[row, row] - (overlap**2).sum(axis=0), 1))
     return inverse
+
+
+def _find_typical_stores(residuals: _Residuals) -> BoolArray:
+    """Return the stores whose level is plausible. One that reports every offer as redeemed would show no spread."""
+    z_score = np.abs(residuals.factors[:, 0]) / np.sqrt(np.maximum(1 - residuals.factor_covariance[0, 0], 1e-6))
+    has_evidence = residuals.factor_covariance[0, 0] < 0.99
+    median = np.median(z_score[has_evidence]) if has_evidence.any() else np.inf
+    is_typical: BoolArray = z_score <= MAX_LEVEL_PER_MEDIAN * median
+    return is_typical
