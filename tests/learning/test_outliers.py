@@ -1,71 +1,62 @@
-from dataclasses import replace
+import math
 
 import numpy as np
 import pytest
 
-from fedbandit.learning.evidence import create_evidence_table
-from fedbandit.learning.observations import extract_observations
-from fedbandit.learning.outliers import estimate_row_outlier_probability
-from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, create_default_prior
-from fedbandit.learning.prior_inflation import inflate_prior
-from fedbandit.learning.spread import Spread
-from fedbandit.simulation.coordinator_model import draw_noise
+from fedbandit.learning.outliers import compute_count_density
+from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
+from tests.learning.evidence_samples import SUM_COST, SampleChain, describe_chain, estimate_first_model
 
-ROW_COUNT, OFFER_COUNT, RUN_LENGTH, RATE, VARIANCE, COST = 6000, 10, 200, 0.08, 0.08, 920_000_000
+OFFER_COUNT, RUN_LENGTH = 30, 100
+NEGLIGIBLE_PROBABILITY = 1e-5
 
 
-def estimate_from_factors(factor, seed, extra_variance=0.0):
-    """Estimate from one noised row per store, whose lognormal rate is multiplied by `factor`."""
-    rng, stores = np.random.default_rng(seed), np.arange(ROW_COUNT)
-    rates = np.minimum(factor * RATE * rng.lognormal(-VARIANCE / 2, VARIANCE**0.5, ROW_COUNT), 1)
-    table = create_evidence_table(
-        store_index=stores,
-        offer_number=stores % OFFER_COUNT,
-        decision_count=RUN_LENGTH,
-        noised_count=RUN_LENGTH,
-        noised_sum=rng.binomial(RUN_LENGTH, rates) + draw_noise(np.full(ROW_COUNT, COST), rng),
-        count_cost=COST,
-        sum_cost=COST,
-    )
-    rows = extract_observations(table, np.arange(OFFER_COUNT), 1, 0.0)
-    between_variance, spread = np.expm1(VARIANCE + extra_variance), Spread(0.04 + extra_variance, 0.04, 0.005)
-    return estimate_row_outlier_probability(
-        rows, np.full(ROW_COUNT, RATE), np.full(ROW_COUNT, between_variance), spread
-    )
+def draw_table(store_count=3000, seed=0, **options):
+    return SampleChain.create(OFFER_COUNT, seed, **options).draw_rows(store_count, decision_count=RUN_LENGTH)
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_lognormal_stores_have_no_outliers(seed):
-    assert estimate_from_factors(1.0, seed) == DEFAULT_OUTLIER_PROBABILITY
+def estimate_probability(table, store_count=12_000):
+    chain = describe_chain(OFFER_COUNT, 3600.0, store_count, budget_left_fraction=0.5)
+    return estimate_first_model(table, chain).prior.outlier_probability
+
+
+@pytest.mark.parametrize(("seed", "store_sd"), [(0, 0.0), (1, 0.2), (2, 0.2), (3, 0.6)])
+def test_lognormal_stores_have_no_outliers(seed, store_sd):
+    assert estimate_probability(draw_table(seed=seed, store_sd=store_sd)) < NEGLIGIBLE_PROBABILITY
 
 
 def test_outliers_on_many_offers_are_measured():
-    assert estimate_from_factors(np.where(np.arange(ROW_COUNT) % 101 == 0, 5.0, 1.0), 0) == 0.01
+    table = draw_table()
+    table["noised_sum"][::301] = 0.3 * RUN_LENGTH
+    assert 0.5 / 301 < estimate_probability(table) < 2 / 301
 
 
-def test_chain_wide_jump_of_one_offer_is_no_outlier():
-    factor = np.where(np.arange(ROW_COUNT) % (5 * OFFER_COUNT) == 0, 5.0, 1.0)
-    assert estimate_from_factors(factor, 0) == DEFAULT_OUTLIER_PROBABILITY
+def test_change_of_one_offer_is_no_outlier():
+    table = draw_table()
+    table["noised_sum"][np.flatnonzero(table["offer_number"] == 0)[-20:]] = 0.5 * RUN_LENGTH
+    assert estimate_probability(table) < NEGLIGIBLE_PROBABILITY
 
 
-def test_only_a_small_chain_gets_an_inflated_prior():
-    variance = np.full(3, 0.01)
-    prior = replace(
-        create_default_prior(np.ones(3), 0.0),
-        mean_variance=variance,
-        store_variance=variance,
-        pending_variance=variance,
+def test_one_faulty_store_counts_as_one_outlier():
+    table = SampleChain.create(OFFER_COUNT).draw_rows(1000, offers_per_store=12, decision_count=RUN_LENGTH)
+    table["noised_sum"][table["store_index"] == 0] = RUN_LENGTH
+    assert estimate_probability(table) < 1e-4
+
+
+def test_probability_falls_as_rows_without_outliers_accumulate():
+    small, medium, large = (estimate_probability(draw_table(count // 2), count) for count in (50, 500, 5000))
+    assert small > 2 * medium > 20 * large
+    assert small > 1e-4
+
+
+@pytest.mark.parametrize("expected_count", [0.5, 3.0, 10.0])
+def test_count_density_follows_the_exact_convolution_into_its_tail(expected_count):
+    noised_sum, count = np.arange(-3.0, 41.0), np.arange(150)
+    poisson = np.exp(count * np.log(expected_count) - expected_count - [math.lgamma(each + 1) for each in count])
+    epsilon = convert_to_epsilon(SUM_COST)
+    exact = np.tanh(epsilon / 2) * np.exp(-epsilon * np.abs(noised_sum[:, None] - count)) @ poisson
+    ones = np.ones(len(noised_sum))
+    density = compute_count_density(
+        noised_sum, 100 * ones, compute_noise_variance(SUM_COST) * ones, np.log(expected_count / 100) * ones, 0.0
     )
-    small, large = (inflate_prior(prior, np.zeros(3), store_count) for store_count in (50, 12_000))
-    assert (small.store_variance > 0.15).all()
-    assert small.pending_variance == pytest.approx(0, abs=1e-5)
-    assert large.store_variance == pytest.approx(prior.store_variance)
-    assert large.pending_variance == pytest.approx(prior.pending_variance, rel=0.01)
-    assert large.misfit_probability == prior.misfit_probability < small.misfit_probability
-
-
-def test_outliers_are_assumed_for_a_wide_spread_only_if_it_is_not_lognormal():
-    rng = np.random.default_rng(0)
-    lognormal, with_zeros = rng.lognormal(-0.05, 0.1**0.5, ROW_COUNT), (rng.random(ROW_COUNT) > 0.1) / 0.9
-    assert estimate_from_factors(lognormal, 1, extra_variance=0.1) == DEFAULT_OUTLIER_PROBABILITY
-    assert estimate_from_factors(with_zeros, 1, extra_variance=0.1) > DEFAULT_OUTLIER_PROBABILITY
+    assert np.abs(np.log(density / exact))[noised_sum >= expected_count].max() < 1.5

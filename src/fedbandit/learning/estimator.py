@@ -12,8 +12,8 @@ from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
+from fedbandit.learning.outliers import estimate_row_outlier_probability
 from fedbandit.learning.prior import Prior
-from fedbandit.learning.prior_inflation import inflate_prior
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1
 STORE_DRIFT_SHARE = 0.14
@@ -41,10 +41,9 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
         demand = create_empty_demand(len(offers.number), len(store_count), chain.budget_limit)
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
-    log_value = np.append(offers.compute_centred_log_values(), 0)
-    priors = [
-        inflate_prior(prior, log_value, store_count.sum()) for prior in _build_priors(fit, demand.pending_variance)
-    ]
+    unreported_store_count = store_count.sum() * chain.budget_left_fraction
+    outlier_probability = estimate_row_outlier_probability(rows, fit, offers, unreported_store_count)
+    priors = _build_priors(fit, demand.pending_variance, outlier_probability)
     models = [
         encode_model(SegmentModel(offers.number, prior, segment_demand, chain.now_s - evidence_time_s, interval_s))
         for prior, segment_demand in zip(priors, demand.demands, strict=True)
@@ -67,7 +66,7 @@ def _list_offers(chain: ChainDescription) -> OfferColumns:
     )
 
 
-def _build_priors(fit: Fit, pending_variance: FloatArray) -> list[Prior]:
+def _build_priors(fit: Fit, pending_variance: FloatArray, outlier_probability: float) -> list[Prior]:
     components, spread, factors = fit.components, fit.spread, fit.factors
     log_rate = np.vstack([fit.compute_log_rates()[:, :, -1], components.intercept + fit.segment_level])
     new_offer_variance = np.full_like(fit.segment_level, components.offer_variance + components.segment_variance)
@@ -82,7 +81,7 @@ def _build_priors(fit: Fit, pending_variance: FloatArray) -> list[Prior]:
             loadings=np.pad(factors.loadings, ((0, 0), (0, 1))),
             level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
             store_drift_variance_per_day=STORE_DRIFT_SHARE * components.drift_variance_per_day,
-            outlier_probability=fit.outlier_probability,
+            outlier_probability=outlier_probability,
             pending_variance=np.append(segment_pending, 0),
         )
         for segment_log_rate, segment_variance, segment_pending in zip(

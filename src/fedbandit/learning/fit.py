@@ -16,8 +16,6 @@ from fedbandit.learning.components import MIN_LOG_RATE, Components, update_compo
 from fedbandit.learning.factors import Factors, estimate_factors
 from fedbandit.learning.jumps import compute_jump_factors, compute_jump_odds
 from fedbandit.learning.observations import IndexArray, Observations, find_indexes, sum_by_index
-from fedbandit.learning.outliers import estimate_row_outlier_probability
-from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
 from fedbandit.learning.smoother import smooth_paths
 from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spread
 from fedbandit.protocol.clock import DAY_S
@@ -81,7 +79,6 @@ class Fit:
     components: Components
     spread: Spread
     factors: Factors
-    outlier_probability: float = DEFAULT_OUTLIER_PROBABILITY
 
     def compute_log_rates(self) -> FloatArray:
         """Return the log mean rates at every (offer, segment, knot)."""
@@ -189,10 +186,6 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     moments = (rows, residual / np.sqrt(1 - leverage), sampling_variance, trust * (1 - 2 * leverage))
     spread = estimate_spread(*moments, fit.spread)
     fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread))
-    # An offer with a wider spread than the others has no outliers on that account.
-    excess_variance = np.maximum(np.expm1(fit.factors.total_variance) - spread.store_variance, 0)[rows.offer]
-    probability = estimate_row_outlier_probability(rows, rate, between_variance + excess_variance, spread)
-    fit = replace(fit, outlier_probability=probability)
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)

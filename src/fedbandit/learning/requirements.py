@@ -10,7 +10,6 @@ import numpy as np
 from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.factors import TYPICAL_RANK
-from fedbandit.learning.prior_inflation import compute_inflation_weight
 from fedbandit.protocol.clock import DAY_S
 
 MIN_GAP = 0.07  # Added to every gap, for the budget that a decision uses.
@@ -21,7 +20,6 @@ PACE_RUN_EXPONENT = 0.5
 RUN_SCALE = 0.95
 TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 VALUE_SCALE = 0.85
-LEARNED_EXPONENT = 1.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 UNEXPLORED_HORIZON_EXPONENT = 0.6
 HORIZON_PER_AGE = 3.5
@@ -247,10 +245,6 @@ def _compute_target_precisions(
     age = inputs.checkouts_per_s * inputs.age_s + FIRST_ROUND_DECISION_COUNT / inputs.store_count.sum()
     remaining = np.minimum(inputs.checkouts_per_s * inputs.remaining_s, HORIZON_PER_AGE * age)
     horizon = 1 / (1 / local_horizon + 1 / remaining)
-    # A small chain gathers evidence so slowly that its stores may have learned the same by themselves.
-    horizon *= (local_horizon / (local_horizon + inputs.checkouts_per_s * inputs.age_s)) ** (
-        LEARNED_EXPONENT * compute_inflation_weight(inputs.store_count.sum())
-    )
     stake_per_checkout = VALUE_SCALE * inputs.store_count * comparison.best_revenue * comparison.density / 2
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.
