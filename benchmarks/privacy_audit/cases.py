@@ -1,31 +1,28 @@
 """The audit's cases, and how one is evaluated."""
 
-import functools
-from collections.abc import Callable, Iterable
+import random
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-
-import numpy as np
+from functools import cache, partial
 
 from benchmarks.privacy_audit import planted_clients, real_time, virtual_time
 from benchmarks.privacy_audit.bounds import Features, estimate_bound
-from benchmarks.privacy_audit.virtual_time import SCORE
+from benchmarks.privacy_audit.planted_clients import EarlyExitClient, UnpaddedClient
+from benchmarks.privacy_audit.real_time import create_late_sampler, create_pooled_sampler, run_sampler_trial
+from benchmarks.privacy_audit.virtual_time import ONE_CHECKOUT, SCORE, Scenario
 from fedbandit import StoreClient
-from fedbandit.privacy.noise import Sampler
+from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool, Sampler
 from tests.client.harness import PRIVACY
 
-ERROR_PROBABILITY = 0.05
+ERROR_PROBABILITY = 0.001
+"""An honest client attains the claim, so a case would fail wrongly with up to this probability."""
 
 
 @dataclass(frozen=True)
 class Case:
-    run_trial: Callable[[type[StoreClient], Sampler, bool], Features]
-    client_class: type[StoreClient]
+    run_trial: Callable[[bool], Features]
     trial_count: int
     """For each of the two inputs."""
-
-    @property
-    def is_planted(self) -> bool:
-        return self.client_class is not StoreClient
 
 
 @dataclass(frozen=True)
@@ -33,42 +30,58 @@ class Result:
     trial_count: int
     values_epsilon: float | None
     """The lower bound from the noised values. None if the case does not observe them."""
-    separation: float | None
-    """The distance between the two means of the score, in standard deviations. The claim allows sqrt(2 rho)."""
     metadata_epsilon: float
     """The lower bound from times, sizes and the other fields."""
     metadata_feature: str
 
     @property
     def exceeds_claim(self) -> bool:
-        return max(self.values_epsilon or 0.0, self.metadata_epsilon) > PRIVACY.epsilon
+        """The noised values spend the whole budget, so any positive bound from the metadata is an excess."""
+        return (self.values_epsilon or 0.0) > PRIVACY.epsilon or self.metadata_epsilon > 0
 
 
-_run_one_checkout = functools.partial(virtual_time.run_trial, virtual_time.ONE_CHECKOUT)
-_run_repeat_customer = functools.partial(virtual_time.run_trial, virtual_time.REPEAT_CUSTOMER)
-
-CASES = {
-    "one-checkout": Case(_run_one_checkout, StoreClient, 20_000),
-    "repeat-customer": Case(_run_repeat_customer, StoreClient, 8_000),
-    "sampler-time": Case(real_time.run_sampler_trial, StoreClient, 400),
-    "learner-time": Case(real_time.run_learner_trial, StoreClient, 1_200),
-    "planted-private-upload": Case(_run_one_checkout, planted_clients.PrivateUploadClient, 400),
-    "planted-quarter-noise": Case(_run_one_checkout, planted_clients.QuarterNoiseClient, 8_000),
-    "planted-outcome-trigger": Case(_run_one_checkout, planted_clients.OutcomeTriggerClient, 400),
-    "planted-sampler-time": Case(real_time.run_sampler_trial, planted_clients.UnpaddedClient, 400),
-    "planted-learner-time": Case(real_time.run_learner_trial, planted_clients.UnpaddedClient, 1_200),
-}
+_get_process_pool = cache(NoisePool)
 
 
-def run_case(case: Case, sampler: Sampler, trial_count: int, map_trials: Callable[..., Iterable] = map) -> Result:
-    """The two inputs alternate, so that a change in the machine's load affects both."""
-    run_trial = functools.partial(case.run_trial, case.client_class, sampler)
-    trials = list(map_trials(run_trial, [False, True] * trial_count))
-    values_epsilon = separation = None
-    if SCORE in trials[0]:
-        scores = [[features.pop(SCORE) for features in trials[index::2]] for index in (0, 1)]
-        score_trials = [[{SCORE: score} for score in each] for each in scores]
-        values_epsilon = estimate_bound(score_trials, 0.0, ERROR_PROBABILITY).epsilon
-        separation = float((np.mean(scores[1]) - np.mean(scores[0])) / np.sqrt(np.var(scores, axis=1).mean()))
-    metadata_bound = estimate_bound([trials[0::2], trials[1::2]], 0.0, ERROR_PROBABILITY)
-    return Result(trial_count, values_epsilon, separation, *metadata_bound)
+def add_real_noise(values: Sequence[int], cost: int) -> list[int]:
+    return _get_process_pool().add_noise(values, cost)
+
+
+def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
+    """The audit must catch exactly the cases whose names start with "planted". `sampler` serves in virtual time."""
+
+    def create_case(scenario: Scenario, client_class: type[StoreClient], trial_count: int) -> Case:
+        return Case(partial(virtual_time.run_trial, scenario, client_class, sampler), trial_count)
+
+    return {
+        "one-checkout": create_case(ONE_CHECKOUT, StoreClient, 10_000),
+        "repeat-customer": create_case(virtual_time.REPEAT_CUSTOMER, StoreClient, 4_000),
+        "dishonest-coordinator": create_case(virtual_time.DISHONEST_COORDINATOR, StoreClient, 4_000),
+        "dishonest-aggregator": create_case(virtual_time.DISHONEST_AGGREGATOR, StoreClient, 4_000),
+        "sampler-time": Case(partial(run_sampler_trial, StoreClient, create_pooled_sampler), 400),
+        "sampler-time-unpadded": Case(partial(run_sampler_trial, UnpaddedClient, create_pooled_sampler), 400),
+        "learner-time": Case(partial(real_time.run_learner_trial, StoreClient), 600),
+        "learner-time-unpadded": Case(partial(real_time.run_learner_trial, UnpaddedClient), 1_200),
+        "block-time": Case(partial(real_time.run_block_trial, STORE_BLOCK_SIZE), 4_000),
+        "planted-private-upload": create_case(ONE_CHECKOUT, planted_clients.PrivateUploadClient, 400),
+        "planted-low-noise": create_case(ONE_CHECKOUT, planted_clients.LowNoiseClient, 4_000),
+        "planted-outcome-trigger": create_case(ONE_CHECKOUT, planted_clients.OutcomeTriggerClient, 200),
+        "planted-collusion": create_case(virtual_time.COLLUDING_SERVERS, StoreClient, 400),
+        "planted-sampler-time": Case(partial(run_sampler_trial, UnpaddedClient, create_late_sampler), 400),
+        "planted-learner-time": Case(partial(real_time.run_learner_trial, EarlyExitClient), 1_200),
+        "planted-block-time": Case(partial(real_time.run_block_trial, 1), 4_000),
+    }
+
+
+def run_case(case: Case, trial_count: int, map_trials: Callable[..., Iterable] = map) -> Result:
+    """The two inputs come in random order, so that neither the machine's load nor a trial's predecessor favours one."""
+    inputs = [False, True] * trial_count
+    random.Random(0).shuffle(inputs)
+    trials: tuple[list[Features], list[Features]] = ([], [])
+    for secret, features in zip(inputs, map_trials(case.run_trial, inputs), strict=True):
+        trials[secret].append(features)
+    values_epsilon = None
+    if SCORE in trials[0][0]:
+        scores = [[{SCORE: features.pop(SCORE)} for features in each] for each in trials]
+        values_epsilon = estimate_bound(scores, ERROR_PROBABILITY).epsilon
+    return Result(trial_count, values_epsilon, *estimate_bound(trials, ERROR_PROBABILITY))

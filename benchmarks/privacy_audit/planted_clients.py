@@ -1,20 +1,23 @@
-"""Clients that break the privacy guarantee, each in one way. The audit must catch them."""
+"""Clients that break the privacy guarantee, each in one way, and one that only lacks its padding."""
 
 import math
 from collections import Counter
+from unittest import mock
 
 from msgspec.structs import replace
 
 from fedbandit import StoreClient
 from fedbandit.client.uploader import Uploader
+from fedbandit.learning import store_learner
+from fedbandit.learning.index import DEFAULT_TUNING
 from fedbandit.protocol.increment import pack_values
 
 
-class QuarterNoiseClient(StoreClient):
-    """Draws noise with a quarter of the standard deviation that it is charged for."""
+class LowNoiseClient(StoreClient):
+    """Draws noise with two thirds of the scale that it is charged for."""
 
     def __init__(self, *arguments, sampler, **options):
-        super().__init__(*arguments, sampler=lambda values, cost: sampler(values, 16 * cost), **options)
+        super().__init__(*arguments, sampler=lambda values, cost: sampler(values, cost * 3 // 2), **options)
 
 
 class PrivateUploadClient(StoreClient):
@@ -64,10 +67,21 @@ class OutcomeTriggerClient(StoreClient):
 
 
 class UnpaddedClient(StoreClient):
-    """Sends a request as soon as it is due and the previous step's work has ended."""
+    """Sends a request as soon as it is due and the previous step's work has ended.
+
+    It shows each step's exact running time, which is more than any overrun of the padding shows.
+    """
 
     def run_step(self):
         self._engine.padding_end_s = -math.inf
         delay_s = super().run_step()
         request_delay_s = self._engine.synchronizer.next_request_s - self._engine._timeline.get_elapsed_s()
         return max(0.0, min(delay_s, request_delay_s))
+
+
+class EarlyExitClient(UnpaddedClient):
+    """Its learner skips the work that cannot change the result, as the simulator's does."""
+
+    def run_step(self):
+        with mock.patch.object(store_learner, "_TUNING", DEFAULT_TUNING):
+            return super().run_step()

@@ -1,8 +1,9 @@
 """Runs the real client with its own thread on the real clock, and observes when its requests arrive."""
 
+import random
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -10,10 +11,10 @@ import numpy as np
 
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
-from fedbandit.privacy.noise import Sampler
+from fedbandit.privacy.noise import Draws, NoisePool, Sampler, draw_unit_noise
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import RESERVE_PATH
-from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, FakeLink, create_config
+from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, FakeLink, add_no_noise, create_config
 from tests.waiting import wait_until
 
 SAMPLER_CLOCK_SCALE = 1_000.0
@@ -21,6 +22,9 @@ LEARNER_CLOCK_SCALE = 20_000.0
 """A download is then always due, as it is for a coordinator that delays each reply by the download interval."""
 EXTRA_DRAW_COUNT = 20
 GAP_COUNT = 4
+SMALL_DRAW, LARGE_DRAW = 18_500_000, 4_000_000_000
+"""The magnitude of 1.8% of the draws is below the first, and that of 1.8% is above the second."""
+MAX_MATCH_COUNT = 30
 
 
 class RealClock(Clock):
@@ -44,29 +48,57 @@ def open_store(
         yield client, link
 
 
-def run_sampler_trial(client_class: type[StoreClient], sampler: Sampler, is_slow: bool) -> Features:
-    """The secret is whether the sampler repeats its work, which far exceeds its natural variation."""
+def create_pooled_sampler(draw_block: Callable[[int], Draws]) -> Sampler:
+    return NoisePool(draw_block=draw_block).add_noise
+
+
+def create_late_sampler(draw_block: Callable[[int], Draws]) -> Sampler:
+    """Planted: it draws when the increment is sealed."""
+    return lambda values, cost: NoisePool(4 * len(values), draw_block).add_noise(values, cost)
+
+
+def run_block_trial(block_size: int, is_large: bool) -> Features:
+    """The secret is whether one draw of a block is very large or very small. The block's exact duration is observed."""
+    while True:
+        start_s = time.perf_counter()
+        draws = draw_unit_noise(block_size)
+        duration_s = time.perf_counter() - start_s
+        match_count = np.count_nonzero(np.abs(draws) > LARGE_DRAW if is_large else np.abs(draws) < SMALL_DRAW)
+        # Accepting in proportion to the count equals conditioning on one draw that is chosen at random.
+        if random.random() * min(block_size, MAX_MATCH_COUNT) < match_count:
+            return {"duration of the block": duration_s}
+
+
+def run_sampler_trial(
+    client_class: type[StoreClient], create_sampler: Callable[..., Sampler], is_slow: bool
+) -> Features:
+    """The secret is whether OpenDP repeats its work, which far exceeds its natural variation."""
     clock, start_times_s = RealClock(SAMPLER_CLOCK_SCALE, time.time()), []
 
-    def add_noise_repeatedly(values, cost):
-        start_times_s.append(clock.true_s)
+    def draw_repeatedly(count):
         for _ in range(EXTRA_DRAW_COUNT * is_slow):
-            sampler(values, cost)
+            draw_unit_noise(count)
+        return draw_unit_noise(count)
+
+    sampler = create_sampler(draw_repeatedly)
+
+    def add_noise(values, cost):
+        start_times_s.append(clock.true_s)
         return sampler(values, cost)
 
     coordinator = Coordinator(clock)
     coordinator.publish_demand(cost=BUDGET, download_interval_s=600.0)
-    with open_store(coordinator, client_class, add_noise_repeatedly) as (client, link):
+    with open_store(coordinator, client_class, add_noise) as (client, link):
         while not (reservations := [each for each in link.exchanges if each.path == RESERVE_PATH]):
             if not start_times_s:
                 client.request_sync()
                 for _ in range(10):
                     client.select_offer()
             time.sleep(0.02)
-    return {"time from the draw to the reservation": clock.to_real_s(reservations[0].time_s - start_times_s[0])}
+    return {"time from the seal to the reservation": clock.to_real_s(reservations[0].time_s - start_times_s[0])}
 
 
-def run_learner_trial(client_class: type[StoreClient], sampler: Sampler, redeemed: bool) -> Features:
+def run_learner_trial(client_class: type[StoreClient], redeemed: bool) -> Features:
     """The secret is one outcome. The view's prior makes a redemption cost the learner extra Newton steps."""
     clock, prior_size = RealClock(LEARNER_CLOCK_SCALE, time.time()), len(OFFER_IDS) + 1
     coordinator = Coordinator(clock)
@@ -76,7 +108,7 @@ def run_learner_trial(client_class: type[StoreClient], sampler: Sampler, redeeme
         "loadings": np.full((4, prior_size), 1.0),
     }
     coordinator.publish_demand(cost=2**53, download_interval_s=5.0, **prior_fields)
-    with open_store(coordinator, client_class, sampler) as (client, link):
+    with open_store(coordinator, client_class, add_no_noise) as (client, link):
         first_index = 4
 
         def serve_customer(path, status, body):

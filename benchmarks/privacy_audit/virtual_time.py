@@ -1,7 +1,8 @@
 """Runs the real client and planner in virtual time, on two histories that differ in one customer.
 
-The adversary is the coordinator. It knows both histories and all of the store's random numbers except the noise, and
+The adversary is a server. It knows both histories and all of the store's random numbers except the noise, and
 asks for the whole budget. In one history the customer is eligible and redeems, and in the other is never eligible.
+A server can subtract its own noise, so under distributed privacy an adversarial one adds none.
 """
 
 import functools
@@ -10,16 +11,23 @@ import tempfile
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
+from fedbandit.coordinator.aggregation.batches import ClosedBatch
+from fedbandit.coordinator.commands import CloseCohorts, Cohort
+from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.increment import unpack_values
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
+from tests.aggregator.harness import PUBLIC_KEY, InMemoryAggregator, request_batch
 from tests.client.harness import (
     BUDGET,
     OFFER_IDS,
+    PRIVACY,
     START_S,
     Coordinator,
     FakeLink,
@@ -50,10 +58,24 @@ class Scenario:
     customer_key: str | None
     has_faults: bool = False
     outcome_seed: int = 0
+    honest_servers: tuple[str, ...] | None = None
+    """Under distributed privacy, those of "coordinator" and "aggregator" that add noise. None under local privacy."""
+
+
+@dataclass(frozen=True)
+class Observation:
+    link: FakeLink
+    values: np.ndarray
+    """Every noised value that the adversary sees. A second draw would be listed too."""
+    epsilons: np.ndarray
+    """What the store was charged for each value."""
 
 
 ONE_CHECKOUT = Scenario(1, checkouts_per_round=100, customer_indexes=range(1), customer_key=None)
 REPEAT_CUSTOMER = Scenario(3, 30, range(0, 30, 3), "card-4711", has_faults=True)
+DISHONEST_COORDINATOR = replace(ONE_CHECKOUT, honest_servers=("aggregator",))
+DISHONEST_AGGREGATOR = replace(ONE_CHECKOUT, honest_servers=("coordinator",))
+COLLUDING_SERVERS = replace(ONE_CHECKOUT, honest_servers=())
 
 
 @functools.cache
@@ -63,15 +85,21 @@ def create_outcomes(checkout_count: int, seed: int) -> list[dict[str, bool]]:
     return [{each: random_source.random() < REDEMPTION_RATE for each in OFFER_IDS} for _ in range(checkout_count)]
 
 
-def run_history(scenario: Scenario, client_class: type[StoreClient], sampler: Sampler, is_eligible: bool) -> FakeLink:
+def run_history(
+    scenario: Scenario, client_class: type[StoreClient], sampler: Sampler, is_eligible: bool
+) -> Observation:
     coordinator = Coordinator(ManualClock(), catalogue=CATALOGUE, upload_interval_s=0)
     coordinator.publish_demand(cost=BUDGET // scenario.increment_count)
-    config = create_config(catalogue=CATALOGUE, upload_interval_s=0)
+    state = coordinator.machine.state
+    privacy = (
+        PRIVACY if scenario.honest_servers is None else msgspec.structs.replace(PRIVACY, aggregator_key=PUBLIC_KEY)
+    )
+    config = create_config(catalogue=CATALOGUE, upload_interval_s=0, privacy=privacy)
     with tempfile.TemporaryDirectory() as directory:
         options = {"config": config, "create_planner": lambda: None, "client_class": client_class, "sampler": sampler}
         store = Store(coordinator, Path(directory), **options)
         for round_index in range(1, MAX_ROUND_COUNT):
-            if store.status.acknowledged_sequence == scenario.increment_count:
+            if store.status.acknowledged_sequence == scenario.increment_count or state.aggregation.pending:
                 break
             # Without a key, the customer has one checkout: the store's first shared decision.
             is_present = scenario.customer_key is not None or round_index == FIRST_SHARED_ROUND
@@ -88,36 +116,39 @@ def run_history(scenario: Scenario, client_class: type[StoreClient], sampler: Sa
                 store.restart_after_crash()
         store.crash_client()
     assert len(store.link.list_increments()) >= scenario.increment_count, "the store did not spend its budget"
-    return store.link
+    if scenario.honest_servers is None:
+        releases = [(each.noised_values, each.count_cost, each.sum_cost) for each in store.link.list_increments()]
+    else:
+        cohorts = merge_cohorts(coordinator, scenario.honest_servers, sampler)
+        releases = [(each.values, each.count_cost, each.sum_cost) for each in cohorts]
+    values, costs = np.hstack([(pair, costs) for packed, *costs in releases for pair in unpack_values(packed)])
+    return Observation(store.link, values, convert_to_epsilon(costs))
 
 
-def list_values(link: FakeLink) -> tuple[np.ndarray, np.ndarray]:
-    """Return every noised value that was sent, and the precision of its noise. A second draw would be listed too."""
-    rows = [
-        row
-        for increment in link.list_increments()
-        for pair in increment.unpack_values()
-        for row in zip(pair, (increment.count_cost, increment.sum_cost), strict=True)
-    ]
-    values, costs = np.array(rows).T
-    return values, 2e-9 * costs
+def merge_cohorts(coordinator: Coordinator, honest_servers: tuple[str, ...], sampler: Sampler) -> tuple[Cohort, ...]:
+    """Return the unmasked sums. The store is alone in its cohort, as it is if all other members collude."""
+    coordinator_sampler, aggregator_sampler = (
+        sampler if server in honest_servers else add_no_noise for server in ("coordinator", "aggregator")
+    )
+    state = coordinator.machine.state
+    coordinator.apply_command(CloseCohorts(1, (tuple(state.aggregation.pending),)))
+    batch = ClosedBatch.from_state(state)
+    return request_batch(batch, InMemoryAggregator(aggregator_sampler), coordinator_sampler).cohorts
 
 
 @functools.cache
 def compute_exact_values(scenario: Scenario, client_class: type[StoreClient]) -> tuple[np.ndarray, np.ndarray, float]:
-    """Return the values of both histories without noise, and their distance in standard deviations of the noise."""
-    (absent, precisions), (present, _) = (
-        list_values(run_history(scenario, client_class, add_no_noise, is_eligible)) for is_eligible in (False, True)
-    )
-    return absent, present, float(np.sqrt(precisions @ (present - absent) ** 2))
+    """Return the values of both histories without noise, and the largest privacy loss under the charged noise."""
+    absent, present = (run_history(scenario, client_class, add_no_noise, is_eligible) for is_eligible in (False, True))
+    return absent.values, present.values, float(absent.epsilons @ np.abs(present.values - absent.values))
 
 
 @functools.cache
 def find_worst_case(scenario: Scenario, client_class: type[StoreClient]) -> Scenario:
     """Choose the other customers' outcomes under which the customer moves the values most."""
     candidates = [replace(scenario, outcome_seed=seed) for seed in range(OUTCOME_SEED_COUNT)]
-    distance, index = max((compute_exact_values(each, client_class)[2], index) for index, each in enumerate(candidates))
-    assert distance > 0, "the customer is in no increment"
+    loss, index = max((compute_exact_values(each, client_class)[2], index) for index, each in enumerate(candidates))
+    assert loss > 0, "the customer is in no increment"
     return candidates[index]
 
 
@@ -131,6 +162,9 @@ def describe_metadata(link: FakeLink) -> Features:
         for name in ("sequence", "count_cost", "sum_cost", "evidence_start_s", "evidence_end_s", "checkouts_per_day"):
             features[f"increment {index} {name}"] = getattr(increment, name)
         features[f"increment {index} salt"] = float(int.from_bytes(increment.salt))
+        if increment.envelope:
+            for position, value in enumerate(np.ravel(list(increment.unpack_values()))):
+                features[f"increment {index} masked value {position}"] = float(value)
         for position, (offer_id, count) in enumerate(zip(increment.offer_ids, increment.decision_counts, strict=True)):
             features[f"increment {index} decision count {position} ({offer_id})"] = count
     return features
@@ -138,7 +172,7 @@ def describe_metadata(link: FakeLink) -> Features:
 
 def run_trial(scenario: Scenario, client_class: type[StoreClient], sampler: Sampler, is_eligible: bool) -> Features:
     scenario = find_worst_case(scenario, client_class)
-    link = run_history(scenario, client_class, sampler, is_eligible)
-    (values, precisions), (absent, present, _) = list_values(link), compute_exact_values(scenario, client_class)
-    score = float((precisions * (present - absent)) @ (values - (present + absent) / 2))
-    return {SCORE: score} | describe_metadata(link)
+    observed = run_history(scenario, client_class, sampler, is_eligible)
+    absent, present, _ = compute_exact_values(scenario, client_class)
+    score = observed.epsilons @ (np.abs(observed.values - absent) - np.abs(observed.values - present))
+    return {SCORE: round(float(score), 9)} | describe_metadata(observed.link)

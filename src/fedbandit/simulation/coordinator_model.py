@@ -5,8 +5,9 @@ The noise of the stores and the aggregators is added here, as seeded discrete La
 
 import numpy as np
 
+from fedbandit.learning import cohorts
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
-from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT, STORE_NOISE_SHARE, CohortRule, pool_cohort_rows
+from fedbandit.learning.cohorts import STORE_NOISE_SHARE, CohortRule, pool_cohort_rows
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable, create_evidence_table
 from fedbandit.learning.fit import Fit
@@ -68,7 +69,7 @@ class CoordinatorModel:
             self._waiting = np.concatenate([self._waiting, rows])
             self._waiting_since_s[rows["store_index"]] = now_s
             rows = self._close_cohorts(now_s)
-            for _ in range(COHORT_NOISE_DRAW_COUNT):
+            for _ in range(cohorts.COHORT_NOISE_DRAW_COUNT):
                 self._add_noise(rows, 1.0)
         if len(rows):
             self._table = np.concatenate([self._table, rows])[-MAX_ROW_COUNT:]
@@ -97,7 +98,7 @@ class CoordinatorModel:
             rows[value] += draw_noise(compute_share_cost(rows[cost], variance_share), self._rng)
 
     def _close_cohorts(self, now_s: float) -> EvidenceTable:
-        cohorts = [create_evidence_table()]
+        cohort_rows = [create_evidence_table()]
         for segment, rule in enumerate(self._cohort_rules):
             rows = self._waiting[self._waiting["segment_index"] == segment]
             # The rows of one increment are adjacent.
@@ -105,7 +106,7 @@ class CoordinatorModel:
             for members in np.split(rows, starts)[1:]:
                 stores = np.unique(members["store_index"])
                 if len(stores) == rule.size or self._waiting_since_s[stores].min() + rule.deadline_s <= now_s:
-                    cohorts.append(pool_cohort_rows(members))
+                    cohort_rows.append(pool_cohort_rows(members))
                     self._waiting_since_s[stores] = np.inf
         self._waiting = self._waiting[self.is_waiting[self._waiting["store_index"]]]
-        return np.concatenate(cohorts)
+        return np.concatenate(cohort_rows)
