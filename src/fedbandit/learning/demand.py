@@ -37,9 +37,9 @@ DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 
 INCREMENT_PRICE = 40.0  # The worth of one increment's budget, in checkouts at the best revenue.
-PRICE_PACE_EXPONENT = 2.0
+PRICE_PACE_EXPONENT = 7.0
 PRICE_STORE_EXPONENT = 1.0
-MAX_TYPICAL_RUN_COUNT = 14.0
+MAX_TYPICAL_RUN_COUNT = 18.0
 PLAN_EXTENSION = 1.6  # The offers that a plan names, over those that a typical store serves.
 TRIGGER_SHARE = 0.6  # The runs at the trigger, over those that a typical store serves.
 HOLD_SCALE = 0.7

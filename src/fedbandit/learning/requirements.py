@@ -12,14 +12,16 @@ from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.factors import TYPICAL_RANK
 from fedbandit.protocol.clock import DAY_S
 
-MIN_GAP = 0.07  # Added to every gap, for the budget that a decision uses.
-PACE_PRICE_EXPONENT = 2.0
+MIN_GAP = 0.1  # Added to every gap, for the budget that a decision uses.
+PACE_PRICE_EXPONENT = 1.4
 KEEP_FACTOR = 1.6  # A row in progress is finished until the precision is this many times its target.
 
 PACE_RUN_EXPONENT = 0.5
 RUN_SCALE = 0.95
 TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 VALUE_SCALE = 0.85
+OWN_VALUE_SCALE = 1.0
+DRIFT_VALUE_SCALE = 0.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 UNEXPLORED_HORIZON_EXPONENT = 0.6
 HORIZON_PER_AGE = 3.5
@@ -40,7 +42,7 @@ MAX_FACTOR_GROWTH = 1.0
 LOCAL_LEARNING_COUNT = 1500.0  # The decisions in which a store alone gains half of what it can.
 EXPLORATION_DISCOUNT = 0.8
 
-JUMP_LOSS = 0.012  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
+JUMP_LOSS = 0.005  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
 CHECK_SCALE = 2.6  # The redemptions that a check expects from a contender, in standard deviations of noise.
 CHECK_ALARM_RANGE = (-3.0, 6.0)
 
@@ -249,9 +251,9 @@ def _compute_target_precisions(
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.
     drift_per_checkout = inputs.fit.components.drift_variance_per_day / DAY_S / inputs.checkouts_per_s
-    drift_stake = stake_per_checkout.sum(axis=1, keepdims=True)
+    drift_stake = DRIFT_VALUE_SCALE * stake_per_checkout.sum(axis=1, keepdims=True)
     drift_target = np.cbrt(drift_stake / (2 * chain_price * drift_per_checkout))
-    return np.minimum(static_target, drift_target), np.sqrt(stake_per_checkout * horizon / price)
+    return np.minimum(static_target, drift_target), np.sqrt(OWN_VALUE_SCALE * stake_per_checkout * horizon / price)
 
 
 def _get_spread_ratio(inputs: DemandInputs) -> float:
