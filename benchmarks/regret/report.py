@@ -7,6 +7,7 @@ from statistics import fmean, geometric_mean, median
 
 from benchmarks.regret import runs
 from benchmarks.regret.peers import PEERS
+from fedbandit.protocol.clock import HOUR_S
 from fedbandit.simulation.scenarios import STANDARD_SCENARIOS, STRESS_SCENARIOS
 
 REGRET = "regret_per_store"
@@ -16,8 +17,10 @@ Rows = Iterator[Sequence[object]]
 class Results:
     def __init__(self, records: Iterable[runs.Record]) -> None:
         self._records: defaultdict[tuple, dict[int, runs.Record]] = defaultdict(dict)
+        self.seeds: set[int] = set()
         for record in records:
             run = record.run
+            self.seeds.add(run.seed)
             self._records[run.workload, run.learner, run.store_count, run.condition][run.seed] = record
 
     def get_records(
@@ -113,6 +116,17 @@ def list_library_rows(results: Results) -> Rows:
             yield [workload, *(f"{regret:,.0f}" for regret in regrets)]
 
 
+def list_cost_rows(results: Results) -> Rows:
+    yield ["Study", "Runs", "Core-hours"]
+    for study in runs.STUDIES:
+        records = (
+            results.get_records(run.workload, run.learner, run.store_count, run.condition).get(run.seed)
+            for run in runs.list_runs(study, sorted(results.seeds))
+        )
+        cpu_times_s = [record.figures["cpu_time_s"] for record in records if record]
+        yield [study, len(cpu_times_s), f"{sum(cpu_times_s) / HOUR_S:.2f}"]
+
+
 def format_tables(results: Results) -> str:
     tables = []
     for list_rows in (
@@ -121,6 +135,7 @@ def format_tables(results: Results) -> str:
         list_robustness_rows,
         list_half_year_rows,
         list_library_rows,
+        list_cost_rows,
     ):
         header, *rows = list_rows(results)
         tables.append("\n".join(f"| {' | '.join(map(str, row))} |" for row in [header, ["---"] * len(header), *rows]))
