@@ -33,6 +33,8 @@ MIN_OUTLIER_COUNT = 1.5
 FALSE_OUTLIER_SHARE = 2e-5
 OUTLIER_SCALE = 1.5
 MIN_OUTLIER_PROBABILITY = 2e-3
+FREEZING_DRIFT_SHARE = 0.25
+MIN_FREEZING_VARIANCE = 0.01
 LOADING_STEP = 0.7
 MAX_NEGLIGIBLE_SQUARED_STEP = 0.005
 """A step of the means below this share of the residuals' variance leaves the residuals as they are."""
@@ -44,7 +46,9 @@ class Evidence(NamedTuple):
 
     Stores are sorted by segment. Single precision is enough, and halves the time of a refit.
     The variances are what the store has added to its prior's because one offer, or all of them, contradict it.
-    `had_alarm` marks the stores that have discounted their evidence after a sudden change.
+    `had_alarm` marks the stores that have discounted their evidence after a sudden change. `drift_variance` is, per
+    offer, the drift since its start for which they have discounted it, and `store_drift_variance` the part that
+    is not chain-wide.
     """
 
     redeemed: FloatArray
@@ -54,6 +58,8 @@ class Evidence(NamedTuple):
     outlier_variance: FloatArray
     misfit_variance: FloatArray
     had_alarm: BoolArray
+    drift_variance: FloatArray
+    store_drift_variance: FloatArray
 
 
 class _Residuals(NamedTuple):
@@ -95,7 +101,7 @@ class Hierarchy:
             residuals = self._compute_residuals(evidence, offers)
         self._fit_outlier_probability(evidence, residuals, offers)
         is_typical = _find_typical_stores(residuals)
-        self._fit_store_variance(residuals, is_typical & ~evidence.had_alarm, offers)
+        self._fit_store_variance(residuals, is_typical & ~evidence.had_alarm, evidence.drift_variance, offers)
         self._fit_loadings(residuals, is_typical, offers)
 
     def _compute_residuals(self, evidence: Evidence, offers: Columns) -> _Residuals:
@@ -168,7 +174,8 @@ class Hierarchy:
         curvature = np.maximum(residuals.curvature[cells], 1e-9)
         predicted = evidence.weighted_log_rate[cells] / information - residuals.score[cells] / curvature
         variance = np.maximum(1 / curvature - 1 / information - evidence.outlier_variance[cells], 0)
-        variance += self.mean_variance.max(axis=0)[offers[cells[1]]] + OUTLIER_TEST_VARIANCE_MARGIN
+        offer_variance = self.mean_variance.max(axis=0)[offers] + evidence.store_drift_variance
+        variance += offer_variance[cells[1]] + OUTLIER_TEST_VARIANCE_MARGIN
         excess = np.log(redeemed / evidence.exposure[cells].clip(1e-9)) - predicted
         # The geometric mean of the observed and the predicted count keeps Poisson skewness from raising the z-score.
         z_score = excess / np.sqrt(variance + np.exp(np.minimum(excess, 50) / 2) / redeemed)
@@ -177,23 +184,32 @@ class Hierarchy:
         probability = max(OUTLIER_SCALE * counts.sum() / evidence.redeemed.size, MIN_OUTLIER_PROBABILITY)
         self.outlier_probability = float(probability) if is_significant else DEFAULT_OUTLIER_PROBABILITY
 
-    def _fit_store_variance(self, residuals: _Residuals, is_used: BoolArray, offers: Columns) -> None:
-        """Fisher scoring for each offer's variance, shrunk to the offers' common variance."""
+    def _fit_store_variance(
+        self, residuals: _Residuals, is_used: BoolArray, drift_variance: FloatArray, offers: Columns
+    ) -> None:
+        """Fisher scoring for each offer's variance, shrunk to the offers' common variance.
+
+        Discounted evidence scatters less than it claims, so an offer's estimate freezes as its drift accumulates.
+        """
         store_weight = is_used.astype(residuals.score.dtype) / 2
         information = store_weight @ residuals.curvature**2
-        weighted = information * self.store_variance[offers] + store_weight @ (residuals.score**2 - residuals.curvature)
+        previous = self.store_variance[offers]
+        weighted = information * previous + store_weight @ (residuals.score**2 - residuals.curvature)
         common = self._common_store_variance
+        freshness = np.exp(-((drift_variance / (FREEZING_DRIFT_SHARE * max(common, MIN_FREEZING_VARIANCE))) ** 2))
         spread_precision = OFFER_SPREAD_PRECISION / common**2
-        weight = spread_precision / (spread_precision + information)
+        weight = freshness * spread_precision / (spread_precision + information)
         prior_precision = PRIOR_DEGREES_OF_FREEDOM / INITIAL_STORE_VARIANCE**2
         target = (weight @ weighted + prior_precision * INITIAL_STORE_VARIANCE) / (
             weight @ information + prior_precision
         )
-        target = common + is_used.mean() * (target - common)
+        target = common + is_used.mean() * freshness.max() * (target - common)
         common = max(float(np.clip(target, common / 1.5, common * 1.5)), MIN_COMPONENT_VARIANCE)
         self.store_variance[:] = self._common_store_variance = common
-        own = (weighted + spread_precision * common) / (information + spread_precision)
-        self.store_variance[offers] = np.clip(own, common / 3, common * 30)
+        own = np.clip(
+            (weighted + spread_precision * common) / (information + spread_precision), common / 3, common * 30
+        )
+        self.store_variance[offers] = previous + freshness * (own - previous)
 
     def _fit_loadings(self, residuals: _Residuals, is_used: BoolArray, offers: Columns) -> None:
         """A damped scoring step. Zero loadings are a saddle point, so each step adds a small perturbation."""

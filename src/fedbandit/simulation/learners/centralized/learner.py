@@ -60,6 +60,7 @@ class CentralizedLearner(Learner):
         self._active = np.zeros(campaign.offer_count, bool)
         self._outcomes_since_new_offer = self._outcomes_since_refit = 0
         self._refit_time_s = 0.0
+        self._drift_variance, self._store_drift_variance = np.zeros((2, campaign.offer_count))
         self._store_drift_per_day = DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY
 
     def run_step(self, step: Step) -> None:
@@ -129,7 +130,7 @@ class CentralizedLearner(Learner):
                 time_s=now_s,
                 mean_rate=mean_rate[segment],
                 mean_variance=variance[segment],
-                store_variance=hierarchy.store_variance,
+                store_variance=hierarchy.store_variance + self._store_drift_variance,
                 drift_variance_per_day=np.full(self._shape[1], self._drift_filters[(0,)].drift_variance_per_day),
                 loadings=hierarchy.loadings[1:],
                 level_variance=level_variance,
@@ -184,6 +185,9 @@ class CentralizedLearner(Learner):
             score, information = score - information * np.expm1(shift), information * np.exp(shift)
             total_shift += shift * (is_settled & step.active)
         hierarchy.log_mean += total_shift
+        days = step.active * (step.end_s - step.start_s) / DAY_S
+        self._drift_variance += days * (self._drift_filters[(0,)].drift_variance_per_day + self._store_drift_per_day)
+        self._store_drift_variance += days * self._store_drift_per_day
         if total_shift.any():
             self._population.shift_evidence(total_shift, self._segment)
 
@@ -196,7 +200,17 @@ class CentralizedLearner(Learner):
         likelihood = linearize_likelihood(redeemed, exposure, log_rate, rate)
         had_alarm = self._population.state.vectors[self._sorted_stores, layout.ALARM_COUNT] > 0
         self._hierarchy.refit(
-            Evidence(redeemed, exposure, *likelihood, outlier_variance, misfit_variance, had_alarm), offers
+            Evidence(
+                redeemed,
+                exposure,
+                *likelihood,
+                outlier_variance,
+                misfit_variance,
+                had_alarm,
+                self._drift_variance[offers],
+                self._store_drift_variance[offers],
+            ),
+            offers,
         )
         self._pending_probes[:, offers] = [pending_count[span].sum(axis=0) for span in self._spans]
         self._store_drift_per_day = DAY_S * measure_store_drift(self._population.state.vectors)
