@@ -1,6 +1,6 @@
 """Turns the chain's requirements into the stores' demand: how often to start a plan, and which offers to put in it.
 
-Arrays are as in `demand_inputs`. journal/sharing.md gives what the constants here and in `requirements` gain.
+Arrays are as in `demand_inputs`. journal/sharing.md gives what the constants here and in the requirements gain.
 """
 
 from dataclasses import dataclass
@@ -8,18 +8,15 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.check_requirement import add_check_requirement
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand_inputs import DemandInputs
+from fedbandit.learning.mean_requirement import compute_mean_requirement, compute_targets
 from fedbandit.learning.model import Demand
 from fedbandit.learning.planner import MAX_PLAN_OFFER_COUNT
 from fedbandit.learning.pooling import pool_supply
-from fedbandit.learning.requirements import (
-    LOCAL_LEARNING_COUNT,
-    Requirement,
-    Supply,
-    add_check_requirement,
-    compute_mean_requirement,
-)
+from fedbandit.learning.requirements import LOCAL_LEARNING_COUNT, Requirement, Supply
+from fedbandit.learning.structure_requirement import add_factor_requirement, add_spread_requirement
 from fedbandit.privacy.budget import compute_noise_variance
 
 INCREMENT_BUDGET_SHARE = 1.0  # Splitting a budget adds more noise than the extra increments make up for.
@@ -61,10 +58,9 @@ class ChainDemand:
 
 @dataclass(frozen=True, slots=True)
 class _Plans:
-    """As in `Demand`, by segment. `run_count` is the number of runs in a typical increment."""
+    """As in `Demand`, by segment."""
 
     weight: FloatArray
-    run_count: FloatArray
     start_probability: FloatArray
     shared_fraction: FloatArray
     min_run_count: FloatArray
@@ -84,7 +80,11 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     supply, cohort_rules = _get_supply(inputs, cost), [CohortRule(1, 0.0)] * len(inputs.store_count)
     if chain.is_aggregated:
         supply, cohort_rules = pool_supply(inputs, supply)
-    requirement = add_check_requirement(compute_mean_requirement(inputs, supply), inputs, supply)
+    targets = compute_targets(inputs, supply)
+    requirement = compute_mean_requirement(inputs, supply, targets)
+    requirement = add_spread_requirement(requirement, inputs, supply, targets)
+    requirement = add_factor_requirement(requirement, inputs, supply, targets)
+    requirement = add_check_requirement(requirement, inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)
     deadline_s = np.minimum(
         DEADLINE_PER_AGE * inputs.age_s / (comparison.gap**2 + 1e-6),
@@ -125,15 +125,16 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
         np.maximum(economic_count, requirement.min_offer_count), row_count / supply.increment_count
     ).clip(1, MAX_PLAN_OFFER_COUNT / PLAN_EXTENSION)
     weight = PLAN_EXTENSION * run_count * mix
+    required_count = np.minimum(run_count, np.minimum(weight, 1).sum(axis=0)).clip(1)
+    increment_count = np.minimum(row_count / required_count, supply.increment_count)
+    weight = np.maximum(weight, requirement.spare_weight)
     run_count = np.minimum(run_count, np.minimum(weight, 1).sum(axis=0)).clip(1)
-    increment_count = np.minimum(row_count / run_count, supply.increment_count)
     length = run_count * run_length
     fraction = _compute_shared_fraction(inputs, requirement, supply, mix, increment_count, length)
     # Busy stores spend their budget first, so the traffic that can take part falls faster than the budget.
     fraction = np.minimum(fraction / max(inputs.chain.budget_left_fraction, 0.1) ** 1.5, MAX_SHARED_FRACTION)
     return _Plans(
         weight=weight,
-        run_count=run_count,
         start_probability=np.minimum(fraction / (1 - fraction) / length, 1),
         shared_fraction=fraction,
         min_run_count=np.maximum(TRIGGER_SHARE * run_count, 1),

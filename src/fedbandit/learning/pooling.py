@@ -4,7 +4,8 @@ import numpy as np
 
 from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT, STORE_NOISE_SHARE, CohortRule
 from fedbandit.learning.demand_inputs import DemandInputs
-from fedbandit.learning.requirements import Supply, compute_spread_growth
+from fedbandit.learning.requirements import Supply
+from fedbandit.learning.structure_requirement import compute_spread_growth
 from fedbandit.protocol.clock import HOUR_S
 
 COHORT_SIZE = 500

@@ -1,0 +1,98 @@
+"""The rows required to learn how stores differ: by how much, and along which factors. Both need dense plans."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fedbandit.learning.arrays import BoolArray, FloatArray
+from fedbandit.learning.demand_inputs import DemandInputs
+from fedbandit.learning.factors import TYPICAL_RANK
+from fedbandit.learning.mean_requirement import Targets
+from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply
+
+MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
+SPREAD_ERROR_SCALE = 1.0
+SPREAD_ROW_SHARE = 0.3
+SPREAD_OFFER_COUNT = 6.0
+SPREAD_LOSS = 0.002
+CONTENDER_DENSITY = 0.1  # Relative to the highest density.
+SETTLED_VARIANCE = 0.02
+
+FACTOR_VALUE_SCALE = 0.3
+FACTOR_OFFER_COUNT = 16.0
+MAX_FACTOR_GROWTH = 1.0
+
+
+def add_spread_requirement(
+    requirement: Requirement, inputs: DemandInputs, supply: Supply, targets: Targets
+) -> Requirement:
+    """Stores explore in proportion to the spread, so it must be known before they have done so."""
+    comparison, growth = inputs.comparison, compute_spread_growth(inputs)
+    share = comparison.density * supply.spread_weight
+    is_contender = (comparison.density > CONTENDER_DENSITY * comparison.density.max(axis=0)) & (
+        supply.spread_weight > 0
+    )
+    row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
+    is_useful = is_contender & (KEEP_FACTOR * _get_spread_ratio(inputs) > 1)
+    return _add_dense_rows(requirement, row_count, is_useful, SPREAD_LOSS * growth, targets, SPREAD_OFFER_COUNT)
+
+
+def compute_spread_growth(inputs: DemandInputs) -> float:
+    """Return how far the spread's precision is below its target, from 0 to 1."""
+    return float(np.clip(_get_spread_ratio(inputs) - 1, 0, 1)) * _get_settled_share(inputs)
+
+
+def add_factor_requirement(
+    requirement: Requirement, inputs: DemandInputs, supply: Supply, targets: Targets
+) -> Requirement:
+    """Variance that unknown loadings leave unexplained costs as much as the same error variance of a mean."""
+    factors = inputs.fit.factors
+    variance = factors.unresolved_variance[inputs.is_open, None]
+    # A row measures a loading only as well as the increment's other rows measure the store's factors.
+    signal = factors.factor_variance / TYPICAL_RANK * FACTOR_OFFER_COUNT * targets.run_precision.min()
+    efficiency = signal / (1 + signal) / TYPICAL_RANK
+    ratio = targets.chain_precision * variance * np.sqrt(FACTOR_VALUE_SCALE * factors.probability * efficiency)
+    growth = np.clip(ratio - 1, 0, MAX_FACTOR_GROWTH) * _get_settled_share(inputs)
+    share = supply.spread_weight / (supply.spread_weight.sum() + 1e-12)
+    row_count = growth / variance / efficiency / targets.run_precision.min() * share
+    removed = factors.probability * variance * growth / (1 + growth)
+    loss = FACTOR_VALUE_SCALE * (inputs.comparison.density * removed).sum(axis=0) / 2
+    return _add_dense_rows(
+        requirement, row_count, (KEEP_FACTOR * ratio > 1) & (share > 0), loss, targets, FACTOR_OFFER_COUNT
+    )
+
+
+def _add_dense_rows(
+    requirement: Requirement,
+    row_count: FloatArray,
+    is_useful: BoolArray,
+    relative_loss: FloatArray | float,
+    targets: Targets,
+    offer_count: float,
+) -> Requirement:
+    """Add a need for full runs in plans of `offer_count` offers. Such rows serve the other needs too."""
+    total_count = np.maximum(requirement.row_count, row_count) + 1e-12
+    dense_share = row_count.sum(axis=0) / total_count.sum(axis=0)
+    return replace(
+        requirement,
+        row_count=total_count,
+        is_useful=requirement.is_useful | is_useful,
+        relative_loss=requirement.relative_loss + relative_loss,
+        run_length=requirement.run_length + row_count / total_count * (targets.run_length - requirement.run_length),
+        min_offer_count=np.maximum(requirement.min_offer_count, 1 + (offer_count - 1) * dense_share),
+    )
+
+
+def _get_settled_share(inputs: DemandInputs) -> float:
+    """Return about 1 once the contenders' means are known. Dense plans are slow, and would delay that."""
+    comparison = inputs.comparison
+    mean_variance = (comparison.density * comparison.chain_variance).sum() / comparison.density.sum()
+    return float(np.exp(-mean_variance / SETTLED_VARIANCE))
+
+
+def _get_spread_ratio(inputs: DemandInputs) -> float:
+    """Return the target precision of the store-offer variance over its present one."""
+    spread = inputs.fit.spread
+    relative_error = spread.store_variance_error / (spread.store_variance + MIN_RELEVANT_VARIANCE)
+    scaled_error = relative_error * inputs.comparison.contention / SPREAD_ERROR_SCALE
+    return float(scaled_error**2 * np.sqrt(inputs.store_count.sum()))
