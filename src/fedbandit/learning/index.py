@@ -24,7 +24,7 @@ class Tuning(NamedTuple):
     is_constant_time: bool = False
     """Whether a refresh also does the work that cannot change its result, so that its running time hides the outcomes.
 
-    `StoreLearner` always sets it. The simulator does not, because it triples a refresh (journal/timing-channels.md).
+    `StoreLearner` always sets it. The simulator does not, because it only costs time (journal/timing-channels.md).
     """
 
 

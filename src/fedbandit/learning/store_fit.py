@@ -6,7 +6,7 @@ from fedbandit.learning import store_state as layout
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import Tuning
 
-MAX_NEWTON_STEPS = 12
+MAX_NEWTON_STEPS = 4  # A store runs all of them. The next refresh continues an unfinished fit.
 NEWTON_TOLERANCE = 0.05
 MIN_DISPERSION = 0.1
 MAX_FITTED_RATE = 2.0  # Above 1, so that a true rate of 1 is not at the boundary.
