@@ -7,6 +7,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from fedbandit import StoreClient
+from fedbandit.client.database import Database
 from fedbandit.client.uploader import Uploader
 from fedbandit.learning import store_learner
 from fedbandit.learning.index import DEFAULT_TUNING
@@ -66,11 +67,20 @@ class OutcomeTriggerClient(StoreClient):
         return super().run_step()
 
 
+class UnsyncedDatabase(Database):
+    """Without fsync, whose jitter would hide small differences in running time."""
+
+    def commit_records(self, records, *, is_durable):
+        super().commit_records(records, is_durable=False)
+
+
 class UnpaddedClient(StoreClient):
     """Sends a request as soon as it is due and the previous step's work has ended.
 
     It shows each step's exact running time, which is more than any overrun of the padding shows.
     """
+
+    database_class = UnsyncedDatabase
 
     def run_step(self):
         self._engine.padding_end_s = -math.inf

@@ -22,6 +22,7 @@ LEARNER_CLOCK_SCALE = 20_000.0
 """A download is then always due, as it is for a coordinator that delays each reply by the download interval."""
 EXTRA_DRAW_COUNT = 20
 GAP_COUNT = 4
+"""The refreshes that a redemption lengthens. As many before them serve as a reference."""
 SMALL_DRAW, LARGE_DRAW = 18_500_000, 4_000_000_000
 """The magnitude of 1.8% of the draws is below the first, and that of 1.8% is above the second."""
 MAX_MATCH_COUNT = 30
@@ -103,13 +104,13 @@ def run_learner_trial(client_class: type[StoreClient], redeemed: bool) -> Featur
     clock, prior_size = RealClock(LEARNER_CLOCK_SCALE, time.time()), len(OFFER_IDS) + 1
     coordinator = Coordinator(clock)
     prior_fields = {
-        "mean_rate": np.full(prior_size, 0.01),
+        "mean_rate": np.full(prior_size, 0.03),
         "store_variance": np.full(prior_size, 2.0),
-        "loadings": np.full((4, prior_size), 1.0),
+        "loadings": np.full((4, prior_size), 1.5),
     }
     coordinator.publish_demand(cost=2**53, download_interval_s=5.0, **prior_fields)
     with open_store(coordinator, client_class, add_no_noise) as (client, link):
-        first_index = 4
+        first_index = 4 + GAP_COUNT
 
         def serve_customer(path, status, body):
             if len(link.exchanges) == first_index + 1:
@@ -119,8 +120,10 @@ def run_learner_trial(client_class: type[StoreClient], redeemed: bool) -> Featur
         first_index += len(link.exchanges)
         link.rewrite_reply = serve_customer
         wait_until(lambda: len(link.exchanges) > first_index + GAP_COUNT)
-    gaps_s = np.diff([each.time_s for each in link.exchanges[first_index:]])[:GAP_COUNT]
+    times_s = [clock.to_real_s(each.time_s) for each in link.exchanges[first_index - GAP_COUNT :]]
+    reference_gaps_s, gaps_s = np.diff(times_s)[: 2 * GAP_COUNT].reshape(2, GAP_COUNT)
     return {
-        "time from the reply to the next request": clock.to_real_s(gaps_s[0]),
-        "relative time to the next request": gaps_s[0] / np.median(gaps_s[1:]),  # Cancels the machine's speed.
+        "time to the next request": gaps_s[0],
+        "shortest gap": gaps_s.min(),
+        "relative shortest gap": gaps_s.min() / reference_gaps_s.min(),  # Cancels the machine's speed.
     }
