@@ -16,6 +16,8 @@ from fedbandit.protocol.limits import MAX_DECISION_COUNT
 
 MIN_ADVANCE_INTERVAL_S = 4.0
 """An evaluation is some 60 numpy calls, which would be half of a store's CPU time at one a second."""
+URGENT_START_PROBABILITY = 0.25
+"""A store evaluates sooner if its checkouts since the last evaluation start a plan with about this probability."""
 
 _STORE = np.zeros(1, dtype=np.intp)
 
@@ -72,6 +74,7 @@ class StorePlanner:
         self._checkout_count = 0
         self._counted_until_s = np.inf
         self._has_new_model = False
+        self._start_probability = 0.0
 
     def set_model(self, model: SegmentModel, catalogue: Catalogue) -> None:
         self._offers, self._has_new_model = catalogue.offers, True
@@ -80,6 +83,7 @@ class StorePlanner:
             self._planner.offers[0, slot] = indexes.get(offer_id, NO_OFFER)
         demand = model.get_demand([offer.number for offer in catalogue.offers])
         self._planner.set_demand(_STORE, demand, model.download_interval_s)
+        self._start_probability = demand.start_probability
         self._clear_queue()
 
     def select_shared_offer(self) -> str | None:
@@ -89,7 +93,7 @@ class StorePlanner:
 
     def advance(self, status: SharingStatus) -> Seal | Discard | None:
         """Evaluate the trigger and plan the next checkouts. A `Seal` or a `Discard` ends the plan."""
-        if not self._has_new_model and 0 <= status.now_s - self._counted_until_s < MIN_ADVANCE_INTERVAL_S:
+        if not self._is_advance_due(status.now_s):
             return None
         self._has_new_model = False
         self._clear_queue()
@@ -147,6 +151,14 @@ class StorePlanner:
         restored._planner.is_maturing[0] = saved.is_maturing and bool(saved.offer_ids)
         restored._planner.shared_allowance[0] = saved.shared_allowance
         return restored
+
+    def _is_advance_due(self, now_s: float) -> bool:
+        """At an offer's launch every second costs regret, so a plan starts and ends without waiting for the interval."""
+        if self._has_new_model or not 0 <= now_s - self._counted_until_s < MIN_ADVANCE_INTERVAL_S:
+            return True
+        if self._plan_offer_ids:
+            return self._queued_count > 0 and not self._queue
+        return self._checkout_count * self._start_probability >= URGENT_START_PROBABILITY
 
     def _clear_queue(self) -> None:
         """Charge the decisions that were taken from the queue to the allowance, and drop the others."""
