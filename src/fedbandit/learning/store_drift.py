@@ -43,7 +43,7 @@ def discount_evidence(
     """
     chain_drift_per_s = prior[layout.PRIOR_CHAIN_DRIFT_PER_S]
     predicted_variance = table[layout.VIEW_VARIANCE] + chain_drift_per_s * elapsed_s
-    view_change = prior[layout.PRIOR_LOG_MEAN] - table[layout.VIEW_LOG_MEAN]
+    view_change = tuning.carry_over * (prior[layout.PRIOR_LOG_MEAN] - table[layout.VIEW_LOG_MEAN])
     information = table[layout.EXPOSURE] * table[layout.RATE] + 1e-9
     chain_loss = information * chain_drift_per_s * elapsed_s
     loss = 1.0 + chain_loss + information * store_drift_per_s * elapsed_s
@@ -51,7 +51,7 @@ def discount_evidence(
 
     view_age_s = max(now_s - prior[layout.PRIOR_TIME_S, 0], 0.0)
     view_variance = np.minimum(prior[layout.PRIOR_MEAN_VARIANCE] + chain_drift_per_s * view_age_s, layout.MAX_VARIANCE)
-    gain = tuning.carry_over * np.minimum(share * loss / (information * predicted_variance), 1.0)
+    gain = np.minimum(share * loss / (information * predicted_variance), 1.0)
     resolved = np.maximum(1.0 - view_variance / predicted_variance, 0.0)
     recovery = 1.0 - share * gain * resolved
     shift = np.exp(gain * view_change)

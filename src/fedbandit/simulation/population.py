@@ -45,6 +45,7 @@ class StorePopulation:
     ) -> None:
         self._records_outcomes = records_outcomes or settings.outcome_delay_s > 0
         self._campaign, self._settings, self._batch_growth = campaign, settings, batch_growth
+        self.tuning = DEFAULT_TUNING
         self._rng = np.random.default_rng([settings.seed, 1])
         store_count, offer_count = campaign.store_count, campaign.offer_count
         start_s, end_s = campaign.offer_start_s, campaign.offer_end_s
@@ -138,7 +139,7 @@ class StorePopulation:
         )
         if step.decision_count.any():
             run_store_ranges(
-                lambda first, end: self._run_decisions(state, arrays, first, end, DEFAULT_TUNING), len(state.tables)
+                lambda first, end: self._run_decisions(state, arrays, first, end, self.tuning), len(state.tables)
             )
         step.decision_count[:] = 0
         if not self._records_outcomes:

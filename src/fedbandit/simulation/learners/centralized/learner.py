@@ -46,6 +46,8 @@ class CentralizedLearner(Learner):
         self._campaign, self._settings = campaign, settings
         self._rng = np.random.default_rng([settings.seed, 2])
         self._population = StorePopulation(campaign, settings, records_outcomes=True)
+        # `_track_drift` moves the evidence. If a refit moved it too, the next refit would move the mean again.
+        self._population.tuning = self._population.tuning._replace(carry_over=0.0)
         labels, self._segment = np.unique(campaign.segment, return_inverse=True)
         self._members = [np.flatnonzero(campaign.segment == label) for label in labels]
         self._sorted_stores = np.concatenate(self._members)
