@@ -6,6 +6,9 @@ The arguments in `docs/privacy.md` and `docs/distributed-privacy.md` were writte
 by a model that wrote none of it, checked them against the code and against OpenDP's source, and built an audit that
 does not rely on them.
 
+It predates the change to Laplace noise ([noise-mechanism.md](noise-mechanism.md)) and the removal of the timing
+dependence ([timing-channels.md](timing-channels.md)), so its figures are those of Gaussian noise with padding alone.
+
 ## Findings that were fixed
 
 | # | Finding | Evidence before the fix | Fix |
