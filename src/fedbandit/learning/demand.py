@@ -11,7 +11,7 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.check_requirement import add_check_requirement
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand_inputs import DemandInputs
-from fedbandit.learning.mean_requirement import compute_mean_requirement, compute_targets
+from fedbandit.learning.mean_requirement import compute_mean_requirement, compute_targets, count_checkouts_so_far
 from fedbandit.learning.model import Demand
 from fedbandit.learning.planner import MAX_PLAN_OFFER_COUNT
 from fedbandit.learning.pooling import pool_supply
@@ -25,7 +25,7 @@ MAX_INCREMENT_COST = 1_500_000_000
 ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may spend at once.
 PACE_EXPONENT = 3.0
 
-SPEED = 1.1
+SPEED = 1.0
 MAX_SHARED_FRACTION = 0.98
 MIN_WASTE_GAP = 0.01
 MAX_OVERSHOOT = 6.0  # A large chain starts this many more plans than it needs, and keeps the fastest.
@@ -33,13 +33,15 @@ OVERSHOOT_STORE_COUNT = 250.0
 DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's age, at a gap of 1.
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 
-INCREMENT_PRICE = 40.0  # The worth of one increment's budget, in checkouts at the best revenue.
-PRICE_PACE_EXPONENT = 7.0
+INCREMENT_PRICE = 30.0  # The worth of one increment's budget, in checkouts at the best revenue.
+PRICE_PACE_EXPONENT = 6.0
 PRICE_STORE_EXPONENT = 1.0
 MAX_TYPICAL_RUN_COUNT = 18.0
-PLAN_EXTENSION = 1.6  # The offers that a plan names, over those that a typical store serves.
+PLAN_EXTENSION = 1.25  # The offers that a plan names, over those that a typical store serves.
 TRIGGER_SHARE = 0.6  # The runs at the trigger, over those that a typical store serves.
-HOLD_SCALE = 0.7
+HOLD_SCALE = 0.8
+HOLD_PER_AGE = 1.3
+PLAN_LENGTH_PER_AGE = 1.6
 PENDING_STORE_COUNT = 250.0  # The number of stores at which half of the error is left to the chain.
 
 
@@ -121,9 +123,11 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
     price = INCREMENT_PRICE / inputs.pace**PRICE_PACE_EXPONENT * (12000 / store_count.sum()) ** PRICE_STORE_EXPONENT
     delay_loss = requirement.relative_loss * store_count * run_length + 1e-12
     economic_count = np.minimum(np.sqrt(price * row_count / delay_loss), MAX_TYPICAL_RUN_COUNT)
-    run_count = np.maximum(
-        np.maximum(economic_count, requirement.min_offer_count), row_count / supply.increment_count
-    ).clip(1, MAX_PLAN_OFFER_COUNT / PLAN_EXTENSION)
+    # Evidence that took longer than the offers have been known would be overtaken by the stores' own.
+    age_s = (mix * inputs.age_s).sum(axis=0)
+    timely_count = 1 + PLAN_LENGTH_PER_AGE * count_checkouts_so_far(inputs, age_s) / run_length
+    run_count = np.minimum(np.maximum(economic_count, requirement.min_offer_count), timely_count)
+    run_count = np.maximum(run_count, row_count / supply.increment_count).clip(1, MAX_PLAN_OFFER_COUNT / PLAN_EXTENSION)
     weight = PLAN_EXTENSION * run_count * mix
     required_count = np.minimum(run_count, np.minimum(weight, 1).sum(axis=0)).clip(1)
     increment_count = np.minimum(row_count / required_count, supply.increment_count)
@@ -138,7 +142,7 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
         start_probability=np.minimum(fraction / (1 - fraction) / length, 1),
         shared_fraction=fraction,
         min_run_count=np.maximum(TRIGGER_SHARE * run_count, 1),
-        hold_s=HOLD_SCALE * (run_count - 1) * run_length / inputs.checkouts_per_s,
+        hold_s=np.minimum(HOLD_SCALE * (run_count - 1) * run_length / inputs.checkouts_per_s, HOLD_PER_AGE * age_s),
     )
 
 

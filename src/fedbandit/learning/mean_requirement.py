@@ -10,18 +10,19 @@ from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, co
 from fedbandit.protocol.clock import DAY_S
 
 PACE_RUN_EXPONENT = 0.5
-RUN_SCALE = 0.95
+RUN_SCALE = 1.05
 TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
-VALUE_SCALE = 0.85
+MIN_RUN_LENGTH = 12.0
+VALUE_SCALE = 0.7
 OWN_VALUE_SCALE = 1.0
 DRIFT_VALUE_SCALE = 0.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 UNEXPLORED_HORIZON_EXPONENT = 0.6
-HORIZON_PER_AGE = 3.5
+HORIZON_PER_AGE = 5.0
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
 MAX_PRECISION_GROWTH = 7.0  # Per round, so that poor offers are dropped before the next one.
 
-SPARE_TARGET_SCALE = 0.8
+SPARE_TARGET_SCALE = 0.5
 SPARE_PACE_EXPONENT = 0.7
 
 
@@ -79,6 +80,8 @@ def compute_mean_requirement(inputs: DemandInputs, supply: Supply, targets: Targ
     )
     noise_share = np.maximum(1 - trigger_precision * targets.row_spread, 0.01)
     redemptions = np.minimum(np.sqrt(supply.noise_variance * trigger_precision / noise_share), targets.run_redemptions)
+    shortest_share = np.minimum(MIN_RUN_LENGTH / targets.run_length, 1)
+    redemptions = np.maximum(redemptions, shortest_share * targets.run_redemptions)
     # The targets are lower while the budget is short, but a further row in a plan uses none of it.
     ratio = np.maximum(chain_ratio, own_ratio)
     spare_ratio = ratio * SPARE_TARGET_SCALE / inputs.pace**SPARE_PACE_EXPONENT
@@ -90,6 +93,12 @@ def compute_mean_requirement(inputs: DemandInputs, supply: Supply, targets: Targ
         run_length=targets.run_length * redemptions / targets.run_redemptions,
         min_offer_count=np.ones_like(inputs.store_count),
     )
+
+
+def count_checkouts_so_far(inputs: DemandInputs, age_s: FloatArray) -> FloatArray:
+    """Return a typical store's checkouts in `age_s`, plus its share of those that the chain's first round takes."""
+    checkout_count: FloatArray = inputs.checkouts_per_s * age_s + FIRST_ROUND_DECISION_COUNT / inputs.store_count.sum()
+    return checkout_count
 
 
 def _compute_row_precision(redemptions: FloatArray, supply: Supply, row_spread: float) -> FloatArray:
@@ -107,7 +116,7 @@ def _compute_target_precisions(
     # Stores explore an unlikely offer later or never, so an error in its mean lasts longer.
     local_horizon /= (np.sqrt(2 * np.pi * variance) * comparison.density + 1e-12) ** UNEXPLORED_HORIZON_EXPONENT
     # Evidence that pays off only much later can wait until the spread is known and plans are dense.
-    age = inputs.checkouts_per_s * inputs.age_s + FIRST_ROUND_DECISION_COUNT / inputs.store_count.sum()
+    age = count_checkouts_so_far(inputs, inputs.age_s)
     remaining = np.minimum(inputs.checkouts_per_s * inputs.remaining_s, HORIZON_PER_AGE * age)
     horizon = 1 / (1 / local_horizon + 1 / remaining)
     stake_per_checkout = VALUE_SCALE * inputs.store_count * comparison.best_revenue * comparison.density / 2

@@ -106,7 +106,7 @@ class SegmentModel:
 
 @dataclass(frozen=True, slots=True)
 class _LogScale:
-    """Quantizes [low, high] to `level_count` levels with equal ratios. Level 0 stands for 0 if `has_zero` is set."""
+    """Quantizes [low, high] to levels with equal ratios. Level 0 stands for 0 alone if `has_zero` is set."""
 
     low: float
     high: float
@@ -115,7 +115,8 @@ class _LogScale:
 
     def encode_values(self, values: FloatArray) -> IntArray:
         position = np.log(np.clip(values, self.low, self.high) / self.low) / np.log(self.high / self.low)
-        return np.asarray(np.rint(position * (self.level_count - 1)), dtype=np.int64)
+        levels = np.asarray(np.rint(position * (self.level_count - 1)), dtype=np.int64)
+        return np.maximum(levels, values > 0) if self.has_zero else levels
 
     def decode_levels(self, levels: IntArray) -> FloatArray:
         values: FloatArray = self.low * (self.high / self.low) ** (levels / (self.level_count - 1))
