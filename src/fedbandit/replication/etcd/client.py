@@ -4,12 +4,14 @@ etcd itself waits several seconds for a proposal that it forwarded to a failed l
 """
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
-import grpc
 from aetcd import rpc
+from grpclib.client import Channel, StreamStreamMethod, UnaryUnaryMethod
+from grpclib.exceptions import GRPCError, StreamTerminatedError
 
 from fedbandit.replication.log import LogUnavailableError
 
@@ -18,29 +20,16 @@ IDLE_POLL_INTERVAL_S = 0.25
 # Longer than etcd's internal request timeout at the default election timeout.
 READ_INDEX_RECOVERY_S = 8.0
 
-_CHANNEL_OPTIONS = (
-    ("grpc.max_receive_message_length", -1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 100),
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.enable_retries", 0),
-    ("grpc.http2.bdp_probe", 0),
-    ("grpc.http2.lookahead_bytes", 4 << 20),
-    ("grpc.default_authority", "localhost"),
-)
+_CALL_ERRORS = (GRPCError, StreamTerminatedError, OSError)
 _EMPTY_WRITE = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=b"absent"))
 
 
 class EtcdClient:
-    def __init__(self, target: str, timeout_s: float, on_change: Callable[[], None] = lambda: None) -> None:
-        self._channel = grpc.aio.insecure_channel(target, options=_CHANNEL_OPTIONS)
-        self._kv = rpc.KVStub(self._channel)
-        self._watch = rpc.WatchStub(self._channel)
-        self._cluster = rpc.ClusterStub(self._channel)
-        self._maintenance = rpc.MaintenanceStub(self._channel)
+    def __init__(self, socket_path: str, timeout_s: float, on_change: Callable[[], None] = lambda: None) -> None:
+        self._channel = Channel(path=socket_path)
         self.timeout_s = timeout_s
         self._on_change = on_change
-        self._call_start_times: dict[Any, float] = {}
+        self._call_start_times: dict[asyncio.Task[Any], float] = {}
         self._read_index_recovery_time = 0.0
         self._is_closed = False
         self.member_id = 0
@@ -58,26 +47,26 @@ class EtcdClient:
         self._is_closed = True
         self.leader_id = 0
         self._monitor_task.cancel()
-        await self._channel.close()
+        self._channel.close()
 
     async def put(self, key: bytes, value: bytes) -> Any:
         """Return the response header."""
-        return (await self._call(self._kv.Put, rpc.PutRequest(key=key, value=value))).header
+        return (await self._call("KV/Put", rpc.PutRequest(key=key, value=value))).header
 
     async def read(self, key: bytes, *, keys_only: bool = False) -> Any | None:
         """Return the current key-value pair, confirmed by a quorum."""
         request = rpc.RangeRequest(key=key, keys_only=keys_only)
         if time.monotonic() > self._read_index_recovery_time:
-            response = await self._call(self._kv.Range, request)
+            response = await self._call("KV/Range", request)
         else:
             # In etcd 3.4, one ReadIndex message that is lost in an election delays all later reads. A write does not.
             transaction = rpc.TxnRequest(success=[rpc.RequestOp(request_range=request), _EMPTY_WRITE])
-            response = (await self._call(self._kv.Txn, transaction)).responses[0].response_range
+            response = (await self._call("KV/Txn", transaction)).responses[0].response_range
         return response.kvs[0] if response.kvs else None
 
     async def read_local(self, key: bytes, revision: int = 0) -> Any | None:
         """Return this member's key-value pair as of `revision` (0: its latest), without a quorum."""
-        response = await self._call(self._kv.Range, rpc.RangeRequest(key=key, revision=revision, serializable=True))
+        response = await self._call("KV/Range", rpc.RangeRequest(key=key, revision=revision, serializable=True))
         return response.kvs[0] if response.kvs else None
 
     async def compare_and_put(
@@ -89,45 +78,48 @@ class EtcdClient:
             rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start, range_end=end))
             for start, end in deleted_ranges
         ]
-        response = await self._call(self._kv.Txn, rpc.TxnRequest(compare=[comparison], success=operations))
+        response = await self._call("KV/Txn", rpc.TxnRequest(compare=[comparison], success=operations))
         return bool(response.succeeded)
 
     async def compact(self, revision: int) -> None:
-        await self._call(self._kv.Compact, rpc.CompactionRequest(revision=revision))
+        await self._call("KV/Compact", rpc.CompactionRequest(revision=revision))
 
     def watch(self, key: bytes, start_revision: int) -> "Watch":
         self._require_open()
         request = rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=key, start_revision=start_revision))
-        return Watch(self._watch.Watch(iter([request])))
+        return Watch(self._channel, request)
 
     async def list_members(self) -> list[Any]:
         """Return the membership that this member has applied. It is current after a `read`."""
-        return list((await self._call(self._cluster.MemberList, rpc.MemberListRequest())).members)
+        return list((await self._call("Cluster/MemberList", rpc.MemberListRequest())).members)
 
     async def add_learner(self, peer_url: str) -> list[Any]:
         request = rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
-        return list((await self._call(self._cluster.MemberAdd, request)).members)
+        return list((await self._call("Cluster/MemberAdd", request)).members)
 
     async def promote_learner(self, member_id: int) -> None:
-        await self._call(self._cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member_id))
+        await self._call("Cluster/MemberPromote", rpc.MemberPromoteRequest(ID=member_id))
 
     async def remove_member(self, member_id: int) -> None:
-        await self._call(self._cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member_id))
+        await self._call("Cluster/MemberRemove", rpc.MemberRemoveRequest(ID=member_id))
 
     async def move_leader(self, member_id: int) -> None:
-        self._require_open()
-        await _await_reply(
-            self._maintenance.MoveLeader(rpc.MoveLeaderRequest(targetID=member_id), timeout=self.timeout_s)
-        )
+        await _await_reply(self._start_call("Maintenance/MoveLeader", rpc.MoveLeaderRequest(targetID=member_id)))
         await self.refresh_status()
 
     def _require_open(self) -> None:
         if self._is_closed:
             raise LogUnavailableError("the local etcd member has stopped")
 
-    async def _call(self, method: Callable[..., Any], request: Any) -> Any:
+    def _start_call(self, name: str, request: Any) -> asyncio.Task[Any]:
+        """grpclib reports a failure by cancelling the calling task, so each call has its own."""
         self._require_open()
-        call = method(request, timeout=self.timeout_s)
+        reply_type = getattr(rpc, type(request).__name__.replace("Request", "Response"))
+        method = UnaryUnaryMethod(self._channel, f"/etcdserverpb.{name}", type(request), reply_type)
+        return asyncio.create_task(method(request, timeout=self.timeout_s))
+
+    async def _call(self, name: str, request: Any) -> Any:
+        call = self._start_call(name, request)
         self._call_start_times[call] = time.monotonic()
         try:
             return await _await_reply(call)
@@ -150,10 +142,7 @@ class EtcdClient:
     async def refresh_status(self) -> None:
         previous = (self.leader_id, self.term)
         try:
-            self._require_open()
-            status = await _await_reply(
-                self._maintenance.Status(rpc.StatusRequest(), timeout=self.timeout_s, wait_for_ready=True)
-            )
+            status = await _await_reply(self._start_call("Maintenance/Status", rpc.StatusRequest()))
         except LogUnavailableError:
             self.leader_id = 0
         else:
@@ -167,29 +156,40 @@ class EtcdClient:
 
 
 class Watch:
-    def __init__(self, call: Any) -> None:
-        self._call = call
+    def __init__(self, channel: Channel, request: Any) -> None:
+        self._responses: asyncio.Queue[Any] = asyncio.Queue(1)
+        self._task = asyncio.create_task(self._receive_responses(channel, request))
 
     async def read(self) -> Any:
-        response = await _await_reply(self._call.read())
-        if response is grpc.aio.EOF:
+        response = await self._responses.get()
+        if response is None:
             raise LogUnavailableError("etcd closed the watch")
         return response
 
     def close(self) -> None:
-        self._call.cancel()
+        self._task.cancel()
+        self._responses = asyncio.Queue()  # grpclib can swallow the cancellation, and the task must not block.
+
+    async def _receive_responses(self, channel: Channel, request: Any) -> None:
+        method = StreamStreamMethod(channel, "/etcdserverpb.Watch/Watch", rpc.WatchRequest, rpc.WatchResponse)
+        with contextlib.suppress(*_CALL_ERRORS):
+            async with method.open() as stream:
+                await stream.send_message(request, end=True)
+                async for response in stream:
+                    await self._responses.put(response)
+        await self._responses.put(None)
 
 
-async def _await_reply(call: Any) -> Any:
+async def _await_reply(call: Awaitable[Any]) -> Any:
     task = asyncio.current_task()
     assert task is not None
     cancellation_count = task.cancelling()
     try:
         return await call
-    except grpc.aio.AioRpcError as error:
-        raise LogUnavailableError(f"etcd request failed: {error.details()}") from None
-    except asyncio.CancelledError:
-        # grpc raises this for a cancelled call as well as for a cancelled task.
+    except (*_CALL_ERRORS, asyncio.CancelledError) as error:
         if task.cancelling() > cancellation_count:
-            raise
-        raise LogUnavailableError("the leader changed, or the local etcd member stopped") from None
+            raise asyncio.CancelledError from None
+        if isinstance(error, asyncio.CancelledError):
+            raise LogUnavailableError("the leader changed") from None
+        cause = error.message if isinstance(error, GRPCError) else str(error)
+        raise LogUnavailableError(f"etcd request failed: {cause}") from None

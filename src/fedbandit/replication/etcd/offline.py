@@ -49,7 +49,7 @@ async def read_stopped_member(
 
 async def _read_copy(executable: Path, etcd_directory: Path) -> list[Snapshot | Entry]:
     process = EtcdProcess(executable, etcd_directory, etcd_directory.parent, _ISOLATED_SETTINGS)
-    client = EtcdClient(process.client_target, TIMEOUT_S)
+    client = EtcdClient(process.socket_path, TIMEOUT_S)
     try:
         async with asyncio.timeout(TIMEOUT_S):
             while not client.leader_id:

@@ -18,6 +18,9 @@ logger = logging.getLogger(__name__)
 # etcd 3.4 accepts only host:port after unix://, and uses it as a relative file name.
 SOCKET_NAME = "client:0"
 
+TIMER_SLACK_NS = 1_000_000
+"""After each write, Go's runtime polls with sleeps of 20 µs, and the wake-ups cost a quarter of etcd's CPU time."""
+
 # Settings are passed in the environment, where etcd ignores those that its version does not know.
 _COMMON_SETTINGS = {
     # More threads only spin between small writes (journal/etcd-log.md).
@@ -32,6 +35,8 @@ _COMMON_SETTINGS = {
     "ETCD_QUOTA_BACKEND_BYTES": str(8 << 30),
     # The Raft log since the last Raft snapshot stays in memory and is replayed at a start.
     "ETCD_SNAPSHOT_COUNT": "2000",
+    # The write-ahead log makes a write durable. Each commit of the database costs two more fsyncs.
+    "ETCD_BACKEND_BATCH_INTERVAL": "1s",
     "ETCD_MAX_SNAPSHOTS": "2",
     "ETCD_MAX_WALS": "2",
     # The check refuses to add a member while another is down. `membership` enforces its own rules.
@@ -89,6 +94,7 @@ class EtcdProcess:
         self.last_error = ""
         self._process = start_process(
             [str(executable)],
+            TIMER_SLACK_NS,
             cwd=socket_directory,
             env={**_COMMON_SETTINGS, **settings, "ETCD_DATA_DIR": str(etcd_directory)},
             stdin=subprocess.DEVNULL,
@@ -97,7 +103,7 @@ class EtcdProcess:
         )
         # The path of a Unix socket is limited to 107 bytes, which `socket_directory` alone may exceed.
         self._directory_descriptor = os.open(socket_directory, os.O_RDONLY | os.O_DIRECTORY)
-        self.client_target = f"unix:/proc/self/fd/{self._directory_descriptor}/{SOCKET_NAME}"
+        self.socket_path = f"/proc/self/fd/{self._directory_descriptor}/{SOCKET_NAME}"
         self._output_thread = threading.Thread(target=self._forward_output, name="etcd-output", daemon=True)
         self._output_thread.start()
 

@@ -153,7 +153,7 @@ class LocalMember:
                 self._executable, self.directory.etcd_directory, self.directory.socket_directory, settings
             )
             timeout_s = self.configuration.request_timeout_s
-            self.client = EtcdClient(self._process.client_target, timeout_s, self.notify_change)
+            self.client = EtcdClient(self._process.socket_path, timeout_s, self.notify_change)
 
     async def adopt_epoch(self, epoch: int) -> None:
         """Archive the log of an earlier epoch, and continue with an empty disk."""
