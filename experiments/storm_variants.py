@@ -44,8 +44,7 @@ class Variant(msgspec.Struct):
 
 def load_variant() -> Variant:
     variant = msgspec.json.decode(os.environ[VARIANT_VARIABLE], type=Variant)
-    group_commit.ROUND_INTERVAL_S = variant.round_interval_s
-    https.BATCH_INTERVAL_S = variant.round_interval_s / 2
+    group_commit.ROUND_INTERVAL_S = https.ROUND_INTERVAL_S = variant.round_interval_s
     return variant
 
 
@@ -53,7 +52,7 @@ class WorkerLog:
     """The log of the replica's etcd member, for a process that does not supervise it."""
 
     def __init__(self, socket_path: Path) -> None:
-        self._client = EtcdClient(f"unix:{socket_path}", timeout_s=2.0)
+        self._client = EtcdClient(str(socket_path), timeout_s=2.0)
 
     async def append(self, record: bytes) -> int:
         return await store.append_record(self._client, record)

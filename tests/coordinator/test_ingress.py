@@ -1,13 +1,16 @@
 """Bad requests to a real replica get a clear refusal and change nothing."""
 
+import asyncio
 import contextlib
 import json
 import os
 import signal
+import typing
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
@@ -22,7 +25,10 @@ from fedbandit.protocol.messages import (
 )
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import KnownSections
-from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN
+from fedbandit.server.channel import Channel
+from fedbandit.server.children import run_child
+from fedbandit.server.config import load_replica_config
+from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN, WORKER_NAME, IngressSettings
 from fedbandit.server.local_cluster import ClusterError, LocalCluster
 from tests.coordinator.harness import seal_increment
 from tests.coordinator.live import ReplicaClient, create_test_deployment
@@ -134,6 +140,30 @@ def test_flood_exhausts_only_its_own_token_limit(cluster, client):
         responses = [future.result() for future in flood]
         assert other.getresponse().status == 200
     assert [response.getheader("Retry-After") for response in responses if response.status != 200] == ["1"]
+
+
+def test_exiting_worker_closes_its_connections_without_a_response(tmp_path):
+    def send_request():
+        with contextlib.suppress(ConnectionRefusedError):
+            connection.request("POST", RESERVE_PATH, RESERVATION, client.get_headers("store-0"))
+            return True
+        connection.close()
+
+    async def close_channel_with_an_open_request():
+        requests = asyncio.Queue()
+        channel = Channel(typing.Any, requests.put_nowait)
+        async with run_child(WORKER_NAME, IngressSettings(listener, Coordinator.parsers_name), channel) as process:
+            await asyncio.to_thread(wait_until, send_request)
+            await requests.get()
+            channel.close()
+            assert await asyncio.to_thread(process.wait) == 0
+
+    client = ReplicaClient(create_test_deployment(tmp_path))
+    listener = load_replica_config(client.deployment.replica_config_paths[0]).listener
+    with client.connect() as connection:
+        asyncio.run(close_channel_with_an_open_request())
+        with pytest.raises(ConnectionError):
+            connection.getresponse()
 
 
 def test_second_replica_cannot_share_the_port(client, tmp_path):

@@ -1,6 +1,16 @@
+import contextlib
+import os
+
 import pytest
 
-from fedbandit.server.overload import BACKLOG, MAX_BUSY_CONNECTION_COUNT, OVERLOAD_BACKLOG, choose_backlog
+from fedbandit.server.overload import (
+    BACKLOG,
+    MAX_BUSY_CONNECTION_COUNT,
+    OVERLOAD_BACKLOG,
+    SAMPLED_DESCRIPTORS,
+    choose_backlog,
+    estimate_descriptor_count,
+)
 
 
 @pytest.mark.parametrize(
@@ -14,3 +24,11 @@ from fedbandit.server.overload import BACKLOG, MAX_BUSY_CONNECTION_COUNT, OVERLO
 )
 def test_backlog_is_short_only_when_busy_with_many_connections(cpu_fraction, connection_count, expected_backlog):
     assert choose_backlog(cpu_fraction, connection_count) == expected_backlog
+
+
+def test_descriptor_estimate_follows_the_open_files():
+    initial_count = estimate_descriptor_count()
+    with contextlib.ExitStack() as stack:
+        for _ in range(640):
+            stack.enter_context(open(os.devnull))
+        assert estimate_descriptor_count() - initial_count == pytest.approx(640, abs=2 * SAMPLED_DESCRIPTORS.step)

@@ -1,7 +1,8 @@
 """The HTTPS server of one worker process. Workers share a port through SO_REUSEPORT.
 
-granian's threads terminate TLS and read each request. The event loop receives the complete requests in batches, just
-before a round of group commit, because waking a thread for each one costs more than handling it.
+One of granian's threads terminates TLS, a second runs the callbacks that read each body, and the event loop handles the
+complete requests. The last two work in batches, just before a round of group commit, because waking a thread for each
+request costs more than handling it.
 """
 
 import asyncio
@@ -31,9 +32,12 @@ HEADER_TIMEOUT_MS = 30_000
 BODY_TIMEOUT_S = 60.0
 BODY_TIMEOUT_CHECK_INTERVAL_S = 5.0
 MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
-BATCH_INTERVAL_S = ROUND_INTERVAL_S / 2
 BATCH_LEAD_S = 0.003
 """How long before a round the batch is handled."""
+READ_DURATION_S = 0.002
+"""How long before that its bodies are read."""
+IDLE_GAP_S = 0.0001
+"""A longer gap between two callbacks shows that none was queued."""
 
 RequestHandler = Callable[[HTTPProtocol, Scope, bytes | None], None]
 """Runs on the event loop, and must write one response, now or later. The body is None, and has not been read, if it
@@ -98,17 +102,19 @@ class _Read(msgspec.Struct, gc=False):
 
 
 class _RequestQueue:
-    """`start_request` and `_add_request` run on granian's thread, and the other methods on the event loop."""
+    """`start_request` and what it calls run on granian's callback thread, and the rest on the event loop."""
 
     def __init__(self, handle_request: RequestHandler) -> None:
         self._handle_request = handle_request
         self._loop = asyncio.get_running_loop()
         self._requests: collections.deque[tuple[HTTPProtocol, Scope, bytes | None]] = collections.deque()
         self._is_batch_scheduled = False
+        self._last_callback_s = 0.0
         self._reads: dict[HTTPProtocol, _Read] = {}
         """The bodies that are being read. The thread that removes one owns its request."""
 
     def start_request(self, protocol: HTTPProtocol, scope: Scope) -> None:
+        self._wait_for_batch()
         length = get_body_length(scope)
         if length is None or length > MAX_REQUEST_BYTES:
             self._add_request(protocol, scope, None)
@@ -128,6 +134,14 @@ class _RequestQueue:
                 if read.deadline_s < time.monotonic():
                     self._abandon_read(protocol)
 
+    def _wait_for_batch(self) -> None:
+        """Between batches, sleep until the next one, unless there is a backlog. Later requests then wake no thread."""
+        if self._is_batch_scheduled and time.monotonic() > self._last_callback_s + IDLE_GAP_S:
+            delay_s = -(time.time() + BATCH_LEAD_S) % ROUND_INTERVAL_S - READ_DURATION_S
+            if delay_s > 0:
+                time.sleep(delay_s)
+        self._last_callback_s = time.monotonic()
+
     def _abandon_read(self, protocol: HTTPProtocol) -> None:
         if read := self._reads.pop(protocol, None):
             if read.abort:
@@ -136,6 +150,7 @@ class _RequestQueue:
 
     def _add_request(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
         self._requests.append((protocol, scope, body))
+        self._last_callback_s = time.monotonic()
         if not self._is_batch_scheduled:
             self._is_batch_scheduled = True
             self._loop.call_soon_threadsafe(self._handle_batch)
@@ -146,7 +161,7 @@ class _RequestQueue:
             if not self._requests:  # A request that arrived just before the flag was cleared scheduled nothing.
                 return
             self._is_batch_scheduled = True
-        delay_s = get_next_interval_start_s(BATCH_INTERVAL_S, BATCH_LEAD_S) - time.monotonic()
+        delay_s = get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S) - time.monotonic()
         self._loop.call_later(delay_s, self._handle_batch)
         for _ in range(len(self._requests)):
             self._handle_request(*self._requests.popleft())

@@ -7,6 +7,7 @@ requests, of which one token has only a few.
 import asyncio
 import base64
 import itertools
+import logging
 import os
 import pkgutil
 import socket
@@ -31,6 +32,8 @@ from fedbandit.server.http import (
     hash_token,
 )
 from fedbandit.server.https import Listener, get_body_length, read_large_body, serve_https
+
+logger = logging.getLogger(__name__)
 
 WORKER_NAME = f"{__name__}:run_worker"
 NICENESS = 5
@@ -163,4 +166,7 @@ async def run_worker(connection: socket.socket, settings: IngressSettings) -> No
     done, _ = await asyncio.wait(
         [server, asyncio.create_task(ingress.channel.closed.wait())], return_when=asyncio.FIRST_COMPLETED
     )
-    done.pop().result()
+    if error := done.pop().exception():
+        logger.error("the HTTPS server failed", exc_info=error)
+    # A normal exit would destroy the open requests, which granian answers with a bare 500. Now their connections close.
+    os._exit(int(error is not None))
