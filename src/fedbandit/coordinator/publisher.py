@@ -22,6 +22,7 @@ ACTIVE_INTERVAL_MS = 1_000
 IDLE_INTERVAL_MS = 60_000
 IDLE_INTERVAL_PER_DISTANCE = 0.1
 POLL_INTERVAL_S = 0.05
+FOLLOWER_POLL_INTERVAL_S = 0.25
 MAX_DUTY_CYCLE = 0.5
 MAX_REST_S = 10.0
 MAX_LOGGED_BYTES_PER_S = 1_000_000
@@ -52,7 +53,7 @@ def _get_idle_interval_ms(state: CoordinatorState) -> float:
 async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool) -> None:
     while True:
         while not group_commit.is_leading:
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(FOLLOWER_POLL_INTERVAL_S)
         results: asyncio.Queue[EstimationResult] = asyncio.Queue()
         channel = Channel(EstimationResult, results.put_nowait)
         try:

@@ -137,10 +137,13 @@ class GroupCommit(Generic[MachineT]):
             except TimeoutError:
                 is_confirmed = self.is_available = False
                 callbacks += self._take_requests()[1]
-            self.round_count += 1
-            for callback in callbacks:
-                callback(is_confirmed)
+            self._finish_round(callbacks, is_confirmed)
             await asyncio.sleep(next_round_s - time.monotonic())
+
+    def _finish_round(self, callbacks: list[Callback], is_confirmed: bool) -> None:
+        self.round_count += 1
+        for callback in callbacks:
+            callback(is_confirmed)
 
     def _take_requests(self) -> tuple[list[msgspec.Struct], list[Callback]]:
         requests = self._commands, self._callbacks

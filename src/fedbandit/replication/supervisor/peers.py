@@ -34,6 +34,16 @@ class Peers:
         configuration = self._local.configuration
         return [member.name for member in configuration.members if member.name != configuration.name]
 
+    @property
+    def leader_name(self) -> str | None:
+        """The replica whose member the local member follows, which can be this one."""
+        client = self._local.client
+        if client is None or not client.leader_id:
+            return None
+        if client.is_leader:
+            return self._local.configuration.name
+        return next((report.name for report in self.reports.values() if report.voter_id == client.leader_id), None)
+
     async def send(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
         configuration = self._local.configuration
         member = self._find_member(name)
@@ -74,7 +84,8 @@ class Peers:
     def poll(self) -> None:
         """Request the reports that are due, in the background, so that an unreachable peer delays nothing."""
         now = time.monotonic()
-        interval_s = IDLE_POLL_INTERVAL_S if self._local.is_available else BUSY_POLL_INTERVAL_S
+        is_settled = self._local.is_available and self.leader_name is not None
+        interval_s = IDLE_POLL_INTERVAL_S if is_settled else BUSY_POLL_INTERVAL_S
         for name in self.names:
             if name not in self._polls and now >= self._poll_times.get(name, -interval_s) + interval_s:
                 self._poll_times[name] = now

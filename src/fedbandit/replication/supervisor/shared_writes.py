@@ -33,15 +33,13 @@ class SharedWrites:
 
     def propose_record(self, record: bytes) -> bool:
         """Return whether `record` is on its way to the leader."""
-        client, name = self._local.client, self._local.configuration.name
-        if client is None or not self._local.is_available or len(record) > MAX_SHARED_RECORD_BYTES:
+        name, leader_name = self._local.configuration.name, self._peers.leader_name
+        if leader_name is None or not self._local.is_available or len(record) > MAX_SHARED_RECORD_BYTES:
             return False
-        if client.is_leader:
-            self._collect_record(name, record)
-            return True
-        reports = self._peers.reports.values()
-        leader_name = next((report.name for report in reports if report.voter_id == client.leader_id), None)
-        return leader_name is not None and self._peers.post(leader_name, Propose(name, record))
+        if leader_name != name:
+            return self._peers.post(leader_name, Propose(name, record))
+        self._collect_record(name, record)
+        return True
 
     def handle_proposal(self, sender_epoch: int, proposal: Propose) -> None:
         if sender_epoch == self._local.epoch and self._local.is_available:  # An available member keeps its epoch.

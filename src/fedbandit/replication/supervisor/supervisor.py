@@ -20,6 +20,7 @@ from fedbandit.replication.supervisor.peers import Peers, ReplyType
 logger = logging.getLogger(__name__)
 
 STEP_INTERVAL_S = 0.05
+AVAILABLE_STEP_INTERVAL_S = 0.2
 RETRY_INTERVAL_S = 0.3
 # These double with each consecutive attempt. A slow disk or a large transfer eventually has enough time, and a member
 # that keeps failing does not keep moving the leadership.
@@ -62,7 +63,7 @@ class Supervisor:
             except (FedbanditError, OSError) as error:
                 self._set_wait_reason(str(error))
                 await asyncio.sleep(RETRY_INTERVAL_S * random.uniform(0.5, 1.5))
-            await asyncio.sleep(STEP_INTERVAL_S)
+            await asyncio.sleep(AVAILABLE_STEP_INTERVAL_S if self._local.is_available else STEP_INTERVAL_S)
 
     async def handle_request(self, sender_epoch: int, request: Request) -> Reply:
         local = self._local
