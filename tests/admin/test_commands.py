@@ -9,11 +9,14 @@ import stat
 import pytest
 
 from fedbandit.admin.client import AdminClient
+from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
+from fedbandit.coordinator.changes import SetAdminToken
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.refusals import RefusedError
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.deployment import ClusterOptions
+from fedbandit.server.http import hash_token
 from tests.admin.harness import run_chain, upload_increments, wait_for_sync
 from tests.waiting import wait_until
 
@@ -159,6 +162,15 @@ def test_admin_token_rotation_completes_after_an_interruption(chain):
     chain.run_command("token", "rotate")
     assert AdminClient.open(config_path).get_status().stores.enrolled_count == 3
     assert chain.run_command("token", "admin").strip() == chain.admin.config.token != old_client.config.token
+
+
+def test_admin_token_rotation_is_recorded_for_a_restore_if_its_reply_was_lost(chain):
+    """The cluster refuses the retry, which still carries the old token, and a refusal removes the record."""
+    config_path, change = chain.deployment.admin_config_path, SetAdminToken(hash_token("0" * 48))
+    chain.write_file("admin.toml.pending", config_path.read_text().replace(chain.admin.config.token, "0" * 48))
+    chain.admin.submit_change(change)
+    chain.run_command("token", "rotate")
+    assert AdminSession(config_path).changes.list_changes_since(0, 0) == [change]
 
 
 def test_import_keeps_the_existing_spelling_of_a_segment(chain):

@@ -44,10 +44,13 @@ def rotate_admin_token(session: AdminSession) -> None:
     if not pending_path.exists():
         config = msgspec.structs.replace(session.client.config, token=generate_token())
         write_atomically(pending_path, msgspec.toml.encode(config))
+    change = SetAdminToken(hash_token(load_toml(pending_path, AdminConfig).token))
     try:
-        session.apply_change(SetAdminToken(hash_token(load_toml(pending_path, AdminConfig).token)))
+        session.apply_change(change)
     except RefusedError:
-        AdminSession(pending_path).client.get_status()  # Succeeds if an earlier attempt had replaced the token.
+        # This succeeds if an earlier attempt replaced the token. It records the change for a restore again, because
+        # the refusal of a retry removes the record.
+        AdminSession(pending_path).apply_change(change)
     pending_path.replace(session.config_path)
     sync_directory(session.config_path.parent)
     click.echo(
