@@ -52,4 +52,4 @@ keep their own constant.
   ready, would have that effect, because `status` reports a refused token only from a ready replica.
   One such gap was found and closed: within 2 s of its first tick, a ready replica became unready again if logged time
   lagged by 3 s before the next tick committed. The failure did not recur in 18 runs before that fix, so its cause is
-  not confirmed.
+  not confirmed. journal/fault-testing.md has the later reproduction and the fix.

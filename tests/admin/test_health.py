@@ -5,10 +5,10 @@ import pytest
 
 from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.admin.health import probe_replicas
-from fedbandit.coordinator.admin.schema import REPLICA_PATH, ReplicaStatus
 from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus
 from fedbandit.server.routes import READY_PATH
 
 STATUS = ReplicaStatus(
@@ -37,9 +37,15 @@ class ReplayingReplicaClient(AdminClient):
 
 def test_replica_with_an_earlier_token_is_waiting_until_it_catches_up():
     (report,) = probe_replicas(ReplayingReplicaClient(has_quorum=False, is_token_valid=True))
-    assert (report.is_running, report.is_available, report.error) == (True, False, "not ready: no quorum")
+    assert (report.is_running, report.is_available) == (True, False)
+    assert report.error.startswith("not ready: no quorum")
     (report,) = probe_replicas(ReplayingReplicaClient(has_quorum=True, is_token_valid=True))
     assert report.status == STATUS
+
+
+def test_replica_that_is_not_ready_still_reports_a_refused_token():
+    (report,) = probe_replicas(ReplayingReplicaClient(has_quorum=False, is_token_valid=False))
+    assert "the token is missing or wrong" in report.error
 
 
 def test_current_replica_refuses_a_wrong_token():

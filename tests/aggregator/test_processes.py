@@ -1,19 +1,20 @@
 """Both parties as real processes, set up with the commands that operators use."""
 
+import json
 import subprocess
 
 import pytest
 from msgspec.structs import replace
 
 from fedbandit.admin.client import AdminClient
-from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND
+from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.client.transport import HttpsTransport
 from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorLink, BatchRequest
 from fedbandit.protocol.codec import encode_message, load_toml
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_config import StoreConfig
-from fedbandit.server.deployment import find_free_ports, find_replica_configs
+from fedbandit.server.deployment import ClusterOptions, find_free_ports, find_replica_configs
 from fedbandit.server.local_cluster import FEDBANDIT_COMMAND, LocalCluster
 from tests.coordinator.harness import seal_increment
 from tests.coordinator.live import ReplicaClient, create_test_deployment
@@ -40,8 +41,14 @@ def test_merges_wait_for_the_aggregator_and_then_complete(tmp_path):
         assert client.exchange(sealed).code is RefusalCode.PENDING
         assert client.download("store-0").ledger.merged_count == 0
         assert admin.get_status().pending_count == 1
+        status_command = ("aggregator", "status", tmp_path / "aggregator/link.toml", "--wait")
+        result = run_command(*status_command, 0)
+        assert (result.returncode, result.stdout.splitlines()[1].split()[2]) == (1, "down")
         with LocalCluster(find_replica_configs(tmp_path / "aggregator"), AGGREGATOR_COMMAND):
             wait_until(lambda: not isinstance(client.upload(sealed), Refusal))
+            result = run_command(*status_command, 60)
+            assert (result.returncode, result.stdout.splitlines()[1].split()[1:3]) == (0, ["replica-1", "leader"])
+            assert "Batches answered: 1, with 1 increments" in result.stdout
             store_transport = HttpsTransport(replace(link, token=deployment.store_configs["store-0"].token))
             request = encode_message(BatchRequest(1))
             assert store_transport.post(link.replica_urls[0], BATCH_PATH, request, 30, lambda: None)[0] == 401
@@ -49,6 +56,26 @@ def test_merges_wait_for_the_aggregator_and_then_complete(tmp_path):
         (totals,) = admin.get_totals().totals
     assert (totals.increment_count, totals.decision_count) == (1, 12)
     assert totals.noised_sum == pytest.approx(3, abs=80)
+
+
+def test_status_shows_the_members_and_refuses_a_wrong_token(tmp_path):
+    deployment = create_aggregator_deployment(tmp_path / "aggregator", ClusterOptions(worker_count=1))
+    link_path, json_path = tmp_path / "aggregator/link.toml", tmp_path / "status.json"
+    with LocalCluster(deployment.replica_config_paths, AGGREGATOR_COMMAND) as cluster:
+        assert run_command("aggregator", "status", link_path, "--wait", 60).returncode == 0
+        cluster.kill_replica(0)
+        wait_until(lambda: run_command("aggregator", "status", link_path, "--json", json_path).returncode == 3)
+        status = json.loads(json_path.read_text())
+        assert [each["status"] and each["status"]["name"] for each in status["replicas"]] == [
+            None,
+            "replica-2",
+            "replica-3",
+        ]
+        assert status["batches"] == {"batch_count": 0, "increment_count": 0}
+        link_path.write_text(link_path.read_text().replace(deployment.link.token, "0" * 48))
+        result = run_command("aggregator", "status", link_path)
+    assert result.returncode == 1
+    assert "does not accept the token in link.toml" in result.stdout + result.stderr
 
 
 def test_init_pins_the_key_in_each_store_and_connect_refuses_another_aggregator(tmp_path):

@@ -1,4 +1,4 @@
-"""A client of the admin API, with failover between the replicas."""
+"""Clients of the coordinator's and the aggregator's admin API, with failover between the replicas."""
 
 import contextlib
 import http.client
@@ -6,15 +6,17 @@ import secrets
 import ssl
 import time
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import ClassVar, Generic, Self, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
+from fedbandit.aggregator.status import SUMMARY_PATH, BatchSummary
 from fedbandit.client.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.changes import Change, ChangeSummary
 from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import FedbanditError, ProtocolError
@@ -22,6 +24,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import ErrorBody
 
 T = TypeVar("T")
+ConfigT = TypeVar("ConfigT", bound=AdminConfig | AggregatorLink)
 
 CONNECT_TIMEOUT_S = 3.0
 RESPONSE_TIMEOUT_S = 60.0
@@ -37,53 +40,19 @@ class AdminRefusedError(RefusedError):
     """A final refusal, worded for the operator: without the protocol's code."""
 
     def __str__(self) -> str:
-        if self.refusal.code is RefusalCode.UNAUTHENTICATED:
-            return (
-                "the cluster does not accept the token in admin.toml; use the current admin.toml, "
-                "or repeat `fedbandit token rotate` if it was interrupted"
-            )
         return self.refusal.message
 
 
-class AdminClient:
+class ServiceClient(Generic[ConfigT]):
     """Methods raise `RefusedError` for a final refusal, and `UnavailableError` after `retry_timeout_s` without one."""
 
-    def __init__(self, config: AdminConfig, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S) -> None:
-        self.config = config
+    token_advice: ClassVar[str]
+    """The message of the error for a token that is refused."""
+
+    def __init__(self, config: ConfigT, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S) -> None:
+        self.config: ConfigT = config
         self._retry_timeout_s = retry_timeout_s
         self._replica_urls = list(config.replica_urls)
-
-    @classmethod
-    def open(cls, config_path: Path) -> Self:
-        return cls(load_toml(config_path, AdminConfig))
-
-    def get_status(self) -> schema.ChainStatus:
-        return decode_body(self.send_request(schema.STATUS_PATH), schema.ChainStatus)
-
-    def get_catalogue(self) -> Catalogue:
-        return decode_body(self.send_request(schema.OFFERS_PATH), Catalogue)
-
-    def get_totals(self) -> schema.ChainTotals:
-        return decode_body(self.send_request(schema.TOTALS_PATH), schema.ChainTotals)
-
-    def get_stores(self, **query: str | None) -> list[schema.StoreRecord]:
-        return decode_body(self.export_records(schema.STORES_PATH, **query), list[schema.StoreRecord])
-
-    def get_store(self, store_id: str) -> schema.StoreRecord:
-        return self.get_stores(store_id=store_id)[0]
-
-    def get_estimates(self, segment: str | None = None) -> list[schema.OfferEstimate]:
-        return decode_body(self.export_records(schema.ESTIMATES_PATH, segment=segment), list[schema.OfferEstimate])
-
-    def export_records(self, path: str, **query: str | None) -> bytes:
-        """Query parameters that are None are omitted."""
-        parameters = {name: value for name, value in query.items() if value is not None}
-        return self.send_request(f"{path}?{urlencode(parameters)}")
-
-    def submit_change(self, change: Change, *, is_dry_run: bool = False) -> ChangeSummary:
-        """Retries carry the same command ID, so the change is applied once."""
-        request = schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run)
-        return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeSummary)
 
     def send_request(self, path: str, body: bytes | None = None) -> bytes:
         """Return the body of the first successful response. The replica that gave it is tried first next time."""
@@ -128,7 +97,54 @@ class AdminClient:
         refusal = decode_body(content, ErrorBody)
         if refusal.code.is_retryable:
             raise UnavailableError(refusal.message)
-        raise AdminRefusedError(Refusal(refusal.code, refusal.message))
+        message = self.token_advice if refusal.code is RefusalCode.UNAUTHENTICATED else refusal.message
+        raise AdminRefusedError(Refusal(refusal.code, message))
+
+
+class AggregatorClient(ServiceClient[AggregatorLink]):
+    token_advice = "the aggregator does not accept the token in link.toml; use the file that `aggregator init` wrote"
+
+    def get_batch_summary(self) -> BatchSummary:
+        return decode_body(self.send_request(SUMMARY_PATH), BatchSummary)
+
+
+class AdminClient(ServiceClient[AdminConfig]):
+    token_advice = (
+        "the cluster does not accept the token in admin.toml; use the current admin.toml, "
+        "or repeat `fedbandit token rotate` if it was interrupted"
+    )
+
+    @classmethod
+    def open(cls, config_path: Path) -> Self:
+        return cls(load_toml(config_path, AdminConfig))
+
+    def get_status(self) -> schema.ChainStatus:
+        return decode_body(self.send_request(schema.STATUS_PATH), schema.ChainStatus)
+
+    def get_catalogue(self) -> Catalogue:
+        return decode_body(self.send_request(schema.OFFERS_PATH), Catalogue)
+
+    def get_totals(self) -> schema.ChainTotals:
+        return decode_body(self.send_request(schema.TOTALS_PATH), schema.ChainTotals)
+
+    def get_stores(self, **query: str | None) -> list[schema.StoreRecord]:
+        return decode_body(self.export_records(schema.STORES_PATH, **query), list[schema.StoreRecord])
+
+    def get_store(self, store_id: str) -> schema.StoreRecord:
+        return self.get_stores(store_id=store_id)[0]
+
+    def get_estimates(self, segment: str | None = None) -> list[schema.OfferEstimate]:
+        return decode_body(self.export_records(schema.ESTIMATES_PATH, segment=segment), list[schema.OfferEstimate])
+
+    def export_records(self, path: str, **query: str | None) -> bytes:
+        """Query parameters that are None are omitted."""
+        parameters = {name: value for name, value in query.items() if value is not None}
+        return self.send_request(f"{path}?{urlencode(parameters)}")
+
+    def submit_change(self, change: Change, *, is_dry_run: bool = False) -> ChangeSummary:
+        """Retries carry the same command ID, so the change is applied once."""
+        request = schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run)
+        return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeSummary)
 
 
 def decode_body(content: bytes, body_type: type[T]) -> T:

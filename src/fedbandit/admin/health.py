@@ -5,9 +5,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from fedbandit.admin.client import RETRY_DELAY_S, AdminClient, UnavailableError, decode_body
-from fedbandit.coordinator.admin.schema import REPLICA_PATH, ReplicaStatus
+from fedbandit.admin.client import RETRY_DELAY_S, ConfigT, ServiceClient, UnavailableError, decode_body
 from fedbandit.protocol.refusals import RefusedError
+from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus
 from fedbandit.server.routes import HEALTH_PATH, READY_PATH
 
 PROBE_TIMEOUT_S = 5.0
@@ -25,12 +25,12 @@ class ReplicaReport:
         return self.status is not None and self.status.is_available
 
 
-def probe_replicas(client: AdminClient) -> list[ReplicaReport]:
+def probe_replicas(client: ServiceClient[ConfigT]) -> list[ReplicaReport]:
     with ThreadPoolExecutor(len(client.config.replica_urls)) as executor:
         return list(executor.map(functools.partial(_probe_replica, client), client.config.replica_urls))
 
 
-def wait_for_replicas(client: AdminClient, timeout_s: float) -> list[ReplicaReport]:
+def wait_for_replicas(client: ServiceClient[ConfigT], timeout_s: float) -> list[ReplicaReport]:
     """Return the reports as soon as every replica is available, or else after `timeout_s`."""
     deadline_s = time.monotonic() + timeout_s
     reports = probe_replicas(client)
@@ -40,13 +40,14 @@ def wait_for_replicas(client: AdminClient, timeout_s: float) -> list[ReplicaRepo
     return reports
 
 
-def _probe_replica(client: AdminClient, url: str) -> ReplicaReport:
+def _probe_replica(client: ServiceClient[ConfigT], url: str) -> ReplicaReport:
     send_request = functools.partial(client.send_to_replica, url, timeout_s=PROBE_TIMEOUT_S)
-    is_running = False
+    is_running, refusal = False, None
     try:
         try:
             content = send_request(REPLICA_PATH)
-        except (UnavailableError, RefusedError):
+        except (UnavailableError, RefusedError) as error:
+            refusal = error if isinstance(error, RefusedError) else None
             # A replica without its state cannot check the token, and one that is replaying its log checks it against
             # an earlier token. The readiness probe either says what it waits for, or confirms that it has caught up.
             send_request(HEALTH_PATH)
@@ -54,5 +55,6 @@ def _probe_replica(client: AdminClient, url: str) -> ReplicaReport:
             send_request(READY_PATH)
             content = send_request(REPLICA_PATH)
     except UnavailableError as error:
-        return ReplicaReport(url, is_running, None, str(error))
+        advice = "" if refusal is None else f". Unless its state is outdated, {refusal}"
+        return ReplicaReport(url, is_running, None, f"{error}{advice}")
     return ReplicaReport(url, True, decode_body(content, ReplicaStatus))

@@ -12,6 +12,7 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.aggregator.machine import AggregatorMachine, StoreBatch
+from fedbandit.aggregator.status import create_status_routes
 from fedbandit.privacy.masking import CohortLayout, expand_mask, open_envelope
 from fedbandit.privacy.noise import SERVER_BLOCK_SIZE, NoisePool, Sampler
 from fedbandit.protocol.aggregation import BATCH_PATH, BatchReply, BatchRequest
@@ -105,4 +106,8 @@ async def _handle_batch_request(aggregator: Aggregator, request: HttpRequest) ->
 
 
 def create_aggregator(config: ReplicaConfig, log: Log) -> Aggregator:
-    return Aggregator(config.create_group_commit(log, AggregatorMachine()), NoisePool(SERVER_BLOCK_SIZE).add_noise)
+    aggregator = Aggregator(
+        config.create_group_commit(log, AggregatorMachine()), NoisePool(SERVER_BLOCK_SIZE).add_noise
+    )
+    aggregator.routes = {**aggregator.routes, **create_status_routes(config)}
+    return aggregator

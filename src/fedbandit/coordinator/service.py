@@ -7,7 +7,6 @@ request that is authenticated and would change the state is written to the log; 
 import asyncio
 import functools
 from collections import Counter
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -26,11 +25,10 @@ from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
-from fedbandit.replication.certificates import read_bundle
 from fedbandit.replication.group_commit import GroupCommit
-from fedbandit.replication.log import Log
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import UNAVAILABLE, Respond, encode_refusal
+from fedbandit.server.replica_status import ReplicaStatus, StatusReporter
 from fedbandit.server.routes import Routes
 
 UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
@@ -51,7 +49,7 @@ class Coordinator:
         self.clock = clock
         self.routes = routes
         self.response_counts: Counter[int] = Counter()
-        self.certificate_expiry_s = read_bundle(Path(config.certificate_path))[0].not_valid_after_utc.timestamp()
+        self._status_reporter = StatusReporter(config)
         self._machine = group_commit.replicated.machine
         self._clock_reporter = ClockReporter(group_commit, clock, config.name, len(config.replication.members))
 
@@ -61,12 +59,11 @@ class Coordinator:
         return self._machine.state
 
     @property
-    def log(self) -> Log:
-        return self.group_commit.log
-
-    @property
     def is_ready(self) -> bool:
         return self.group_commit.is_available and self._clock_reporter.is_time_current
+
+    def build_status(self) -> ReplicaStatus:
+        return self._status_reporter.build_status(self, self.state.version.epoch)
 
     def is_authorized(self, token_hash: bytes) -> bool:
         return token_hash == self.state.admin_token_hash

@@ -11,6 +11,7 @@ import msgspec
 from fedbandit.protocol.codec import CONTENT_TYPE, encode_message
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 
+JSON_TYPE = "application/json"
 CONTINUE_STATUS = 100
 UNAVAILABLE = Refusal(RefusalCode.UNAVAILABLE, "no quorum answered in time; the request may still take effect", 0.2)
 
@@ -56,6 +57,15 @@ def hash_token(token: str) -> bytes:
     return hashlib.sha256(token.encode()).digest()
 
 
+def build_json_response(body: object) -> Response:
+    return build_operator_response(msgspec.json.encode(body), JSON_TYPE)
+
+
+def build_operator_response(body: bytes, content_type: str, *headers: tuple[str, str]) -> Response:
+    common = [("content-type", content_type), ("x-content-type-options", "nosniff"), ("cache-control", "no-store")]
+    return Response(200, body, [*common, *headers])
+
+
 def encode_refusal(refusal: Refusal) -> Response:
     """For a path that has a `RequestParser`."""
     return _build_refusal_response(refusal, encode_message(refusal), [("content-type", CONTENT_TYPE)])
@@ -63,7 +73,7 @@ def encode_refusal(refusal: Refusal) -> Response:
 
 def encode_json_refusal(refusal: Refusal) -> Response:
     """For every other path."""
-    headers = [("content-type", "application/json")]
+    headers = [("content-type", JSON_TYPE)]
     if refusal.code is RefusalCode.UNAUTHENTICATED:
         headers.append(("www-authenticate", 'Basic realm="fedbandit"'))
     body = msgspec.json.encode(ErrorBody(refusal.code, refusal.message))

@@ -5,11 +5,15 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from fedbandit.admin.client import AggregatorClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.health import wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import LINK_FILE_NAME, create_aggregator_deployment
 from fedbandit.aggregator.service import create_aggregator
 from fedbandit.cli.admin_options import session_option
+from fedbandit.cli.output import json_option, write_json
+from fedbandit.cli.replica_health import exit_if_degraded, print_replicas, wait_option
 from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
 from fedbandit.coordinator.aggregation.connection import write_connection
 from fedbandit.protocol.aggregation import AggregatorLink
@@ -47,6 +51,26 @@ def serve_replica(config_path: Path) -> None:
     """Run one replica of the aggregator, until SIGTERM or Ctrl-C."""
     configure_json_logs()
     run_replica(config_path, create_aggregator)
+
+
+@command.command("status")
+@click.argument("link_path", metavar="LINK.toml", type=click.Path(path_type=Path))
+@wait_option
+@json_option
+def print_status(link_path: Path, timeout_s: float, json_path: Path | None) -> None:
+    """Show the health of each replica of the aggregator, and how many batches it has answered.
+
+    The exit code is 0 if every replica serves the coordinator, 3 if only some do, and 1 if none does.
+    """
+    client = AggregatorClient(load_toml(link_path, AggregatorLink))
+    reports = wait_for_replicas(client, timeout_s)
+    print_replicas(reports)
+    summary = client.get_batch_summary() if any(report.is_available for report in reports) else None
+    write_json(json_path, {"replicas": reports, "batches": summary})
+    if summary is None:
+        raise click.ClickException("no replica serves the coordinator; masked increments wait, and decisions go on")
+    click.echo(f"\nBatches answered: {summary.batch_count:,}, with {summary.increment_count:,} increments")
+    exit_if_degraded(reports)
 
 
 @command.command("connect")

@@ -5,26 +5,18 @@ from pathlib import Path
 
 import click
 
-from fedbandit.admin.health import ReplicaReport, wait_for_replicas
+from fedbandit.admin.health import wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
-from fedbandit.cli.output import json_option, print_table, write_json
+from fedbandit.cli.output import json_option, write_json
+from fedbandit.cli.replica_health import exit_if_degraded, print_replicas, wait_option
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import format_budget_forecast, format_duration, format_minute, format_range
-
-DEGRADED_EXIT_CODE = 3
 
 
 @click.command()
 @session_option
-@click.option(
-    "--wait",
-    "timeout_s",
-    type=click.FloatRange(0, 86_400),
-    default=0,
-    metavar="SECONDS",
-    help="First wait this long for exit code 0.",
-)
+@wait_option
 @json_option
 def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> None:
     """Show the health of each replica and a summary of the chain.
@@ -32,25 +24,14 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     The exit code is 0 if every replica serves stores, 3 if only some do, and 1 if none does.
     """
     reports = wait_for_replicas(session.client, timeout_s)
-    print_table(
-        ("replica", "name", "state", "position", "certificate expires", "detail"), map(_format_replica, reports)
-    )
+    print_replicas(reports)
     available_urls = [report.url for report in reports if report.is_available]
     chain = session.client.get_status() if available_urls else None
     write_json(json_path, {"replicas": reports, "chain": chain})
     if chain is None:
         raise click.ClickException("no replica serves stores; they keep deciding from their last view")
     _print_chain(chain, available_urls[0])
-    if len(available_urls) < len(reports):
-        raise click.exceptions.Exit(DEGRADED_EXIT_CODE)
-
-
-def _format_replica(report: ReplicaReport) -> list[object]:
-    if (status := report.status) is None:
-        return [report.url, None, "waiting" if report.is_running else "down", None, None, report.error]
-    state = "unavailable" if not status.is_available else "leader" if status.is_leader else "follower"
-    detail = "" if status.is_available else status.detail
-    return [report.url, status.name, state, status.position, format_minute(status.certificate_expiry_s), detail]
+    exit_if_degraded(reports)
 
 
 def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:

@@ -6,6 +6,7 @@ from fedbandit.coordinator.admin import formatting, schema
 from fedbandit.coordinator.admin.offer_reports import iterate_rankings
 from fedbandit.coordinator.admin.store_reports import build_chain_status
 from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.server.replica_status import ReplicaStatus
 
 REFRESH_INTERVAL_S = 30
 MAX_MISSED_TICK_COUNT = 4
@@ -23,7 +24,7 @@ _TEMPLATE = _ENVIRONMENT.get_template("dashboard.html")
 
 
 async def render_dashboard(
-    state: CoordinatorState, segment_name: str | None, replica: schema.ReplicaStatus, replica_names: list[str]
+    state: CoordinatorState, segment_name: str | None, replica: ReplicaStatus, replica_names: list[str]
 ) -> bytes:
     """Show the ranking of `segment_name`, or of the first segment if that is None."""
     best_offers, ranking = {}, None

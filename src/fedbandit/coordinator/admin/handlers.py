@@ -19,13 +19,19 @@ from fedbandit.coordinator.operator_commands import plan_change
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
-from fedbandit.server.http import HttpRequest, Response, hash_token
+from fedbandit.server.http import (
+    JSON_TYPE,
+    HttpRequest,
+    Response,
+    build_json_response,
+    build_operator_response,
+    hash_token,
+)
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-JSON_TYPE = "application/json"
 CSV_TYPE = "text/csv; charset=utf-8"
 HTML_TYPE = "text/html; charset=utf-8"
 BINARY_TYPE = "application/octet-stream"
@@ -37,7 +43,7 @@ async def get_status(coordinator: Coordinator, request: HttpRequest) -> Response
 
 
 async def get_replica(coordinator: Coordinator, request: HttpRequest) -> Response:
-    return build_json_response(_build_replica_status(coordinator))
+    return build_json_response(coordinator.build_status())
 
 
 async def get_offers(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -64,7 +70,7 @@ async def get_estimates(coordinator: Coordinator, request: HttpRequest) -> Respo
 async def get_backup(coordinator: Coordinator, request: HttpRequest) -> Response:
     snapshot = await coordinator.group_commit.encode_snapshot()
     content = await asyncio.to_thread(encode_backup, coordinator.config.replication.cluster_id, snapshot.state)
-    return _build_response(content, BINARY_TYPE)
+    return build_operator_response(content, BINARY_TYPE)
 
 
 async def post_change(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -85,8 +91,8 @@ async def get_dashboard(coordinator: Coordinator, request: HttpRequest) -> Respo
     query, state = _parse_query(request, schema.DashboardQuery), coordinator.state
     _check_key(state.segments, "segment", query.segment)
     replica_names = [member.name for member in coordinator.config.replication.members]
-    page = await dashboard.render_dashboard(state, query.segment, _build_replica_status(coordinator), replica_names)
-    return _build_response(page, HTML_TYPE, ("content-security-policy", dashboard.CONTENT_SECURITY_POLICY))
+    page = await dashboard.render_dashboard(state, query.segment, coordinator.build_status(), replica_names)
+    return build_operator_response(page, HTML_TYPE, ("content-security-policy", dashboard.CONTENT_SECURITY_POLICY))
 
 
 async def redirect_to_dashboard(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -103,33 +109,11 @@ async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Respons
     scrape = Scrape(
         clock_offset_s=coordinator.clock.get_time_s() - state.time_ms / 1000,
         chain=await build_chain_status(state),
-        replica=_build_replica_status(coordinator),
+        replica=coordinator.build_status(),
         round_count=coordinator.group_commit.round_count,
         response_counts=coordinator.response_counts,
     )
-    return _build_response(scrape.encode_metrics(), METRICS_TYPE)
-
-
-def build_json_response(body: object) -> Response:
-    return _build_response(msgspec.json.encode(body), JSON_TYPE)
-
-
-def _build_response(body: bytes, content_type: str, *headers: tuple[str, str]) -> Response:
-    common = [("content-type", content_type), ("x-content-type-options", "nosniff"), ("cache-control", "no-store")]
-    return Response(200, body, [*common, *headers])
-
-
-def _build_replica_status(coordinator: Coordinator) -> schema.ReplicaStatus:
-    log_status, version = coordinator.log.get_status(), coordinator.state.version
-    return schema.ReplicaStatus(
-        name=coordinator.config.name,
-        is_available=log_status.is_available and coordinator.is_ready,
-        is_leader=log_status.is_leader,
-        detail=log_status.detail,
-        epoch=version.epoch,
-        position=version.position,
-        certificate_expiry_s=coordinator.certificate_expiry_s,
-    )
+    return build_operator_response(scrape.encode_metrics(), METRICS_TYPE)
 
 
 def _parse_query(request: HttpRequest, query_type: type[T]) -> T:
@@ -148,6 +132,6 @@ async def _export_records(
     name: str, file_format: str, record_type: type[msgspec.Struct], batches: AsyncIterator[Sequence[msgspec.Struct]]
 ) -> Response:
     if file_format == "json":
-        return _build_response(await encode_json_array(batches), JSON_TYPE)
+        return build_operator_response(await encode_json_array(batches), JSON_TYPE)
     disposition = ("content-disposition", f'attachment; filename="{name}.csv"')
-    return _build_response(await encode_csv(record_type, batches), CSV_TYPE, disposition)
+    return build_operator_response(await encode_csv(record_type, batches), CSV_TYPE, disposition)

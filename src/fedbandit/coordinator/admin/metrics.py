@@ -9,7 +9,8 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from fedbandit.coordinator.admin.schema import ChainStatus, ReplicaStatus
+from fedbandit.coordinator.admin.schema import ChainStatus
+from fedbandit.server.replica_status import ReplicaStatus
 
 
 def derive_metrics_token(admin_token_hash: bytes) -> str:

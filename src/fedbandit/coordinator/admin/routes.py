@@ -1,17 +1,18 @@
 """The admin routes. One table defines both their dispatch and their OpenAPI description."""
 
 from fedbandit.coordinator.admin import handlers, schema
-from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, HTML_TYPE, JSON_TYPE, METRICS_TYPE
+from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, HTML_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.server.http import HttpRequest, Response
+from fedbandit.server.http import JSON_TYPE, HttpRequest, Response, build_json_response
+from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus
 from fedbandit.server.routes import Route, Routes
 
 
 async def get_openapi(coordinator: Coordinator, request: HttpRequest) -> Response:
-    return handlers.build_json_response(_DOCUMENT)
+    return build_json_response(_DOCUMENT)
 
 
 _TABLE: list[tuple[Route[Coordinator], Operation]] = [
@@ -21,7 +22,7 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
     ),
     (
         Route(handlers.get_replica, needs_quorum=False),
-        Operation("GET", schema.REPLICA_PATH, "Describe this replica", {JSON_TYPE: schema.ReplicaStatus}),
+        Operation("GET", REPLICA_PATH, "Describe this replica", {JSON_TYPE: ReplicaStatus}),
     ),
     (
         Route(handlers.get_offers),

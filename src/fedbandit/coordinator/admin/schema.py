@@ -8,7 +8,6 @@ from msgspec import Meta
 from fedbandit.coordinator.changes import Change
 
 STATUS_PATH = "/admin/v2/status"
-REPLICA_PATH = "/admin/v2/replica"
 OFFERS_PATH = "/admin/v2/offers"
 STORES_PATH = "/admin/v2/stores"
 TOTALS_PATH = "/admin/v2/totals"
@@ -22,18 +21,6 @@ OPENAPI_PATH = "/openapi.json"
 
 class Body(msgspec.Struct, frozen=True, gc=False):
     pass
-
-
-class ReplicaStatus(Body, frozen=True):
-    """One replica's own state, without a quorum read."""
-
-    name: str
-    is_available: bool
-    is_leader: bool
-    detail: str
-    epoch: int
-    position: int
-    certificate_expiry_s: float
 
 
 class BudgetSummary(Body, frozen=True):

@@ -1,0 +1,33 @@
+"""The routes behind `fedbandit aggregator status`. They show nothing that the coordinator does not already know."""
+
+import msgspec
+
+from fedbandit.aggregator.machine import AggregatorMachine
+from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.http import HttpRequest, Response, build_json_response
+from fedbandit.server.replica_status import REPLICA_PATH, StatusReporter
+from fedbandit.server.routes import Route, RouteContext, Routes
+
+SUMMARY_PATH = "/admin/v2/batches"
+
+
+class BatchSummary(msgspec.Struct, frozen=True):
+    batch_count: int
+    increment_count: int
+
+
+def create_status_routes(config: ReplicaConfig) -> Routes[RouteContext]:
+    reporter = StatusReporter(config)
+
+    async def get_replica(aggregator: RouteContext, request: HttpRequest) -> Response:
+        return build_json_response(reporter.build_status(aggregator))
+
+    return {
+        ("GET", REPLICA_PATH): Route(get_replica, needs_quorum=False),
+        ("GET", SUMMARY_PATH): Route(_summarize_batches),
+    }
+
+
+async def _summarize_batches(aggregator: RouteContext, request: HttpRequest) -> Response:
+    machine: AggregatorMachine = aggregator.group_commit.replicated.machine
+    return build_json_response(BatchSummary(len(machine.batches), len(machine.used_seed_hashes)))

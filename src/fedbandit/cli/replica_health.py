@@ -1,0 +1,38 @@
+"""What `fedbandit status` and `fedbandit aggregator status` share: the table of replicas, --wait and the exit code."""
+
+from collections.abc import Sequence
+
+import click
+
+from fedbandit.admin.health import ReplicaReport
+from fedbandit.cli.output import print_table
+from fedbandit.coordinator.admin.formatting import format_minute
+
+DEGRADED_EXIT_CODE = 3
+
+wait_option = click.option(
+    "--wait",
+    "timeout_s",
+    type=click.FloatRange(0, 86_400),
+    default=0,
+    metavar="SECONDS",
+    help="First wait this long for exit code 0.",
+)
+
+
+def print_replicas(reports: Sequence[ReplicaReport]) -> None:
+    titles = ("replica", "name", "state", "position", "certificate expires", "detail")
+    print_table(titles, map(_format_replica, reports))
+
+
+def exit_if_degraded(reports: Sequence[ReplicaReport]) -> None:
+    if not all(report.is_available for report in reports):
+        raise click.exceptions.Exit(DEGRADED_EXIT_CODE)
+
+
+def _format_replica(report: ReplicaReport) -> list[object]:
+    if (status := report.status) is None:
+        return [report.url, None, "waiting" if report.is_running else "down", None, None, report.error]
+    state = "unavailable" if not status.is_available else "leader" if status.is_leader else "follower"
+    detail = "" if status.is_available else status.detail
+    return [report.url, status.name, state, status.position, format_minute(status.certificate_expiry_s), detail]

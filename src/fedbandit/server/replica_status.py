@@ -1,0 +1,43 @@
+"""What a replica of any service reports about itself."""
+
+from pathlib import Path
+
+import msgspec
+
+from fedbandit.replication.certificates import read_bundle
+from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.routes import RouteContext
+
+REPLICA_PATH = "/admin/v2/replica"
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
+    """One replica's own state, without a quorum read. `epoch` is null for the aggregator, which has no restore."""
+
+    name: str
+    is_available: bool
+    is_leader: bool
+    detail: str
+    epoch: int | None
+    position: int
+    certificate_expiry_s: float
+
+
+class StatusReporter:
+    """Reads the certificate once, because its file can be replaced while the replica still presents the old one."""
+
+    def __init__(self, config: ReplicaConfig) -> None:
+        self._name = config.name
+        self._certificate_expiry_s = read_bundle(Path(config.certificate_path))[0].not_valid_after_utc.timestamp()
+
+    def build_status(self, service: RouteContext, epoch: int | None = None) -> ReplicaStatus:
+        log_status = service.group_commit.log.get_status()
+        return ReplicaStatus(
+            name=self._name,
+            is_available=log_status.is_available and service.is_ready,
+            is_leader=log_status.is_leader,
+            detail=log_status.detail,
+            epoch=epoch,
+            position=service.group_commit.replicated.position,
+            certificate_expiry_s=self._certificate_expiry_s,
+        )
