@@ -55,7 +55,8 @@ def run_store(directory, slow_part, running_time_s, download_interval_s=30.0):
         sampler=add_noise_slowly,
     )
     for second in range(1, 90):
-        store.run_for(START_S + second + 0.25 - clock.true_s)
+        # An interval that divides the outcome window would put a step on a maturity time, within the clock's rounding.
+        store.run_for(START_S + 1.013 * second + 0.25 - clock.true_s)
         store.serve_customers(40)
     assert store.status.acknowledged_sequence == 1
     return store.link

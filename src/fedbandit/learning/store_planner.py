@@ -153,7 +153,7 @@ class StorePlanner:
         return restored
 
     def _is_advance_due(self, now_s: float) -> bool:
-        """At an offer's launch every second costs regret, so a plan starts and ends without waiting for the interval."""
+        """At a launch every second costs regret, so a plan starts and ends without waiting for the interval."""
         if self._has_new_model or not 0 <= now_s - self._counted_until_s < MIN_ADVANCE_INTERVAL_S:
             return True
         if self._plan_offer_ids:
