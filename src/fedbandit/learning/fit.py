@@ -21,6 +21,7 @@ from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spr
 from fedbandit.protocol.clock import DAY_S
 
 COLD_PASS_COUNT = 10
+MAX_SINGLE_PASS_GROWTH = 1.2
 NEWTON_STEP_COUNT = 3
 MAX_NEWTON_STEP = 0.7
 
@@ -79,6 +80,7 @@ class Fit:
     components: Components
     spread: Spread
     factors: Factors
+    row_count: int = 0
 
     def compute_log_rates(self) -> FloatArray:
         """Return the log mean rates at every (offer, segment, knot)."""
@@ -108,10 +110,12 @@ def fit_rates(
     cell = (rows.offer * len(segment_share) + rows.segment) * len(knot_s) + knot
     elapsed_days = np.diff(np.maximum(knot_s, offers.start_s[:, None]), axis=1) / DAY_S
     problem = _Problem(rows, offers, segment_share, knot, cell, elapsed_days)
-    for remaining_count in reversed(range(1 if previous else COLD_PASS_COUNT)):
+    # A pass measures the spread around the previous fit, whose own error would count as spread after many new rows.
+    pass_count = 1 + (len(cell) > MAX_SINGLE_PASS_GROWTH * previous.row_count) if previous else COLD_PASS_COUNT
+    for remaining_count in reversed(range(pass_count)):
         # Far from convergence, every row looks like a jump.
         fit = _run_pass(problem, fit, detects_jumps=remaining_count < COLD_PASS_COUNT // 2)
-    return fit
+    return replace(fit, row_count=len(cell))
 
 
 def _assign_knots(time_s: FloatArray, now_s: float) -> tuple[IndexArray, FloatArray]:
@@ -161,7 +165,7 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     cell_variance = fit.cell_variance[rows.offer, rows.segment]
     fit_variance = cell_variance + fit.components.intercept_variance
     residual = rows.rate / rate - 1
-    sampling_variance = (rows.noise_variance / rate + np.maximum(1 - rate, 0.1) / rows.exposure) / rate
+    sampling_variance = _compute_sampling_variance(rows, rate)
     between_variance = fit.spread.total_variance * rows.spread_share + fit_variance
     trust = _compute_trust(residual, sampling_variance, rows.noise_variance / rate**2, between_variance)
 
@@ -181,14 +185,22 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     cell_precision = sum_by_index(cell, precision, cell_rate.size).reshape(cell_rate.shape)
     cell_score = sum_by_index(cell, precision * (residual - level), cell_rate.size).reshape(cell_rate.shape)
 
-    # A row pulls the fit towards itself, which shrinks its residual by its leverage.
+    # A row pulls the fit towards itself by its leverage, so the spread is measured around the fit without it.
     leverage = np.minimum(precision * cell_variance, 0.5)
-    moments = (rows, residual / np.sqrt(1 - leverage), sampling_variance, trust * (1 - 2 * leverage))
+    other_rate = rate * np.exp(leverage / (leverage - 1) * np.clip(residual - level, -3, 3))
+    other_residual = (rows.rate / other_rate - 1) * np.sqrt(1 - leverage)
+    moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), trust * (1 - 2 * leverage))
     spread = estimate_spread(*moments, fit.spread)
     fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread))
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
+
+
+def _compute_sampling_variance(rows: Observations, rate: FloatArray) -> FloatArray:
+    """Return the variance of a residual relative to `rate`, if all stores were equal."""
+    variance: FloatArray = (rows.noise_variance / rate + np.maximum(1 - rate, 0.1) / rows.exposure) / rate
+    return variance
 
 
 def _compute_trust(

@@ -33,13 +33,35 @@ class Spread:
 
 @dataclass(frozen=True, slots=True)
 class _Moment:
-    """The estimate `weighted_excess / weight` of a variance. Its precision is `weight / 2`."""
+    """A weighted mean of squares, which would be `noise` for a variance of 0."""
 
-    weighted_excess: float
-    weight: float
+    mean_square: float
+    noise: float
+    sample_size: float
 
     def compute_log_likelihood(self, variance: FloatArray) -> FloatArray:
-        return variance * (self.weighted_excess - self.weight * variance / 2) / 2
+        """The mean is about a scaled chi-squared variable, so a large variance is harder to rule out than a small."""
+        expected = self.noise + variance
+        return -self.sample_size / 2 * (np.log(expected) + self.mean_square / expected)
+
+
+def _average_squares(
+    value: FloatArray, noise: FloatArray, cumulant: FloatArray, share: FloatArray, trust: FloatArray, variance: float
+) -> _Moment:
+    """Each `value` has the variance `noise + share * variance`, and the fourth cumulant `cumulant`."""
+    weight = trust * share / ((noise + share * variance) ** 2 + cumulant / 2)
+    precision = float(weight @ share) + 1e-9
+    mean_noise = float(weight @ noise) / precision
+    return _Moment(float(weight @ value**2) / precision, mean_noise, precision * (mean_noise + variance) ** 2)
+
+
+def _compute_fourth_cumulant(rows: Observations, sampling_variance: FloatArray, variance: FloatArray) -> FloatArray:
+    """Return that of a relative residual: Laplace noise plus Poisson counts at a rate of relative `variance`."""
+    count_noise = rows.noise_variance * rows.exposure**2
+    inverse_count = 2 * sampling_variance / (1 + np.sqrt(1 + 4 * count_noise * sampling_variance))
+    cumulant: FloatArray = 3 * (count_noise * inverse_count**2) ** 2 + inverse_count**3 + 16 * variance**3
+    cumulant += variance * inverse_count * (7 * inverse_count + 18 * variance)
+    return cumulant
 
 
 def estimate_other_level(
@@ -59,8 +81,8 @@ def estimate_spread(
 
     `sampling_variance` is the variance that a residual would have if all stores were equal. `trust` weighs the rows.
     """
-    total_weight = trust * rows.spread_share / (sampling_variance + previous.total_variance * rows.spread_share) ** 2
-    total = _Moment(float(total_weight @ (residual**2 - sampling_variance)), float(total_weight @ rows.spread_share))
+    cumulant = _compute_fourth_cumulant(rows, sampling_variance, previous.total_variance * rows.spread_share)
+    total = _average_squares(residual, sampling_variance, cumulant, rows.spread_share, trust, previous.total_variance)
     weight = trust / (sampling_variance + previous.store_variance) / rows.repeat_count
     other_weight = sum_by_index(rows.group, weight)[rows.group] - weight
     # A store's repeated rows for one offer share its store-offer effect, so their contrast would hide it.
@@ -73,9 +95,11 @@ def estimate_spread(
     contrast = residual[paired] - sum_other_rows(weight * residual) / other_weight
     contrast_noise = sampling_variance[paired] + sum_other_rows(weight**2 * sampling_variance) / other_weight**2
     multiple = 1 + sum_other_rows(weight**2 * rows.repeat_count) / other_weight**2
+    contrast_cumulant = cumulant[paired] + sum_other_rows((weight**2) ** 2 * cumulant) / (other_weight**2) ** 2
     # The n contrasts of a store have n - 1 degrees of freedom.
-    contrast_weight = trust[paired] / multiple / (contrast_noise + multiple * previous.store_variance) ** 2
-    store = _Moment(float(contrast_weight @ (contrast**2 - contrast_noise)), float(contrast_weight @ multiple))
+    store = _average_squares(
+        contrast, contrast_noise, contrast_cumulant, multiple, trust[paired] / multiple**2, previous.store_variance
+    )
     return _compute_posterior(total, store)
 
 
