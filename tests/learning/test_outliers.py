@@ -40,13 +40,26 @@ def test_change_of_one_offer_is_no_outlier():
 def test_one_faulty_store_counts_as_one_outlier():
     table = SampleChain.create(OFFER_COUNT).draw_rows(1000, offers_per_store=12, decision_count=RUN_LENGTH)
     table["noised_sum"][table["store_index"] == 0] = RUN_LENGTH
-    assert estimate_probability(table) < 1e-4
+    assert estimate_probability(table) < NEGLIGIBLE_PROBABILITY
 
 
-def test_probability_falls_as_rows_without_outliers_accumulate():
-    small, medium, large = (estimate_probability(draw_table(count // 2), count) for count in (50, 500, 5000))
-    assert small > 2 * medium > 20 * large
-    assert small > 1e-4
+def test_only_a_small_chain_searches_without_evidence():
+    small, large = (estimate_probability(draw_table(100), store_count) for store_count in (200, 30_000))
+    assert small > 3e-4
+    assert large < NEGLIGIBLE_PROBABILITY
+
+
+def test_survey_asks_for_long_runs_of_poor_offers_until_outliers_are_ruled_out():
+    sample = SampleChain.create(OFFER_COUNT)
+    sample.rates[:] = np.where(np.arange(OFFER_COUNT) < 3, 0.1, 0.02)
+    table = sample.draw_rows(4000, decision_count=RUN_LENGTH)
+    is_good = table["offer_number"] < 3
+    unsurveyed = table[is_good | (table["store_index"] < 100)]
+    chain = describe_chain(OFFER_COUNT, 3600.0)
+    before, after = (estimate_first_model(each, chain).demand for each in (unsurveyed, table))
+    assert (before.run_length[3:] * 0.1 > 7).all()
+    assert before.weight[3:].sum() > 1
+    assert (after.run_length[3:] * 0.1 < 7).all()
 
 
 @pytest.mark.parametrize("expected_count", [0.5, 3.0, 10.0])

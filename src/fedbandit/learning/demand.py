@@ -17,6 +17,7 @@ from fedbandit.learning.planner import MAX_PLAN_OFFER_COUNT
 from fedbandit.learning.pooling import pool_supply
 from fedbandit.learning.requirements import LOCAL_LEARNING_COUNT, Requirement, Supply
 from fedbandit.learning.structure_requirement import add_factor_requirement, add_spread_requirement
+from fedbandit.learning.survey_requirement import add_survey_requirement
 from fedbandit.privacy.budget import compute_noise_variance
 
 INCREMENT_BUDGET_SHARE = 1.0  # Splitting a budget adds more noise than the extra increments make up for.
@@ -87,6 +88,7 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     requirement = add_spread_requirement(requirement, inputs, supply, targets)
     requirement = add_factor_requirement(requirement, inputs, supply, targets)
     requirement = add_check_requirement(requirement, inputs, supply)
+    requirement = add_survey_requirement(requirement, inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)
     deadline_s = np.minimum(
         DEADLINE_PER_AGE * inputs.age_s / (comparison.gap**2 + 1e-6),

@@ -11,6 +11,7 @@ from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.cohorts import estimate_pooled_store_counts
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns
+from fedbandit.learning.outliers import OutlierEstimate
 from fedbandit.protocol.clock import DAY_S
 
 DEFAULT_HORIZON_S = 28 * DAY_S
@@ -65,6 +66,7 @@ class DemandInputs:
 
     chain: ChainDescription
     fit: Fit
+    outliers: OutlierEstimate
     comparison: OfferComparison
     is_open: BoolArray
     store_count: FloatArray
@@ -80,6 +82,7 @@ class DemandInputs:
 def build_demand_inputs(
     chain: ChainDescription,
     fit: Fit,
+    outliers: OutlierEstimate,
     offers: OfferColumns,
     eligibility: FloatArray,
     table: EvidenceTable,
@@ -94,6 +97,7 @@ def build_demand_inputs(
     return DemandInputs(
         chain=chain,
         fit=fit,
+        outliers=outliers,
         comparison=_compare_offers(fit, offers.value, is_open),
         is_open=is_open,
         store_count=chain.get_store_counts(),

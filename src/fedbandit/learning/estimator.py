@@ -12,7 +12,7 @@ from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
-from fedbandit.learning.outliers import estimate_row_outlier_probability
+from fedbandit.learning.outliers import estimate_outliers
 from fedbandit.learning.prior import Prior
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1
@@ -34,16 +34,15 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     store_count = chain.get_store_counts()
     rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
     fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
+    outliers = estimate_outliers(rows, fit, offers, store_count.sum())
     interval_s = _suggest_download_interval_s(offers, chain.now_s)
-    if inputs := build_demand_inputs(chain, fit, offers, rows.eligibility, table, interval_s):
+    if inputs := build_demand_inputs(chain, fit, outliers, offers, rows.eligibility, table, interval_s):
         demand = compute_demand(inputs)
     else:
         demand = create_empty_demand(len(offers.number), len(store_count), chain.budget_limit)
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
-    unreported_store_count = store_count.sum() * chain.budget_left_fraction
-    outlier_probability = estimate_row_outlier_probability(rows, fit, offers, unreported_store_count)
-    priors = _build_priors(fit, demand.pending_variance, outlier_probability)
+    priors = _build_priors(fit, demand.pending_variance, outliers.probability)
     models = [
         encode_model(SegmentModel(offers.number, prior, segment_demand, chain.now_s - evidence_time_s, interval_s))
         for prior, segment_demand in zip(priors, demand.demands, strict=True)

@@ -1,23 +1,35 @@
 """How often an offer that a segment ranks low is by far the best in one of its stores.
 
 A store cannot notice such an outlier without showing the offer, and searches in proportion to the probability that
-the view gives. That is the posterior mean, so the search fades as rows without outliers accumulate.
+the view gives. In a large chain that is the posterior mean once the presence of outliers is nearly certain, because
+the survey (`survey_requirement`) settles that far more cheaply than a search. In a small chain it is an upper bound.
 """
+
+from dataclasses import dataclass
 
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.components import Number
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
 
-OUTLIER_REVENUE_VARIANCE = 0.15
 OUTLIER_REVENUE_RATIO = 2.4  # An outlier's median revenue, over the best of the segment's mean revenues.
+OUTLIER_REVENUE_VARIANCE = 0.15
+MAX_RELATIVE_RATE = 0.45  # Stores explore an offer anyway if its revenue exceeds this share of the best.
+CERTAIN_RATIO = 1e4  # Such an offer's row counts only above this likelihood ratio.
 
-CANDIDATE_PROBABILITIES = np.append(DEFAULT_OUTLIER_PROBABILITY, np.geomspace(2e-4, 2e-2, 5))
-CANDIDATE_PRIOR_ODDS = 0.25  # Of each candidate, against the first.
-OFFER_CHANGE_PROBABILITY = 0.003
-UNREPORTED_ROW_COUNT = 1.0  # The informative rows to expect from a store that has not spent its budget.
+# The first candidate stands for no outliers. It allows for a stray faulty store, which is not worth a search.
+CANDIDATE_PROBABILITIES = np.array([2e-5, 6e-4, 2e-3, 6e-3, 2e-2])
+CANDIDATE_PRIOR_ODDS = np.array([0.2, 0.12, 0.06, 0.02])  # Against the first, at `TYPICAL_STORE_VARIANCE`.
+TYPICAL_STORE_VARIANCE = 0.05
+MAX_PRIOR_SCALE = 3.0
+OFFER_CHANGE_PROBABILITY = 0.002
+HEDGED_STORE_COUNT = 1000.0  # A much smaller chain has too few rows to rule out outliers.
+HEDGE_MARGIN = 4.0
+MAX_HEDGE_PROBABILITY = 1e-3
+CONFIDENCE_EXPONENT = 6
 LINEAR_RATIO_LIMIT = 3.0
 
 SPREAD_MARGIN = 1.1
@@ -29,13 +41,83 @@ NODES = np.arange(-3.0, 6.0)
 NODE_WEIGHTS = np.exp(-0.5 * NODES**2) / np.sqrt(2 * np.pi)
 
 
-def estimate_outlier_probability(
-    offer: IndexArray, likelihood_ratio: FloatArray, weight: FloatArray, unreported_store_count: float
-) -> float:
-    """Return the posterior mean, given each observation's likelihood as an outlier over that as none.
+@dataclass(frozen=True, slots=True)
+class OutlierEstimate:
+    """What the rows say about outliers.
 
-    One offer's observations may instead show a chain-wide change of that offer, which bounds their influence. Stores
-    need not search for outliers that the unreported stores are about to reveal, so those lower the prior.
+    Attributes:
+        probability: That one offer is an outlier in one store, for the stores' prior.
+        presence_probability: That the chain has outliers at all.
+        decisive_row_count: The rows that would have shown an outlier beyond doubt.
+    """
+
+    probability: float
+    presence_probability: float
+    decisive_row_count: float
+
+
+def compute_decisive_count(noise_variance: Number) -> Number:
+    """Return the redemptions that a row must expect at the best offer's revenue for an outlier to stand out."""
+    count: Number = 4 + 3 * noise_variance**0.5
+    return count
+
+
+def estimate_outliers(rows: Observations, fit: Fit, offers: OfferColumns, store_count: float) -> OutlierEstimate:
+    """Estimate from single stores' noised rows. One store counts as at most one outlier."""
+    rate, contender_rate, log_variance = _predict_rows(rows, fit, offers)
+    is_single, is_poor = rows.spread_share == 1, rate < MAX_RELATIVE_RATE * contender_rate
+    count_noise = rows.noise_variance * rows.exposure**2
+    # Most rows only show that they are no outliers, and a sample of those measures their sum well enough.
+    is_high = rows.rate > rate + ORDINARY_SD * np.sqrt(rows.noise_variance + rate / rows.exposure)
+    stride = 1 + len(rate) // MAX_ORDINARY_ROW_COUNT
+    is_sampled = is_poor & (np.arange(len(rate)) % stride == 0)
+    kept = np.flatnonzero(is_single & (is_high | is_sampled) & (contender_rate <= 1))
+    counts = (rows.rate * rows.exposure)[kept], rows.exposure[kept], count_noise[kept]
+    outlier_log_rate = np.log(OUTLIER_REVENUE_RATIO * contender_rate[kept])
+    ratio = compute_count_density(*counts, outlier_log_rate, OUTLIER_REVENUE_VARIANCE)
+    ratio /= compute_count_density(*counts, np.log(rate[kept]) - log_variance[kept] / 2, log_variance[kept])
+
+    group, max_ratio = rows.group[kept], np.zeros(rows.group.max(initial=0) + 1)
+    np.maximum.at(max_ratio, group, ratio)
+    is_counted = ((ratio <= LINEAR_RATIO_LIMIT) | (ratio == max_ratio[group])) & (
+        is_poor[kept] | (ratio > CERTAIN_RATIO)
+    )
+    weight = is_counted * np.where(is_high[kept], 1, stride) / rows.repeat_count[kept]
+    # The more stores differ, the more likely some differ by far.
+    prior_odds = CANDIDATE_PRIOR_ODDS * min(fit.spread.store_variance / TYPICAL_STORE_VARIANCE, MAX_PRIOR_SCALE)
+    posterior = np.append(1, prior_odds) * _compute_likelihoods(rows.offer[kept], ratio, weight)
+    posterior /= posterior.sum()
+    presence_probability, mean = 1 - float(posterior[0]), float(posterior[1:] @ CANDIDATE_PROBABILITIES[1:])
+    hedge = min(HEDGE_MARGIN * mean, MAX_HEDGE_PROBABILITY) / (1 + (store_count / HEDGED_STORE_COUNT) ** 2)
+    power = np.minimum(rows.exposure * contender_rate / compute_decisive_count(count_noise), 1) ** 3
+    return OutlierEstimate(
+        probability=max(presence_probability**CONFIDENCE_EXPONENT * mean, hedge, DEFAULT_OUTLIER_PROBABILITY),
+        presence_probability=presence_probability,
+        decisive_row_count=float(power[is_single & is_poor].sum()),
+    )
+
+
+def _predict_rows(rows: Observations, fit: Fit, offers: OfferColumns) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return each row's mean rate, the rate at which it would equal the best offer, and its log rate's variance."""
+    log_rates = fit.compute_log_rates()
+    is_started = offers.start_s[:, None, None] <= fit.knot_s
+    best_revenue = (np.exp(log_rates) * offers.value[:, None, None] * is_started).max(axis=0, initial=0)
+    knot = np.searchsorted((fit.knot_s[:-1] + fit.knot_s[1:]) / 2, rows.time_s)
+    rate = np.exp(log_rates[rows.offer, rows.segment, knot])
+    # An offer with a wider spread than the others has no outliers on that account.
+    store_variance = np.maximum(fit.factors.total_variance, np.log1p(fit.spread.store_variance))
+    spread_variance = SPREAD_MARGIN * (store_variance + np.log1p(fit.spread.level_variance))
+    return (
+        rate,
+        np.maximum(best_revenue[rows.segment, knot] / offers.value[rows.offer], rate),
+        spread_variance[rows.offer] + fit.cell_variance[rows.offer, rows.segment],
+    )
+
+
+def _compute_likelihoods(offer: IndexArray, likelihood_ratio: FloatArray, weight: FloatArray) -> FloatArray:
+    """Return the relative likelihoods of `CANDIDATE_PROBABILITIES`, from each row's ratio of outlier to none.
+
+    One offer's rows may instead show a chain-wide change of that offer, which bounds their influence.
     """
     is_large = likelihood_ratio > LINEAR_RATIO_LIMIT
     large_offer, large_excess, large_weight = offer[is_large], likelihood_ratio[is_large] - 1, weight[is_large]
@@ -47,41 +129,9 @@ def estimate_outlier_probability(
             for probability in CANDIDATE_PROBABILITIES
         ]
     )
-    log_posterior = np.logaddexp(by_offer, by_offer.max(axis=0) + np.log(OFFER_CHANGE_PROBABILITY)).sum(axis=1)
-    log_posterior[1:] += np.log(CANDIDATE_PRIOR_ODDS)
-    log_posterior -= 2 * np.log1p(CANDIDATE_PROBABILITIES * UNREPORTED_ROW_COUNT * unreported_store_count)
-    return float(np.average(CANDIDATE_PROBABILITIES, weights=np.exp(log_posterior - log_posterior.max())))
-
-
-def estimate_row_outlier_probability(
-    rows: Observations, fit: Fit, offers: OfferColumns, unreported_store_count: float
-) -> float:
-    """Estimate the probability from single stores' noised rows. One store counts as at most one outlier."""
-    log_rates = fit.compute_log_rates()
-    is_started = offers.start_s[:, None, None] <= fit.knot_s
-    best_revenue = (np.exp(log_rates) * offers.value[:, None, None] * is_started).max(axis=0, initial=0)
-    knot = np.searchsorted((fit.knot_s[:-1] + fit.knot_s[1:]) / 2, rows.time_s)
-    rate = np.exp(log_rates[rows.offer, rows.segment, knot])
-    # An offer with a wider spread than the others has no outliers on that account.
-    store_variance = np.maximum(fit.factors.total_variance, np.log1p(fit.spread.store_variance))
-    spread_variance = SPREAD_MARGIN * (store_variance + np.log1p(fit.spread.level_variance))
-    log_variance = spread_variance[rows.offer] + fit.cell_variance[rows.offer, rows.segment]
-
-    # Most rows only show that they are no outliers, and a sample of those measures their sum well enough.
-    is_high = rows.rate > rate + ORDINARY_SD * np.sqrt(rows.noise_variance + rate / rows.exposure)
-    stride = 1 + len(rate) // MAX_ORDINARY_ROW_COUNT
-    kept = np.flatnonzero((rows.spread_share == 1) & (is_high | (np.arange(len(rate)) % stride == 0)))
-    exposure = rows.exposure[kept]
-    counts = rows.rate[kept] * exposure, exposure, rows.noise_variance[kept] * exposure**2
-    contender_rate = np.maximum(best_revenue[rows.segment, knot] / offers.value[rows.offer], rate)[kept]
-    ratio = compute_count_density(*counts, np.log(OUTLIER_REVENUE_RATIO * contender_rate), OUTLIER_REVENUE_VARIANCE)
-    ratio /= compute_count_density(*counts, np.log(rate[kept]) - log_variance[kept] / 2, log_variance[kept])
-    ratio[contender_rate > 1] = 1
-    group, max_ratio = rows.group[kept], np.zeros(rows.group.max(initial=0) + 1)
-    np.maximum.at(max_ratio, group, ratio)
-    is_counted = (ratio <= LINEAR_RATIO_LIMIT) | (ratio == max_ratio[group])
-    weight = is_counted * np.where(is_high[kept], 1, stride) / rows.repeat_count[kept]
-    return estimate_outlier_probability(rows.offer[kept], ratio, weight, unreported_store_count)
+    log_likelihood = np.logaddexp(by_offer, by_offer.max(axis=0) + np.log(OFFER_CHANGE_PROBABILITY)).sum(axis=1)
+    likelihood: FloatArray = np.exp(log_likelihood - log_likelihood.max())
+    return likelihood
 
 
 def compute_count_density(

@@ -34,12 +34,14 @@ def add_spread_requirement(
     )
     row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
     is_useful = is_contender & (KEEP_FACTOR * _get_spread_ratio(inputs) > 1)
-    return _add_dense_rows(requirement, row_count, is_useful, SPREAD_LOSS * growth, targets, SPREAD_OFFER_COUNT)
+    return add_dense_rows(
+        requirement, row_count, is_useful, SPREAD_LOSS * growth, targets.run_length, SPREAD_OFFER_COUNT
+    )
 
 
 def compute_spread_growth(inputs: DemandInputs) -> float:
     """Return how far the spread's precision is below its target, from 0 to 1."""
-    return float(np.clip(_get_spread_ratio(inputs) - 1, 0, 1)) * _get_settled_share(inputs)
+    return float(np.clip(_get_spread_ratio(inputs) - 1, 0, 1)) * compute_settled_share(inputs)
 
 
 def add_factor_requirement(
@@ -52,25 +54,25 @@ def add_factor_requirement(
     signal = factors.factor_variance / TYPICAL_RANK * FACTOR_OFFER_COUNT * targets.run_precision.min()
     efficiency = signal / (1 + signal) / TYPICAL_RANK
     ratio = targets.chain_precision * variance * np.sqrt(FACTOR_VALUE_SCALE * factors.probability * efficiency)
-    growth = np.clip(ratio - 1, 0, MAX_FACTOR_GROWTH) * _get_settled_share(inputs)
+    growth = np.clip(ratio - 1, 0, MAX_FACTOR_GROWTH) * compute_settled_share(inputs)
     share = supply.spread_weight / (supply.spread_weight.sum() + 1e-12)
     row_count = growth / variance / efficiency / targets.run_precision.min() * share
     removed = factors.probability * variance * growth / (1 + growth)
     loss = FACTOR_VALUE_SCALE * (inputs.comparison.density * removed).sum(axis=0) / 2
-    return _add_dense_rows(
-        requirement, row_count, (KEEP_FACTOR * ratio > 1) & (share > 0), loss, targets, FACTOR_OFFER_COUNT
+    return add_dense_rows(
+        requirement, row_count, (KEEP_FACTOR * ratio > 1) & (share > 0), loss, targets.run_length, FACTOR_OFFER_COUNT
     )
 
 
-def _add_dense_rows(
+def add_dense_rows(
     requirement: Requirement,
     row_count: FloatArray,
     is_useful: BoolArray,
     relative_loss: FloatArray | float,
-    targets: Targets,
+    run_length: FloatArray,
     offer_count: float,
 ) -> Requirement:
-    """Add a need for full runs in plans of `offer_count` offers. Such rows serve the other needs too."""
+    """Add a need for runs of `run_length` in plans of `offer_count` offers. Such rows serve the other needs too."""
     total_count = np.maximum(requirement.row_count, row_count) + 1e-12
     dense_share = row_count.sum(axis=0) / total_count.sum(axis=0)
     return replace(
@@ -78,12 +80,12 @@ def _add_dense_rows(
         row_count=total_count,
         is_useful=requirement.is_useful | is_useful,
         relative_loss=requirement.relative_loss + relative_loss,
-        run_length=requirement.run_length + row_count / total_count * (targets.run_length - requirement.run_length),
+        run_length=requirement.run_length + row_count / total_count * (run_length - requirement.run_length),
         min_offer_count=np.maximum(requirement.min_offer_count, 1 + (offer_count - 1) * dense_share),
     )
 
 
-def _get_settled_share(inputs: DemandInputs) -> float:
+def compute_settled_share(inputs: DemandInputs) -> float:
     """Return about 1 once the contenders' means are known. Dense plans are slow, and would delay that."""
     comparison = inputs.comparison
     mean_variance = (comparison.density * comparison.chain_variance).sum() / comparison.density.sum()

@@ -1,0 +1,47 @@
+"""The rows required to learn whether stores have outliers: long runs of offers that stores would not explore."""
+
+import numpy as np
+
+from fedbandit.learning.demand_inputs import DemandInputs
+from fedbandit.learning.outliers import (
+    CANDIDATE_PROBABILITIES,
+    HEDGED_STORE_COUNT,
+    MAX_RELATIVE_RATE,
+    compute_decisive_count,
+)
+from fedbandit.learning.requirements import Requirement, Supply
+from fedbandit.learning.structure_requirement import add_dense_rows, compute_settled_share
+
+STOP_PROBABILITIES = (0.03, 0.98)  # The survey goes on while the presence of outliers lies between these.
+ROUND_ROW_COUNT = 1500.0
+MAX_ROW_COUNT = 12_000.0
+MAX_ROWS_PER_STORE = 2.0
+FULL_HORIZON = 100_000.0  # In a store's checkouts. A missed outlier costs in proportion to the horizon.
+SURVEY_LOSS = (
+    0.005  # The expected regret of outliers that are present and unnoticed, as a fraction of the best revenue.
+)
+SURVEY_OFFER_COUNT = 10.0
+MIN_SETTLED_SHARE = 0.05
+
+
+def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
+    """A sequential test: it asks for the rows that would rule out the rarest outliers, unless it has found some."""
+    comparison, outliers = inputs.comparison, inputs.outliers
+    if inputs.store_count.sum() < HEDGED_STORE_COUNT or outliers.presence_probability > STOP_PROBABILITIES[1]:
+        return requirement
+    stake = min(inputs.checkouts_per_s * inputs.remaining_s.max() / FULL_HORIZON, 1)
+    risk = outliers.presence_probability * stake
+    missing_count = min(
+        np.log(risk / STOP_PROBABILITIES[0] + 1e-12) / CANDIDATE_PROBABILITIES[1],
+        min(MAX_ROW_COUNT, MAX_ROWS_PER_STORE * inputs.store_count.sum()) - outliers.decisive_row_count,
+        ROUND_ROW_COUNT,
+    )
+    settled_share = compute_settled_share(inputs)
+    if missing_count < 1 or settled_share < MIN_SETTLED_SHARE:
+        return requirement
+    share = (comparison.gap > 1 - MAX_RELATIVE_RATE) * supply.spread_weight
+    row_count = settled_share * missing_count * share / (share.sum() + 1e-12)
+    length = compute_decisive_count(supply.single_noise_variance) / comparison.contender_rate / inputs.eligibility
+    return add_dense_rows(
+        requirement, row_count, share > 0, SURVEY_LOSS * risk * settled_share, length, SURVEY_OFFER_COUNT
+    )
