@@ -1,6 +1,7 @@
 """The running time of work that reads outcomes or draws noise does not show in what leaves the store."""
 
 import functools
+import gc
 import sys
 import time
 from collections import Counter
@@ -114,11 +115,13 @@ def record_calls(function):
             name = frame.f_code.co_name if event == "call" else argument.__name__
             calls.append((Path(frame.f_code.co_filename).stem, name))
 
+    gc.disable()  # A collection would add the calls of finalizers.
     sys.setprofile(record_call)
     try:
         function()
     finally:
         sys.setprofile(None)
+        gc.enable()
     return calls
 
 
