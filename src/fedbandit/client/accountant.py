@@ -47,7 +47,9 @@ class Accountant:
     def remaining_cost(self) -> int:
         remaining, ledger = self._own_limit - self.period_cost, self._account.ledger
         if ledger is not None:
-            remaining = min(remaining, ledger.period_limit - ledger.period_cost)
+            # The ledger lacks a sealed increment until its grant, and after a restore those that are not resent yet.
+            unrecorded_cost = min(self.lifetime_cost - ledger.lifetime_cost, self.period_cost - ledger.period_cost)
+            remaining = min(remaining, ledger.period_limit - ledger.period_cost - max(0, unrecorded_cost))
         return max(0, remaining)
 
     @property
