@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedbandit.admin.client import AdminClient
+from fedbandit.aggregator.deployment import AggregatorDeployment
 from fedbandit.coordinator.changes import Enrolment, UpsertStores
 from fedbandit.coordinator.deployment import (
     ADMIN_FILE_NAME,
@@ -17,15 +18,16 @@ from fedbandit.coordinator.deployment import (
 )
 from fedbandit.coordinator.enrolment import get_store_config_path
 from fedbandit.privacy.budget import convert_to_nanoepsilon
-from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
-from fedbandit.server.config import load_replica_config
+from fedbandit.server.config import ReplicaConfig, load_replica_config
 from fedbandit.server.deployment import ClusterOptions, find_replica_configs
 from tests.faults import events
 
+AGGREGATOR_KEY_FILE_NAME = "aggregator.key"
+"""Only a fault run has this file. The checkers open the envelopes with it."""
 CLOCK_SCALE = 200.0
 UPLOAD_INTERVAL_S = 20.0
 """In campaign time. Only the coordinator enforces it: the stores' own interval is 0."""
@@ -82,20 +84,23 @@ def create_cluster_options(
 
 
 def create_chain(
-    directory: Path, store_count: int, cluster_options: ClusterOptions, aggregator: AggregatorLink | None = None
+    directory: Path, store_count: int, cluster_options: ClusterOptions, aggregator: AggregatorDeployment | None = None
 ) -> Deployment:
     options = DeploymentOptions(
         catalogue=create_catalogue(cluster_options.clock.origin_s),
         privacy=LARGE_BUDGET,
         upload_interval_s=UPLOAD_INTERVAL_S,
-        aggregator=aggregator,
+        aggregator=aggregator and aggregator.link,
         **vars(cluster_options),
     )
-    return create_deployment(directory, options, {s.store_id: s.segment for s in create_stores(store_count)})
+    deployment = create_deployment(directory, options, {s.store_id: s.segment for s in create_stores(store_count)})
+    if aggregator:
+        (directory / AGGREGATOR_KEY_FILE_NAME).write_bytes(aggregator.private_key.private_bytes_raw())
+    return deployment
 
 
-def load_clock(directory: Path) -> Clock:
-    return load_replica_config(find_replica_configs(directory)[0]).clock
+def load_coordinator_config(directory: Path) -> ReplicaConfig:
+    return load_replica_config(find_replica_configs(directory)[0])
 
 
 def load_store_config(directory: Path, store: events.StoreEnrolled) -> StoreConfig:

@@ -45,6 +45,7 @@ _CONTROL_TYPE = np.dtype(
         # Written by the store.
         ("plan_count", "i8"),
         ("view_epoch", "i8"),
+        ("view_position", "i8"),
         ("acknowledged_count", "i8"),
         ("has_finished_uploading", "i8"),
         ("is_held", "i8"),

@@ -26,7 +26,7 @@ class _Event(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
 
 
 class FileHeader(_Event):
-    format_version: Literal[2]
+    format_version: Literal[3]
     host: str
     store_id: str
     """Empty in the harness's own file."""
@@ -65,6 +65,9 @@ class DecisionMade(_Event):
     start_s: float
     view_version: ViewVersion | None
     view_age_s: float | None
+    status_time_s: float
+    """Just before the status was read. The following fields are from that status."""
+    status_view_version: ViewVersion | None
     acknowledged_sequence: int
     is_budget_exhausted: bool
     has_finished_uploading: bool
@@ -104,6 +107,16 @@ class BackupRestored(_Event):
     backup_version: ViewVersion
     epoch: int
     """The epoch that starts from the backup."""
+
+
+class OfferChanged(_Event):
+    """An operator's command from `start_s` until `time_s`. An unconfirmed one may take effect later, or never."""
+
+    start_s: float
+    offer_id: str
+    value: float | None
+    """None if the command retires the offer."""
+    is_confirmed: bool
 
 
 class AggregatorStarted(_Event):
@@ -151,6 +164,7 @@ Event = (
     | StateCopied
     | StoreClockJumped
     | BackupRestored
+    | OfferChanged
     | AggregatorStarted
     | BatchAnswered
     | FaultsHealed
@@ -168,7 +182,7 @@ class EventWriter:
         descriptor, path = tempfile.mkstemp(FILE_SUFFIX, f"{store_id or 'harness'}-", directory)
         os.close(descriptor)
         self._descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
-        self.write(FileHeader(time_s, 2, socket.gethostname(), store_id, lineage))
+        self.write(FileHeader(time_s, 3, socket.gethostname(), store_id, lineage))
 
     def write(self, event: Event) -> None:
         data = msgspec.msgpack.encode(event)

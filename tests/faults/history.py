@@ -38,6 +38,8 @@ class Exchange:
     reply: ViewReply | Grant | UploadReply | Refusal | None = None
     received_s: float = float("inf")
     returned: events.CallReturned | None = None
+    bare_status: int | None = None
+    """The status of a response without a body. Like a timeout, it decides nothing."""
 
     @property
     def store_id(self) -> str:
@@ -85,7 +87,6 @@ class ProcessRecord:
 class History:
     def __init__(self, files: Iterable[Iterable[events.Event]]) -> None:
         self.processes: list[ProcessRecord] = []
-        self.bare_error_count = 0
         self._harness_events = defaultdict(list)
         for file in files:
             self._add_file(file)
@@ -104,8 +105,8 @@ class History:
                     request = decode_message(event.body, MESSAGE_TYPES[event.path][0])
                     exchanges[event.exchange_id] = Exchange(process.header, event, request)
                     process.exchanges.append(exchanges[event.exchange_id])
-                case events.ReplyReceived(status=500 | 502 | 503 | 504, body=b""):
-                    self.bare_error_count += 1  # From the HTTP server itself. Like a timeout, it decides nothing.
+                case events.ReplyReceived(body=b""):
+                    exchanges[event.exchange_id].bare_status = event.status
                 case events.ReplyReceived():
                     exchange = exchanges[event.exchange_id]
                     reply_type = MESSAGE_TYPES[exchange.sent.path][1] if event.status == 200 else Refusal

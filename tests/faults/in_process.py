@@ -50,7 +50,7 @@ class Simulation:
         self.is_planner_eager = is_planner_eager
         self.time_s = START_S
         self.catalogue = chain.create_catalogue(START_S)
-        self.files = [[events.FileHeader(0, 2, "", "", ""), events.RunStarted(0, 1, 0, UPLOAD_INTERVAL_S), *stores]]
+        self.files = [[events.FileHeader(0, 3, "", "", ""), events.RunStarted(0, 1, 0, UPLOAD_INTERVAL_S), *stores]]
         self.delayed_requests = []
         self.ids = itertools.count(1)
         enrolments = [
@@ -185,7 +185,7 @@ class SimulatedStore:
         simulation, store = self._simulation, self
         self._directory = simulation.directory / str(next(simulation.ids))
         shutil.copytree(source, self._directory) if source else self._directory.mkdir()
-        file = [events.FileHeader(simulation.read_time_s(), 2, "", self.enrolment.store_id, self._lineage)]
+        file = [events.FileHeader(simulation.read_time_s(), 3, "", self.enrolment.store_id, self._lineage)]
         simulation.files.append(file)
         self._recorder = Recorder(file.append, simulation.read_time_s)
 

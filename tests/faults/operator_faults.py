@@ -8,15 +8,13 @@ import time
 
 from fedbandit.admin import recovery
 from fedbandit.admin.client import AdminClient, UnavailableError
+from fedbandit.admin.session import AdminSession
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
-from fedbandit.coordinator.changes import RetireOffers, UpsertOffers
+from fedbandit.coordinator.changes import Change, RetireOffers, UpsertOffers
 from fedbandit.coordinator.deployment import ADMIN_FILE_NAME
-from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.coordinator.genesis import decode_state
-from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, ChangeRecords
 from fedbandit.protocol.catalogue import Offer
-from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.lifecycle import read_log_offline
 from tests.faults import events
@@ -32,8 +30,20 @@ define_recovery_fault = functools.partial(
 )
 
 
-def _open_admin_client(system: System) -> AdminClient:
-    return AdminClient(load_toml(system.deployment_directory / ADMIN_FILE_NAME, AdminConfig), retry_timeout_s=3)
+def _open_session(system: System) -> AdminSession:
+    session = AdminSession(system.deployment_directory / ADMIN_FILE_NAME)
+    session.client = AdminClient(session.client.config, retry_timeout_s=3)
+    return session
+
+
+def _change_offer(system: System, change: Change, offer_id: str, value: float | None) -> bool:
+    """Apply `change` as the command line does, so that a restore repeats it. Return whether it was confirmed."""
+    start_s, is_confirmed = time.time(), False
+    with contextlib.suppress(UnavailableError):
+        _open_session(system).apply_change(change)
+        is_confirmed = True
+    system.writer.write(events.OfferChanged(time.time(), start_s, offer_id, value, is_confirmed))
+    return is_confirmed
 
 
 @define_fault(OPERATOR_FAULTS)
@@ -41,21 +51,14 @@ def change_catalogue(system, random_source):
     """Add, revalue or retire an offer. That is no failure, but it must not disturb the totals during one."""
     offer = Offer(f"added-offer-{random_source.randrange(ADDED_OFFER_COUNT)}", value=random_source.uniform(1, 2))
     is_retired = random_source.random() < 0.3
-    with contextlib.suppress(UnavailableError):
-        client = _open_admin_client(system)
-        client.submit_change(UpsertOffers((offer,)))
-        if is_retired:
-            client.submit_change(RetireOffers((offer.offer_id,)))
+    if _change_offer(system, UpsertOffers((offer,)), offer.offer_id, offer.value) and is_retired:
+        _change_offer(system, RetireOffers((offer.offer_id,)), offer.offer_id, None)
     yield offer.offer_id + ", retired" * is_retired
 
 
 def create_backup(system: System) -> None:
-    content = _open_admin_client(system).send_request(BACKUP_PATH)
+    content = _open_session(system).client.send_request(BACKUP_PATH)
     (system.deployment_directory / f"backup-{time.time_ns()}").write_bytes(content)
-
-
-def _open_changes(system: System) -> ChangeRecords:
-    return ChangeRecords(system.deployment_directory / CHANGES_FILE_NAME)
 
 
 def _delete_archives(system: System) -> None:
@@ -80,7 +83,9 @@ def restore_old_backup(system, random_source):
     yield f"of {tuple(version)} on {replica}"
     with enter_all(each.stop() for each in system.cluster.replicas):
         _delete_archives(system)
-        _record_epoch(system, version, recovery.restore_backup(replica.config, path, _open_changes(system)).epoch)
+        _record_epoch(
+            system, version, recovery.restore_backup(replica.config, path, _open_session(system).changes).epoch
+        )
 
 
 @define_recovery_fault(Requirement.PEERS)
@@ -94,5 +99,5 @@ def force_start_from_lagging_replica(system, random_source):
                 replica.wipe_disk()
             _delete_archives(system)
             position = asyncio.run(read_log_offline(survivor.config.replication))[-1].position
-            epoch = recovery.force_start(survivor.config, _open_changes(system)).epoch
+            epoch = recovery.force_start(survivor.config, _open_session(system).changes).epoch
             _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)

@@ -5,6 +5,7 @@ import threading
 import traceback
 from collections.abc import Callable
 
+from fedbandit.client.results import OutcomeResult
 from tests.faults import events
 
 DECISION_RECORD_INTERVAL_S = 0.5
@@ -50,16 +51,19 @@ class Recorder:
 
     def serve_checkouts(self, checkout_count: int, is_redeemed: Callable[[str], bool]) -> events.DecisionMade:
         """Make decisions with immediate outcomes, and return the last one."""
-        status = self.client.get_status()
+        status_time_s, status = self._get_time_s(), self.client.get_status()
         has_finished_uploading = status.remaining_cost < 2 and status.pending_sequence is None
-        state = (status.acknowledged_sequence, status.is_budget_exhausted, has_finished_uploading)
+        state = (status.view_version, status.acknowledged_sequence, status.is_budget_exhausted, has_finished_uploading)
         for _ in range(checkout_count):
             start_s = self._get_time_s()
             decision = self.client.select_offer()
-            event = events.DecisionMade(self._get_time_s(), start_s, decision.view_version, decision.view_age_s, *state)
+            view = (decision.view_version, decision.view_age_s)
+            event = events.DecisionMade(self._get_time_s(), start_s, *view, status_time_s, *state)
             if decision.offer_id is None:
                 raise AssertionError("select_offer returned no offer although every offer is active")
-            self.client.record_outcome(decision.decision_id, is_redeemed(decision.offer_id))
+            result = self.client.record_outcome(decision.decision_id, is_redeemed(decision.offer_id))
+            if result is not OutcomeResult.RECORDED:
+                raise AssertionError(f"the first outcome of the new decision {decision.decision_id} is {result.value}")
             self.decision_count += 1
             if (decision.view_version, state) != self._last_state or start_s >= self._next_decision_record_s:
                 self._write_event(event)

@@ -31,7 +31,6 @@ def build_report(history: History) -> dict:
         "violations": [str(each) for group in examples.values() for each in group[:MAX_EXAMPLES_PER_CHECKER]],
         "fault_counts": dict(Counter(name for event in rounds for name in event.fault_names)),
         "refusal_counts": dict(Counter(e.refusal_code.value for e in history.exchanges if e.refusal_code)),
-        "bare_error_count": history.bare_error_count,
         "rounds": _measure_rounds(history, rounds),
         "storms": _measure_storms(history),
     }

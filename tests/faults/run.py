@@ -48,7 +48,7 @@ def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dic
     """Return the faults that this run can inject, and the names of the others by the requirement that they lack."""
     cluster = system.cluster
     is_met = {
-        Requirement.AGGREGATOR: system.aggregator is not None,
+        Requirement.AGGREGATOR: system.aggregator_probes is not None,
         Requirement.RESTORES: options.has_restores,
         Requirement.INTACT_LEDGER: not options.has_restores,
         Requirement.REPLICAS: cluster is not None,
@@ -89,7 +89,25 @@ def start_stores(
             if not wait_until(lambda: fleet.controls["view_epoch"].all(), START_TIMEOUT_S):
                 raise RuntimeError(f"not every store received a view within {START_TIMEOUT_S} s")
             epochs = [int(fleet.controls["view_epoch"].max())]
-            yield System(fleet, probes, writer, stores, deployment_directory, epochs)
+            with _probe_aggregator(
+                System(fleet, probes, writer, stores, deployment_directory, epochs), history_directory
+            ) as system:
+                yield system
+
+
+@contextlib.contextmanager
+def _probe_aggregator(system: System, history_directory: Path) -> Iterator[System]:
+    connection = chain.load_coordinator_config(system.deployment_directory).aggregator
+    if connection is None:
+        yield system
+        return
+    private_key = (system.deployment_directory / chain.AGGREGATOR_KEY_FILE_NAME).read_bytes()
+    system.writer.write(events.AggregatorStarted(time.time(), connection.memo_key, private_key))
+    with BatchProbes(connection.link, history_directory) as probes:
+        yield replace(system, aggregator_probes=probes)
+        system.fleet.close()
+        system.probes.close()
+        schedule.wait_for_replicas([probes], time.time())  # Read the batches that the last views include.
 
 
 def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
@@ -130,24 +148,13 @@ def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
             cluster = Cluster(aggregator.replica_config_paths, network, [bug, "aggregator", "serve"])
             parts["aggregator"] = stack.enter_context(cluster)
         network, cluster_options = plan_cluster(0)
-        deployment_directory, link = directory / "deployment", aggregator and aggregator.link
-        deployment = chain.create_chain(deployment_directory, options.store_count, cluster_options, link)
+        deployment_directory = directory / "deployment"
+        deployment = chain.create_chain(deployment_directory, options.store_count, cluster_options, aggregator)
         parts["cluster"] = stack.enter_context(Cluster(deployment.replica_config_paths, network, [bug, "serve"]))
         stores = chain.create_stores(options.store_count)
         load = (Load.for_storms if options.is_storm_test else Load)(clock, planted_bug=options.planted_bug)
-        system = stack.enter_context(
-            start_stores(deployment_directory, stores, load, directory / "stores", directory / "history")
-        )
-        if aggregator:
-            memo_key = parts["cluster"].replicas[0].config.aggregator.memo_key
-            private_key = aggregator.private_key.private_bytes_raw()
-            system.writer.write(events.AggregatorStarted(time.time(), memo_key, private_key))
-            parts["aggregator_probes"] = stack.enter_context(BatchProbes(link, directory / "history"))
-        yield replace(system, **parts)
-        if aggregator:  # Read the batches that the last views include.
-            system.fleet.close()
-            system.probes.close()
-            schedule.wait_for_replicas([parts["aggregator_probes"]], time.time())
+        directories = (directory / "stores", directory / "history")
+        yield replace(stack.enter_context(start_stores(deployment_directory, stores, load, *directories)), **parts)
 
 
 def run_locally(options: RunOptions, directory: Path) -> dict:

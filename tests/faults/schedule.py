@@ -77,9 +77,11 @@ def wait_for_replicas(all_probes: Sequence[Probes], since_s: float) -> str:
 
 
 def wait_for_acknowledgements(system: System, count: int) -> bool:
+    """Wait for `count` more in each privacy mode, because local increments do not show that cohorts are merged."""
     counts = system.fleet.controls["acknowledged_count"]
-    target_count = counts.sum() + count
-    return wait_until(lambda: counts.sum() >= target_count, RECOVERY_TIMEOUT_S)
+    is_masked = np.array([store.assignment.config.privacy.aggregator_key is not None for store in system.fleet.stores])
+    groups = [(group, counts[group].sum() + count) for group in (is_masked, ~is_masked) if group.any()]
+    return wait_until(lambda: all(counts[group].sum() >= target for group, target in groups), RECOVERY_TIMEOUT_S)
 
 
 def run_round(system: System, fault_round: Round) -> bool:
@@ -124,11 +126,12 @@ def run_reconnect_storms(system: System) -> None:
 
 
 def settle_stores(system: System) -> None:
-    """Wait until every store is acknowledged again or has spent its budget, and record those that do neither."""
+    """Wait until every store has a new view, and is acknowledged again or has spent its budget. Record the others."""
     fleet = system.fleet
     fleet.controls["crash_step"] = 0
     # The second acknowledgement proves that the store has accepted the first.
     target_counts = fleet.controls["acknowledged_count"] + 2
+    initial_positions = fleet.controls["view_position"].copy()
 
     def find_stuck_stores() -> list[str]:
         has_progressed = np.where(
@@ -137,6 +140,7 @@ def settle_stores(system: System) -> None:
             fleet.controls["acknowledged_count"] >= target_counts,
         )
         is_done = has_progressed & (fleet.controls["view_epoch"] == system.epochs[-1])
+        is_done &= fleet.controls["view_position"] != initial_positions
         return [store.store_id for store in itertools.compress(fleet.stores, is_done == 0)]
 
     wait_until(lambda: not find_stuck_stores(), RECOVERY_TIMEOUT_S)

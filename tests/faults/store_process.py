@@ -124,6 +124,6 @@ def _serve_checkouts(load: Load, control: np.void, recorder: Recorder) -> None:
         state = recorder.serve_checkouts(
             MAX_PLAN_OFFER_COUNT * MAX_DECISIONS_PER_OFFER, lambda _: random_source.random() < 0.2
         )
-        control["view_epoch"] = state.view_version.epoch if state.view_version else 0
+        control["view_epoch"], control["view_position"] = state.view_version or (0, 0)
         control["has_finished_uploading"] = state.has_finished_uploading
         time.sleep(min(load.checkout_interval_s, hold_s) if hold_s > 0 else load.checkout_interval_s)

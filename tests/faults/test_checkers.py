@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.increment import pack_values
-from fedbandit.protocol.messages import Grant, UploadReply
+from fedbandit.protocol.messages import Grant, ReserveRequest, UploadReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion
 from tests.faults import chain, events
@@ -147,16 +147,77 @@ def reset_the_ledger(history):
         replace_in_reply(exchange, "ledger", lifetime_cost=0)
 
 
+def replace_increments(history, get_values):
+    """`get_values` maps the decision count, the noised count and the noised sum to a new count and sum."""
+    for release in history.releases.values():
+        rows = zip(release.increment.decision_counts, release.increment.unpack_values(), strict=True)
+        values = pack_values(get_values(decision_count, *pair) for decision_count, pair in rows)
+        release.increment = replace(release.increment, noised_values=values)
+
+
+def leave_budget(history, remaining_cost):
+    """Lower the limit to what the store has reserved, plus `remaining_cost`."""
+    costs = {e.request.sequence: e.request.cost for e in history.exchanges if isinstance(e.request, ReserveRequest)}
+    for store_id, store in history.stores.items():
+        history.stores[store_id] = replace(store, store_epsilon=(sum(costs.values()) + remaining_cost) / 1e9)
+
+
 @corrupt_for("check_exhaustion_is_reported")
-def report_exhaustion_early(history):
-    replace_last_decision(history, is_budget_exhausted=True)
+def report_exhaustion_two_increments_early(history):
+    leave_budget(history, 0)
+    process, reservation = history.processes[-1], history.get_exchanges(Grant)[-1]
+    third_last = next(e for e in history.get_exchanges(Grant) if e.reply.sequence == reservation.reply.sequence - 2)
+    decision = next(each for each in process.decisions if each.status_time_s > third_last.sent.time_s)
+    process.decisions[:] = [replace(decision, is_budget_exhausted=True)]
+
+
+@corrupt_for("check_exhaustion_is_reported")
+def hide_exhaustion(history):
+    leave_budget(history, 1)
+    replace_last_decision(history, status_time_s=history.exchanges[-1].sent.time_s + 1)
+
+
+@corrupt_for("check_budget_refusals_are_justified")
+def refuse_an_affordable_reservation(history):
+    grant = history.get_exchanges(Grant)[-1]
+    grant.reply = Refusal(RefusalCode.BUDGET_EXHAUSTED, "", None, grant.version, grant.reply.ledger)
+
+
+@corrupt_for("check_contribution_is_released_once")
+def keep_sealed_decisions_for_the_next_increment(history):
+    release = list(history.releases.values())[-1]
+    counts = tuple(count + 2 for count in release.increment.decision_counts)
+    release.increment = replace(release.increment, decision_counts=counts)
+
+
+@corrupt_for("check_distributed_increments_are_masked")
+def downgrade_to_local_privacy(history):
+    history.add_harness_event(events.AggregatorStarted(0, "", bytes(32)))
+
+
+@corrupt_for("check_offer_changes_are_durable")
+def lose_a_confirmed_change(history):
+    history.add_harness_event(events.OfferChanged(get_last_upload(history).sent.time_s - 1, 0, "tea", 2.0, True))
+
+
+@corrupt_for("check_view_age_is_not_overstated")
+def overstate_the_view_age(history):
+    replace_last_decision(history, view_age_s=1e6)
 
 
 @corrupt_for("check_noise_is_fresh")
-def omit_the_noise(history):
-    for release in history.releases.values():
-        values = pack_values((count, 0) for count in release.increment.decision_counts)
-        release.increment = replace(release.increment, noised_values=values)
+def halve_the_noise_of_the_sums(history):
+    replace_increments(history, lambda _, count, total: (count, total // 2))
+
+
+@corrupt_for("check_noise_is_fresh")
+def add_one_draw_to_the_count_and_the_sum(history):
+    replace_increments(history, lambda decision_count, count, _: (count, count - decision_count))
+
+
+@corrupt_for("check_noise_is_fresh")
+def omit_the_noise_of_the_counts(history):
+    replace_increments(history, lambda decision_count, _, total: (decision_count, total))
 
 
 @corrupt_for("check_upload_interval")
@@ -185,6 +246,11 @@ def understate_the_view_age(history):
 @corrupt_for("check_view_age")
 def invent_a_version(history):
     replace_last_decision(history, view_version=ViewVersion(2, 0))
+
+
+@corrupt_for("check_errors_carry_a_refusal")
+def answer_without_a_body(history):
+    history.exchanges[0].bare_status = 500
 
 
 @corrupt_for("check_recovery")

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from tests.faults.checkers import cohorts, decisions, delivery, privacy, totals, views
+from tests.faults.checkers import changes, cohorts, decisions, delivery, exhaustion, noise, privacy, totals, views
 from tests.faults.history import History
 
 CHECKERS = {
@@ -28,14 +28,22 @@ CHECKERS = {
         privacy.check_budget_is_never_exceeded,
         privacy.check_budget_is_charged_before_release,
         privacy.check_budget_is_never_regained,
-        privacy.check_exhaustion_is_reported,
-        privacy.check_noise_is_fresh,
+        exhaustion.check_exhaustion_is_reported,
+        exhaustion.check_budget_refusals_are_justified,
+        noise.check_noise_is_fresh,
+        noise.check_distributed_increments_are_masked,
         privacy.check_upload_interval,
         cohorts.check_batch_has_one_reply,
         cohorts.check_overlapping_cohorts_are_refused,
         cohorts.check_cohorts_are_noised_sums,
     ),
-    "P4": (decisions.check_decisions_never_wait, decisions.check_decisions_never_fail, decisions.check_view_age),
+    "P4": (
+        decisions.check_decisions_never_wait,
+        decisions.check_decisions_never_fail,
+        decisions.check_view_age,
+        decisions.check_view_age_is_not_overstated,
+    ),
+    "Operations": (changes.check_offer_changes_are_durable, delivery.check_errors_carry_a_refusal),
     "Recovery": (delivery.check_recovery,),
 }
 

@@ -50,3 +50,23 @@ def check_view_age(history: History) -> Iterator[str]:
                             f"{store_id} reported a view age of {decision.view_age_s:.1f} s at {decision.time_s:.3f}, "
                             f"{silence_s * history.run.clock_scale:.1f} s after its last answer"
                         )
+
+
+def check_view_age_is_not_overstated(history: History) -> Iterator[str]:
+    """A decision's view age is at most the time since the store first asked for the version that it uses."""
+    earliest_request_times_s = {}
+    for process in history.processes:
+        previous_s = process.header.time_s  # The client reads its clock between one call and the next.
+        for exchange in (exchange for exchange in process.exchanges if exchange.sent.charged_cost is not None):
+            earliest_request_times_s.setdefault((exchange.store_id, exchange.version), previous_s)
+            previous_s = exchange.sent.time_s
+    for process in history.processes:
+        store_id = process.header.store_id
+        for decision in process.decisions if store_id not in history.clock_fault_store_ids else []:
+            if decision.view_version and (sent_s := earliest_request_times_s.get((store_id, decision.view_version))):
+                max_age_s = (decision.time_s - sent_s + AGE_TOLERANCE_S) * history.run.clock_scale
+                if decision.view_age_s > max_age_s:
+                    yield (
+                        f"{store_id} reported a view age of {decision.view_age_s:.1f} s at {decision.time_s:.3f}; "
+                        f"expected at most {max_age_s:.1f} s"
+                    )

@@ -61,6 +61,13 @@ def check_granted_increments_are_delivered(history: History) -> Iterator[str]:
                 yield f"{store_id} continued without an acknowledgement of its granted increment {sequence}"
 
 
+def check_errors_carry_a_refusal(history: History) -> Iterator[str]:
+    """Every response has a body: the reply, or a refusal that says whether a retry can help."""
+    for exchange in history.exchanges:
+        if exchange.bare_status is not None:
+            yield f"{exchange} got status {exchange.bare_status} without a body"
+
+
 def check_recovery(history: History) -> Iterator[str]:
     """After a fault is healed, every replica answers and every store syncs again, without an operator."""
     for event in history.get_events(events.FaultsHealed):

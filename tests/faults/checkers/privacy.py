@@ -1,20 +1,13 @@
-"""P3: noise and budget. Anything in an upload request counts as released, whether or not it arrived."""
+"""P3: releases and their cost. Anything in an upload request counts as released, whether or not it arrived."""
 
 import itertools
 import math
 from collections.abc import Iterator
 from decimal import Decimal
 
-import numpy as np
-
 from fedbandit.protocol.messages import Grant, UploadReply, ViewReply
-from fedbandit.protocol.refusals import RefusalCode
-from tests.faults.history import History, Release, group_by
-from tests.faults.planner import BASE_COST
-
-MIN_NOISE_SAMPLE_COUNT = 200
-FINGERPRINT_LENGTH = 16
-"""With a noise deviation of at least 10, two independent prefixes of this length are equal with probability < 1e-24."""
+from tests.faults.history import History, group_by
+from tests.faults.planner import MAX_DECISIONS_PER_OFFER, MAX_PLAN_OFFER_COUNT
 
 
 def compute_cost_limit(epsilon: float) -> int:
@@ -38,6 +31,11 @@ def check_contribution_is_released_once(history: History) -> Iterator[str]:
             for other in others:
                 if other.increment.sequence != first.increment.sequence:
                     yield f"{first} and {other} hold the same shared decisions"
+    # Decisions that a seal failed to remove would enter the next increment, under the next plan's count cost.
+    for release in history.releases.values():
+        counts = release.increment.decision_counts
+        if len(counts) > MAX_PLAN_OFFER_COUNT or max(counts) > MAX_DECISIONS_PER_OFFER:
+            yield f"{release} has the decision counts {counts}, which exceed one plan"
 
 
 def check_release_follows_grant(history: History) -> Iterator[str]:
@@ -85,48 +83,6 @@ def check_budget_is_never_regained(history: History) -> Iterator[str]:
         cost = sum(release.increment.cost for release in releases if release.acknowledged_uploads)
         if ledgers[store_id].lifetime_cost < cost:
             yield f"the last ledger of {store_id} shows {ledgers[store_id].lifetime_cost} of {cost} nanoepsilon"
-
-
-def check_exhaustion_is_reported(history: History) -> Iterator[str]:
-    """A store whose budget cannot pay for another increment says so, and one with nearly all of it left does not."""
-    for processes in history.lineages.values():
-        store = history.stores[processes[0].header.store_id]
-        decisions = [decision for process in processes for decision in process.decisions]
-        costs = [release.increment.cost for release in history.releases_by_store.get(store.store_id, [])]
-        if decisions and costs and store.store_id not in history.copied_store_ids:
-            limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon))
-            is_spent, is_unspent = sum(costs) + BASE_COST > limit, sum(costs) < limit / 100
-            if is_unspent if decisions[-1].is_budget_exhausted else is_spent:
-                state = "exhausted" if decisions[-1].is_budget_exhausted else "not exhausted"
-                yield f"{store.store_id} released {sum(costs)} of {limit} nanoepsilon, and reports it as {state}"
-    for exchange in history.exchanges:
-        if exchange.refusal_code is RefusalCode.BUDGET_EXHAUSTED:
-            ledger = exchange.reply.ledger
-            if ledger.period_cost + exchange.request.cost <= ledger.period_limit:
-                yield f"{exchange} was refused although its cost was within the limit"
-
-
-def check_noise_is_fresh(history: History) -> Iterator[str]:
-    """Noise has the scale that was paid for, and processes with equal global seeds draw different noise."""
-    releases = [release for release in history.releases.values() if not release.increment.envelope]
-    first_seen = {}
-    for header, process_releases in group_by(releases, lambda release: release.uploads[0].header).items():
-        noise = tuple(itertools.islice(itertools.chain(*map(_get_count_noise, process_releases)), FINGERPRINT_LENGTH))
-        if len(noise) == FINGERPRINT_LENGTH and first_seen.setdefault(noise, header) != header:
-            yield f"{header.store_id} and {first_seen[noise].store_id} drew the same noise"
-    if len({release.increment.salt for release in releases}) < len(releases):
-        yield "two increments have the same salt"
-    # The magnitude of discrete Laplace noise has the mean 1 / sinh(epsilon), and about that standard deviation.
-    ratios = [abs(noise) * math.sinh(1e-9 * r.increment.count_cost) for r in releases for noise in _get_count_noise(r)]
-    if len(ratios) >= MIN_NOISE_SAMPLE_COUNT and abs(np.mean(ratios) - 1) > 5 / math.sqrt(len(ratios)):
-        yield f"the mean magnitude of {len(ratios)} noise values is {np.mean(ratios):.3f} times the one paid for"
-
-
-def _get_count_noise(release: Release) -> list[int]:
-    """Every customer of the load is eligible and has no key, so the count before noise is the decision count."""
-    increment = release.increment
-    pairs = zip(increment.unpack_values(), increment.decision_counts, strict=True)
-    return [noised_count - decision_count for (noised_count, _), decision_count in pairs]
 
 
 def check_upload_interval(history: History) -> Iterator[str]:

@@ -1,23 +1,25 @@
 """python -m tests.faults.remote: the load and the checkers, for replicas that run on other machines.
 
-Create a deployment with `init`, copy it to every machine and run `fedbandit serve` on the replicas' hosts. Run `load`
-on one or more other machines, and inject faults into the hosts by any means. Then collect the histories and run
-`check`. The machines' clocks must agree to within a second.
+Create a deployment with `init`, copy it to every machine and run `fedbandit serve` or `fedbandit aggregator serve` on
+the replicas' hosts. Run `load` on other machines, and inject faults into the hosts by any means. Then collect the
+histories and run `check`. The machines' clocks must agree to within a second.
 """
 
 import csv
 import logging
+import math
 import sys
 from pathlib import Path
 
 import click
 
+from fedbandit.aggregator.deployment import create_aggregator_deployment
+from fedbandit.server.deployment import PORTS_PER_REPLICA
 from tests.faults import chain, events, schedule
 from tests.faults.fault import Requirement
 from tests.faults.history import History, load_history
 from tests.faults.report import build_report, publish_report
-from tests.faults.run import RunOptions, inject_faults, start_stores
-from tests.faults.store_faults import STORE_FAULTS
+from tests.faults.run import FAULTS, RunOptions, inject_faults, start_stores
 from tests.faults.store_process import Load
 
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
@@ -32,13 +34,22 @@ def main() -> None:
 @main.command("init")
 @click.argument("deployment_directory", type=DIRECTORY)
 @click.option("--host", "hosts", multiple=True, required=True, help="Once for each replica.")
+@click.option("--aggregator-host", "aggregator_hosts", multiple=True, help="Likewise, for distributed privacy.")
 @click.option("--stores", "store_count", default=48)
 @click.option("--workers", "worker_count", default=1, help="Ingress processes per replica.")
 @click.option("--base-port", default=7400)
-def create_deployment(deployment_directory, hosts, store_count, worker_count, base_port) -> None:
-    """Create a deployment with the offers, stores and clock that `load` expects."""
-    options = chain.create_cluster_options(chain.create_clock(), len(hosts), hosts, worker_count, base_port)
-    chain.create_chain(deployment_directory, store_count, options)
+def create_deployment(deployment_directory, hosts, aggregator_hosts, store_count, worker_count, base_port) -> None:
+    """Create a deployment with the offers, stores and clock that `load` expects.
+
+    The aggregator's replicas are in the directory DEPLOYMENT_DIRECTORY-aggregator.
+    """
+    clock, aggregator = chain.create_clock(), None
+    if aggregator_hosts:
+        port = base_port + PORTS_PER_REPLICA * len(hosts)
+        options = chain.create_cluster_options(clock, len(aggregator_hosts), aggregator_hosts, worker_count, port)
+        aggregator = create_aggregator_deployment(Path(f"{deployment_directory}-aggregator"), options)
+    options = chain.create_cluster_options(clock, len(hosts), hosts, worker_count, base_port)
+    chain.create_chain(deployment_directory, store_count, options, aggregator)
 
 
 @main.command("load")
@@ -57,14 +68,15 @@ def run_load(
 
     After a power loss of STATE_DIRECTORY's disk, run the same command again. HISTORY_DIRECTORY must lose no write.
     """
-    stores, clock = chain.create_stores(first_index + store_count)[first_index:], chain.load_clock(deployment_directory)
+    stores = chain.create_stores(first_index + store_count)[first_index:]
+    clock = chain.load_coordinator_config(deployment_directory).clock
     load = Load.for_storms(clock) if storm_times_s else Load(clock, must_survive_power_loss=True)
     with start_stores(deployment_directory, stores, load, state_directory, history_directory) as system:
         logging.info("%d stores are running", store_count)
         for storm_s in sorted(storm_times_s):
             schedule.run_storm(system, storm_s)
         if not storm_times_s:
-            names = [fault.name for fault in STORE_FAULTS if Requirement.INTACT_LEDGER not in fault.requirements]
+            names = [name for name, fault in FAULTS.items() if Requirement.INTACT_LEDGER not in fault.requirements]
             inject_faults(system, RunOptions(fault_names=names, **options))
 
 
@@ -86,13 +98,14 @@ def check_histories(directories: list[Path], faults_path: Path | None, json_path
 
 def find_recovery_time_s(history: History, healed_s: float) -> float | None:
     """Return when every replica had served a request that was sent after `healed_s`, if within the timeout."""
-    silent_urls = {exchange.sent.replica_url for exchange in history.exchanges}
-    for exchange in history.exchanges:
-        if healed_s < exchange.sent.time_s < healed_s + schedule.RECOVERY_TIMEOUT_S and exchange.version:
-            silent_urls.discard(exchange.sent.replica_url)
-            if not silent_urls:
-                return exchange.received_s
-    return None
+    answers = [(e.sent.replica_url, e.sent.time_s, e.received_s) for e in history.exchanges if e.version]
+    answers += [(event.replica_url, event.start_s, event.time_s) for event in history.get_events(events.BatchAnswered)]
+    times_s = dict.fromkeys((url for url, _, _ in answers), math.inf)
+    times_s |= dict.fromkeys((exchange.sent.replica_url for exchange in history.exchanges), math.inf)
+    for url, sent_s, received_s in answers:
+        if healed_s < sent_s < healed_s + schedule.RECOVERY_TIMEOUT_S:
+            times_s[url] = min(times_s[url], received_s)
+    return None if math.inf in times_s.values() else max(times_s.values())
 
 
 if __name__ == "__main__":
