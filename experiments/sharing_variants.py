@@ -1,7 +1,7 @@
 """Compare variants of the federated learner, each a list of overrides of module constants in `fedbandit.learning`.
 
     python experiments/sharing_variants.py --workloads week drift --seeds 0 1 \
-        --variants default requirements.VALUE_SCALE=2 requirements.RUN_SCALE=0.5,epsilon=4 learner=centralized
+        --variants default demand.SPEED=2 mean_requirement.RUN_SCALE=0.5,epsilon=4 learner=centralized
 
 A name without a module is a field of `Settings`, or `learner`, `stores`, `clock_s` (see `ClockPlanner`) or `sample`
 (see `sample_private_decisions`). Each run prints one line of JSON.
@@ -28,16 +28,6 @@ class ClockPlanner(Planner):
     """The rejected design: seal whatever a plan holds once it is `clock_s` old (journal/sharing.md)."""
 
     clock_s = 600.0
-
-    def __init__(self, store_count, random_source):
-        super().__init__(store_count, random_source)
-        self._plan_age_s = np.zeros(store_count)
-
-    def add_checkouts(self, checkout_counts, elapsed_s, *arguments):
-        self._plan_age_s *= self.has_plan
-        planned_counts = super().add_checkouts(checkout_counts, elapsed_s, *arguments)
-        self._plan_age_s += elapsed_s * self.has_plan
-        return planned_counts
 
     def evaluate_triggers(self, is_mature, may_upload, **public_state):
         _, discarding = super().evaluate_triggers(is_mature, np.zeros_like(may_upload), **public_state)

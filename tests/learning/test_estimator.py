@@ -9,7 +9,7 @@ from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.model import decode_model
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.learning.evidence_samples import SampleChain, create_catalogue, describe_chain, estimate_first_model
+from tests.learning.evidence_samples import BUDGET, SampleChain, create_catalogue, describe_chain, estimate_first_model
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -131,6 +131,29 @@ def test_demand_falls_when_the_budget_runs_ahead_of_the_campaign(start_s, end_s)
 
     # Without pacing it would rise, to make up for the stores that have no budget left.
     assert compute_start_probability(0.2) < compute_start_probability(1.0)
+
+
+def test_runs_stay_in_demand_however_high_the_rates():
+    chain = SampleChain.create(OFFER_COUNT)
+    chain.rates[:] = 0.9
+    table = chain.draw_rows(5, end_s=10.0, decision_count=20)
+    demand = estimate_first_model(table, describe_chain(OFFER_COUNT, 10.0)).demand
+    assert (demand.run_length[demand.weight > 0] > 0).all() and demand.weight.any()
+
+
+def test_plans_are_short_at_launch_and_dense_once_the_budget_runs_ahead():
+    launch = estimate_first_model(create_evidence_table(), describe_chain(OFFER_COUNT, 0.0)).demand
+    table = SampleChain.create(OFFER_COUNT).draw_rows(100, decision_count=50)
+    later = estimate_first_model(table, describe_chain(OFFER_COUNT, 6 * HOUR_S, budget_left_fraction=0.6)).demand
+    assert launch.min_run_count == 1 and launch.hold_s < 10
+    assert later.min_run_count > 1.3 and later.hold_s > 600
+
+
+@pytest.mark.parametrize(("epsilon", "increment_count"), [(0.25, 1), (1, 1), (2, 2), (4, 3)])
+def test_a_large_budget_is_split_evenly(epsilon, increment_count):
+    chain = describe_chain(OFFER_COUNT, 0.0, budget_limit=int(epsilon * BUDGET))
+    cost = estimate_first_model(create_evidence_table(), chain).demand.increment_cost
+    assert cost == chain.budget_limit // increment_count
 
 
 def test_paused_ended_and_distant_offers_are_not_in_demand():

@@ -20,7 +20,6 @@ from fedbandit.learning.structure_requirement import add_factor_requirement, add
 from fedbandit.learning.survey_requirement import add_survey_requirement
 from fedbandit.privacy.budget import compute_noise_variance
 
-INCREMENT_BUDGET_SHARE = 1.0  # Splitting a budget adds more noise than the extra increments make up for.
 MAX_INCREMENT_COST = 1_500_000_000
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
 ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may spend at once.
@@ -105,7 +104,8 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
 
 
 def _get_increment_cost(budget_limit: int) -> int:
-    return max(2, int(min(budget_limit, MAX_INCREMENT_COST) * INCREMENT_BUDGET_SHARE))
+    """Split the budget evenly, so that no remainder is too small to use."""
+    return max(2, budget_limit // (budget_limit // MAX_INCREMENT_COST + 1))
 
 
 def _get_supply(inputs: DemandInputs, cost: int) -> Supply:
