@@ -8,7 +8,7 @@ from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.requirements import Requirement, Supply, compute_decision_cost
 from fedbandit.protocol.clock import DAY_S
 
-JUMP_LOSS = 0.005  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
+JUMP_LOSS = 0.007  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
 CHECK_SCALE = 2.6  # The redemptions that a check expects from a contender, in standard deviations of noise.
 CHECK_ALARM_RANGE = (-3.0, 6.0)
 

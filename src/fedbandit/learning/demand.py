@@ -34,14 +34,15 @@ DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 
 INCREMENT_PRICE = 30.0  # The worth of one increment's budget, in checkouts at the best revenue.
-PRICE_PACE_EXPONENT = 6.0
+PRICE_PACE_EXPONENT = 5.5
 PRICE_STORE_EXPONENT = 1.0
 MAX_TYPICAL_RUN_COUNT = 18.0
 PLAN_EXTENSION = 1.25  # The offers that a plan names, over those that a typical store serves.
 TRIGGER_SHARE = 0.6  # The runs at the trigger, over those that a typical store serves.
 HOLD_SCALE = 0.8
 HOLD_PER_AGE = 1.3
-PLAN_LENGTH_PER_AGE = 1.6
+PLAN_LENGTH_PER_AGE = 0.15
+DENSE_LENGTH_PER_AGE = 1.6
 PENDING_STORE_COUNT = 250.0  # The number of stores at which half of the error is left to the chain.
 
 
@@ -127,8 +128,11 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
     economic_count = np.minimum(np.sqrt(price * row_count / delay_loss), MAX_TYPICAL_RUN_COUNT)
     # Evidence that took longer than the offers have been known would be overtaken by the stores' own.
     age_s = (mix * inputs.age_s).sum(axis=0)
-    timely_count = 1 + PLAN_LENGTH_PER_AGE * count_checkouts_so_far(inputs, age_s) / run_length
-    run_count = np.minimum(np.maximum(economic_count, requirement.min_offer_count), timely_count)
+    elapsed_run_count = count_checkouts_so_far(inputs, age_s) / run_length
+    run_count = np.maximum(
+        np.minimum(economic_count, 1 + PLAN_LENGTH_PER_AGE * elapsed_run_count),
+        np.minimum(requirement.min_offer_count, 1 + DENSE_LENGTH_PER_AGE * elapsed_run_count),
+    )
     run_count = np.maximum(run_count, row_count / supply.increment_count).clip(1, MAX_PLAN_OFFER_COUNT / PLAN_EXTENSION)
     weight = PLAN_EXTENSION * run_count * mix
     required_count = np.minimum(run_count, np.minimum(weight, 1).sum(axis=0)).clip(1)
@@ -144,7 +148,7 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
         start_probability=np.minimum(fraction / (1 - fraction) / length, 1),
         shared_fraction=fraction,
         min_run_count=np.maximum(TRIGGER_SHARE * run_count, 1),
-        hold_s=np.minimum(HOLD_SCALE * (run_count - 1) * run_length / inputs.checkouts_per_s, HOLD_PER_AGE * age_s),
+        hold_s=np.minimum(HOLD_SCALE * (run_count - 1) * run_length / inputs.checkouts_per_s, HOLD_PER_AGE * np.maximum(age_s - inputs.delay_s, 0)),
     )
 
 

@@ -10,11 +10,11 @@ from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, co
 from fedbandit.protocol.clock import DAY_S
 
 PACE_RUN_EXPONENT = 0.5
-RUN_SCALE = 1.05
+RUN_SCALE = 1.2
 TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
-MIN_RUN_LENGTH = 12.0
-VALUE_SCALE = 0.7
-OWN_VALUE_SCALE = 1.0
+MIN_RUN_LENGTH = 14.0
+VALUE_SCALE = 0.6
+OWN_VALUE_SCALE = 1.4
 DRIFT_VALUE_SCALE = 0.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 UNEXPLORED_HORIZON_EXPONENT = 0.6

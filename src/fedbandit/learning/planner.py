@@ -23,6 +23,7 @@ DEMAND_LIFETIME_S = 3 * MAX_DOWNLOAD_INTERVAL_S
 COUNT_COST_SHARE = 0.08  # Of an increment's cost.
 MIN_COST_FRACTION = 0.4  # A store takes part only if it has this fraction of the demanded cost left.
 MIN_PLAN_FILL = 0.6  # A plan with nothing left to serve is sealed from this fraction of the trigger's run count.
+HOLD_JITTER = 0.2
 RETENTION = 1.8  # The factor by which the demand may fall before plans in progress are thinned.
 RETAINED_MISSING_SHARE = 0.3  # A plan with less than this left to do is never thinned.
 TRAFFIC_MEMORY_COUNT = 100.0
@@ -65,7 +66,6 @@ class Planner:
         self._start_probability[stores] = demand.start_probability
         self._shared_fraction[stores] = demand.shared_fraction
         self._min_run_count[stores] = demand.min_run_count
-        self._hold_s[stores] = demand.hold_s
         self._increment_cost[stores] = max(demand.increment_cost, 2)
         self._download_interval_s[stores] = download_interval_s
         self._set_targets(stores[self.has_plan[stores]], demand)
@@ -190,11 +190,14 @@ class Planner:
             self.offers[store, :offer_count] = offers[is_kept]
             self._offer_ticket[store, :offer_count] = tickets[is_kept]
             self.has_plan[store] = True
+            # The jitter keeps plans that start together from uploading together.
+            self._hold_s[store] = demand.hold_s * self._random_source.uniform(1 - HOLD_JITTER, 1 + HOLD_JITTER)
             self._ticket[store] = self._random_source.random() * self._shared_fraction[store]
             self._set_targets(stores, demand)
 
     def _set_targets(self, stores: IndexArray, demand: Demand) -> None:
         offers = self.offers[stores]
+        self._hold_s[stores] = np.minimum(self._hold_s[stores], (1 + HOLD_JITTER) * demand.hold_s)
         self._run_length[stores] = np.append(demand.run_length, 0)[offers]
         self._deadline_s[stores] = np.append(demand.deadline_s, 0)[offers]
         self._is_included[stores] = self._offer_ticket[stores] <= np.append(demand.weight, 0)[offers]

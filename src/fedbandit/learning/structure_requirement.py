@@ -11,7 +11,7 @@ from fedbandit.learning.mean_requirement import Targets
 from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply
 
 MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
-SPREAD_ERROR_SCALE = 1.0
+SPREAD_ERROR_SCALE = 1.2
 SPREAD_ROW_SHARE = 0.3
 SPREAD_OFFER_COUNT = 6.0
 SPREAD_LOSS = 0.002
