@@ -61,6 +61,14 @@ def test_a_plan_is_sealed_when_its_runs_are_complete():
     assert seal.count_cost + seal.sum_cost == BUDGET and 0 < seal.count_cost < seal.sum_cost
 
 
+@pytest.mark.parametrize("run_length", [5, 6, 7, 8])
+def test_a_launch_plan_starts_and_ends_without_waiting_for_the_evaluation_interval(run_length):
+    store = Store(create_model(run_length=run_length))
+    assert store.planner.advance(store.status) is None
+    assert isinstance(store.run_until_action(1 + 2 * run_length), Seal)
+    assert list(store.counts.values()) == [run_length, run_length]
+
+
 @pytest.mark.parametrize(("hold_s", "run_count"), [(0, 1), (45, 2), (1e6, 3)])
 def test_a_store_adds_runs_after_the_trigger_until_the_hold_time(hold_s, run_count):
     store = Store(create_model(weight=(1, 1, 1), min_run_count=1, hold_s=hold_s))

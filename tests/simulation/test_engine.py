@@ -10,6 +10,7 @@ from fedbandit.cli.main import main
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
 from fedbandit.protocol.clock import HOUR_S
+from fedbandit.simulation import simd
 from fedbandit.simulation.engine import Learner, Settings, run_learner, summarize_regret
 from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
@@ -66,8 +67,19 @@ class FixedOfferLearner(Learner):
         step.serve_offers(self.stores, np.zeros_like(self.stores), step.decision_count.copy())
 
 
-def test_population_and_store_learner_make_the_same_decisions():
+@pytest.mark.parametrize("is_too_wide_for_simd", [False, True])
+def test_population_and_store_learner_make_the_same_decisions(is_too_wide_for_simd):
     workload = generate_workload("price-ladder", 4)
+    if is_too_wide_for_simd:
+        copies = np.arange(simd.MAX_WIDTH + 20) % workload.offer_count
+        scale = np.random.default_rng(0).uniform(0.5, 1, len(copies))
+        offer_fields = {name: getattr(workload, name)[copies] for name in ("offer_start_s", "offer_end_s")}
+        workload = replace(
+            workload,
+            **offer_fields,
+            offer_value=workload.offer_value[copies] * scale,
+            redemption_rate=workload.redemption_rate.take(copies, axis=2),
+        )
     workload.offer_start_s[:10], workload.offer_end_s[10:20] = 1000.0, 2000.0
     settings = Settings(end_s=2 * HOUR_S)
     compiled, client = (run_learner(workload, each, settings) for each in (PopulationLearner, ClientLearner))

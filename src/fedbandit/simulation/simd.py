@@ -218,17 +218,22 @@ def _get_length(typing_context: Any, row: Row) -> Any:
     return types.intp(row), lambda context, builder, signature, arguments: builder.extract_value(arguments[0], 1)
 
 
+def _replace_padding(builder: ir.IRBuilder, row: ir.Value, padding: float) -> ir.Value:
+    """Return the lanes of `row`, with `padding` in the unused ones, which may hold anything."""
+    lanes, length = cgutils.unpack_tuple(builder, row)
+    width = lanes.type.count
+    lane_numbers = lanes.type([float(lane) for lane in range(width)])
+    is_used = _compare(builder, "<", lane_numbers, _broadcast(builder, builder.sitofp(length, _DOUBLE), width))
+    return builder.select(is_used, lanes, lanes.type(padding))
+
+
 def _define_reduction(name: str, padding: float) -> Any:
     """Return a function that applies `llvm.vector.reduce.NAME` to a row, with `padding` in its unused lanes."""
 
     def generate(context: Any, builder: ir.IRBuilder, signature: Any, arguments: list[ir.Value]) -> ir.Value:
-        lanes, length = cgutils.unpack_tuple(builder, arguments[0])
-        width = lanes.type.count
-        lane_numbers = lanes.type([float(lane) for lane in range(width)])
-        is_used = _compare(builder, "<", lane_numbers, _broadcast(builder, builder.sitofp(length, _DOUBLE), width))
         initial_value = [_DOUBLE(0.0)] if name == "fadd" else []
-        used_lanes = builder.select(is_used, lanes, lanes.type(padding))
-        return _call_llvm(builder, f"vector.reduce.{name}", *initial_value, used_lanes)
+        lanes = _replace_padding(builder, arguments[0], padding)
+        return _call_llvm(builder, f"vector.reduce.{name}", *initial_value, lanes)
 
     return intrinsic(lambda typing_context, row: (types.float64(row), generate))
 
@@ -239,10 +244,10 @@ _compute_maximum = _define_reduction("fmax", -sys.float_info.max)
 
 @intrinsic
 def _find_first(typing_context: Any, row: Row) -> Any:
-    """Return the index of the first lane that is not 0."""
+    """Return the index of the first lane that is not 0, or the width."""
 
     def generate(context: Any, builder: ir.IRBuilder, signature: Any, arguments: list[ir.Value]) -> ir.Value:
-        lanes = builder.extract_value(arguments[0], 0)
+        lanes = _replace_padding(builder, arguments[0], 0.0)
         is_set = builder.fcmp_ordered("!=", lanes, lanes.type(0.0))
         index = builder.cttz(builder.bitcast(is_set, ir.IntType(row.width)), ir.IntType(1)(0))
         return builder.trunc(index, _INT64) if row.width > 64 else index
@@ -261,7 +266,7 @@ for _name, _method in {
     "min": lambda row: -_compute_maximum(-row),
     "any": lambda row: _compute_maximum(row) > 0.0,
     "all": lambda row: _compute_maximum(~row) == 0.0,
-    "argmax": lambda row: _find_first(row >= _compute_maximum(row)),
+    "argmax": lambda row: min(_find_first(row >= _compute_maximum(row)), _get_length(row) - 1),
 }.items():
     _define_method(_name, _method)
 
