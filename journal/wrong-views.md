@@ -30,47 +30,56 @@ Each offer gets a second index, from a wide Gamma prior and a horizon scaled by 
 
 No setting is cheap enough to leave on: it doubles or triples regret where there are no outliers. So the chain decides.
 
-| Test | Result |
+The rest of this file gives federated over local-only regret, for all stores and after a slash for the worst decile, on
+seeds 0 to 9. Most runs sampled 1,000 to 4,000 stores' private decisions and ran the estimator every half hour after the
+first two hours. One run at 500 stores has an error of about 10%, and one at 50 stores of about 20%.
+
+## Finding outliers
+
+The first test assumed Gaussian noise, and fired when a likelihood ratio passed a threshold. It caught local-favourites only
+through that workload's zero rates, which it took as a sign of outliers. With Laplace noise it fired on most standard runs.
+
+| Step | Result |
 |---|---|
-| Likelihood ratio of rows, each offer's support capped at 2, threshold 10 | Never fired for federated: rows are concentrated on about eight offers |
-| Uncapped, without the best-supported offer, threshold 2 | Chosen. At most 0 in 18 runs of the standard workloads; about 200 on faulty-stores; 0 to 25 on heavy-tails after 4 hours |
-| Gaussian approximation of the counts, for centralized | Fired on week, which tripled its regret. Replaced by Poisson quadrature |
-| Ignore stores that redeem everything | Missed faulty-stores (814 and 967), whose other outliers are on offers with few rows |
-| Assume outliers if the spread is wide | Fired on store-types (143 to 202) |
-| The same, if no factor explains the spread | Still fired on one seed of three (161 to 217) |
-| The same, if the lower tail is not lognormal or the spread is very wide | Chosen. One store-types run still had 215, so the null now uses each offer's own spread; the test then stayed silent on that seed |
-| 1% of centralized's stores always search | About 3% on the standard workloads by estimate, for little gain. Removed |
+| A Laplace kernel of the total variance, and the posterior mean in place of a threshold | No false alarm, but far too cautious: 40 redemptions where 4.6 were expected had a likelihood ratio of 10⁴ |
+| A Poisson saddlepoint whose tilt is limited to the noise's decay rate | The same row has 10⁵. Heavy-tails is found from 2,000 stores: 0.70, and 0.75 at 12,000 |
+| The same, on favourites | Missed: local-favourites 6.9 and rare-favourites 2.7 at 12,000 stores |
+| Only the rows of poor offers count against outliers | Still missed. Most rows are too short, or are of the best offers |
+| A survey of 3,000 long runs of poor offers | 0.74 and 0.56, but launch-day rose by 4 to 6 per store, mostly in discarded plans |
+| The survey as a sequential test that stops at a probability of 3% (chosen) | 0.75 and 0.55 |
 
-At 12,000 stores federated then had 280 on heavy-tails and 311 on faulty-stores (seeds 0 and 1), and 296 on
-local-favourites (seeds 0 to 2). Unrelated-stores had 409, still 9% above local-only: its view has nothing to offer.
+The sequential survey's cost, in regret per store at 12,000 stores on seeds 0 to 2:
 
-A survey of poor offers by shared decisions was not built. By our estimate it needs about 3,600 runs of 200 decisions,
-which is 5 regret per store on every workload.
+| Workload | Without (`survey_requirement.MAX_ROW_COUNT=0`) | With |
+|---|---|---|
+| launch-day | 47.4, 92.7, 77.7 | 47.4, 100.8, 79.7 |
+| store-types | 105.8, 117.5, 111.4 | 112.5, 121.5, 106.9 |
+| similar-stores | 95.8, 7.8, 13.4 | 91.9, 4.6, 15.2 |
 
-Two gaps remain. Local-favourites is caught through its zero rates, not through its favourites, so favourites without
-any other anomaly go unnoticed. And a chain of 2,000 stores has too few rows for the test and is too large for the
-hedge below: heavy-tails had 886 and local-favourites 2,531 there.
+We accept about 2%, against a factor of 5 to 9 where stores have favourites. A search costs each store 50 to 80 whatever the
+chain's size, while the survey's cost is shared, so the survey wins from about 1,000 stores. At 500 it gained nothing (0.59
+with, 0.57 without, over six workloads), and the stores search on an upper bound instead:
+
+| 500 stores, fixed outlier probability | 10⁻⁴ | 4 × 10⁻⁴ | 1.5 × 10⁻³ |
+|---|---|---|---|
+| launch-day | 0.39 | 0.46 | 0.55 |
+| local-favourites | 2.29 / 2.54 | 1.28 / 1.58 | 0.89 / 0.86 |
+| rare-favourites | 0.99 / 1.56 | 0.66 / 0.78 | 0.66 / 0.52 |
+
+Two unit tests found that one faulty store could start the whole chain's search. Its twelve rows first counted as twelve
+outliers, and then as one that was decisive. A store now counts once, and the null hypothesis allows 2 outliers in 100,000.
 
 ## Small chains
 
-With 500 increments, the estimator took the spread between stores for one between offers. On unrelated-stores the true
-error variance was 0.39 and the view claimed 0.12, net of pending variance. `prior_inflation` therefore floors the variance,
-removes the pending part, raises the probabilities of a misfit and of an outlier, and drops the factors.
+With Gaussian noise, a chain of 500 could not measure its spread, and a hedge by chain size floored the variance at 0.2. It
+held 500 stores at 0.67 on launch-day and 0.70 on similar-stores. With Laplace noise and no hedge those were 0.17 and 0.14, and
+31 workloads had a geometric mean of 0.63, so we deleted it. The remaining losses had specific causes.
 
-| 500 stores, seeds 0 and 1 | unrelated | many-segments | sudden-change | novelty | heavy-tails | week |
-|---|---|---|---|---|---|---|
-| local-only | 378 | 401 | 2,550 | 1,341 | 371 | 484 |
-| No hedge (seed 0 only) | 699 | 496 | 1,735 | 2,939 | 843 | |
-| Variance floor and misfit probability | 755 | 413 | 1,837 | 929 | 389 | 319 |
-| And outlier probability 0.0005 | 643 | 386 | 1,177 | 989 | 318 | 365 |
-| And no discount on a view jump | 485 | 386 | 1,321 | 995 | 305 | 368 |
+| Estimate of the store-offer variance on unrelated-stores (true: 0.43) | 50 stores | 500 stores |
+|---|---|---|
+| Gaussian prior of 0.05 ± 0.025 | | 0.23 |
+| Lognormal prior | 0.15 | 0.40 |
+| And weights from the fourth cumulant, with a chi-squared likelihood | 0.11 | 0.35 |
+| And residuals around the fit without the row (chosen) | 0.22 | 0.37 |
 
-An outlier probability of 0.002 took local-favourites from 356 to 283 and size-bias from 251 to 282 (local-only: 339
-and 336). We chose 0.001, between the two, without a run of its own. The hedge has a price where stores are alike: the
-demo's 240 stores went from about 0.5 to 0.78 times local-only.
-
-At 50 stores the rows arrive after the stores have learned the same locally: price-ladder spent 2,500 shared decisions
-per store, most of them on days 2 and 3. Scaling a mean's value by the share that stores have yet to learn took the
-geometric mean of eight workloads from 817 to 778. Almost no sharing at all gave 710, and local-only 680.
-With the hedge, 11 workloads at 50 stores and 3 seeds had a geometric mean of 636 against 638 for local-only, but
-unrelated-stores was 15% above it and frequent-redemptions 7%. The 5% bound is missed there.
+The weights lower the estimate because they make its error honest, which matters in a large chain's first minute.
