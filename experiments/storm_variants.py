@@ -77,7 +77,7 @@ class WorkerLog:
 
 class StatefulIngress(ingress.Ingress):
     def __init__(self, coordinator) -> None:
-        super().__init__(PARSERS)
+        super().__init__(PARSERS, worker_count=1)
         self._coordinator = coordinator
 
     def _forward(self, request, protocol, context) -> None:
@@ -100,7 +100,7 @@ async def run_worker(connection: socket.socket, settings: ingress.IngressSetting
     coordinator.group_commit._replica_name += f"/{os.getpid()}"
     worker = StatefulIngress(coordinator)
     await worker.channel.connect(connection)
-    server = https.serve_https(worker.handle_request, settings.listener)
+    server = https.serve_https(worker.handle_request, settings.listener, worker.is_core_overloaded)
     await asyncio.gather(coordinator.group_commit.run(), coordinator.run(), server)
 
 

@@ -18,9 +18,9 @@ from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.server.http import hash_token
 from fedbandit.server.https import Listener
-from fedbandit.server.overload import BACKLOG
 
 POOL_SIZE = 8
+BACKLOG = 4_096
 
 # A repeated request writes its row again, so that its reply also waits for a standby.
 _RESERVE = """

@@ -70,7 +70,9 @@ def start_empty_handler(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
     def handle_request(protocol, scope, body) -> None:
         protocol.write_bytes(200, headers, replies[scope.path])
 
-    with _run_workers(chain, cpu_sets, lambda listener: uvloop.run(serve_https(handle_request, listener))):
+    with _run_workers(
+        chain, cpu_sets, lambda listener: uvloop.run(serve_https(handle_request, listener, lambda: False))
+    ):
         yield Target(None)
 
 

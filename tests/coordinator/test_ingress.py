@@ -152,7 +152,7 @@ def test_exiting_worker_closes_its_connections_without_a_response(tmp_path):
     async def close_channel_with_an_open_request():
         requests = asyncio.Queue()
         channel = Channel(typing.Any, requests.put_nowait)
-        async with run_child(WORKER_NAME, IngressSettings(listener, Coordinator.parsers_name), channel) as process:
+        async with run_child(WORKER_NAME, IngressSettings(listener, Coordinator.parsers_name, 1), channel) as process:
             await asyncio.to_thread(wait_until, send_request)
             await requests.get()
             channel.close()

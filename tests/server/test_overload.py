@@ -1,5 +1,6 @@
 import contextlib
 import os
+import socket
 
 import pytest
 
@@ -10,6 +11,7 @@ from fedbandit.server.overload import (
     SAMPLED_DESCRIPTORS,
     choose_backlog,
     estimate_descriptor_count,
+    set_syn_filter,
 )
 
 
@@ -32,3 +34,15 @@ def test_descriptor_estimate_follows_the_open_files():
         for _ in range(640):
             stack.enter_context(open(os.devnull))
         assert estimate_descriptor_count() - initial_count == pytest.approx(640, abs=2 * SAMPLED_DESCRIPTORS.step)
+
+
+def test_syn_filter_drops_new_connections_and_passes_accepted_ones():
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as client:
+        set_syn_filter(listener, is_dropping=True)
+        with pytest.raises(TimeoutError):
+            socket.create_connection(listener.getsockname(), timeout=0.2)
+        with listener.accept()[0] as accepted:
+            client.sendall(b"x")
+            assert accepted.recv(1) == b"x"
+        set_syn_filter(listener, is_dropping=False)
+        socket.create_connection(listener.getsockname()).close()

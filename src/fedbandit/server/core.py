@@ -80,8 +80,8 @@ async def _run_replica(config_path: Path, create_service: ServiceFactory) -> Non
         service = create_service(config, log)
         tasks.create_task(service.group_commit.run())
         tasks.create_task(service.run())
-        settings = ingress.IngressSettings(config.listener, service.parsers_name)
-        for _ in range(config.get_worker_count()):
+        settings = ingress.IngressSettings(config.listener, service.parsers_name, config.get_worker_count())
+        for _ in range(settings.worker_count):
             tasks.create_task(_supervise_worker(service, settings, tasks))
         logger.info("%s listens at %s", config.name, config.url)
 

@@ -96,6 +96,10 @@ async def read_large_body(protocol: HTTPProtocol) -> bytes | None:
         return None
 
 
+def _get_next_batch_s() -> float:
+    return get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S)
+
+
 class _Read(msgspec.Struct, gc=False):
     deadline_s: float
     abort: Callable[[], None] | None = None
@@ -161,14 +165,15 @@ class _RequestQueue:
             if not self._requests:  # A request that arrived just before the flag was cleared scheduled nothing.
                 return
             self._is_batch_scheduled = True
-        delay_s = get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S) - time.monotonic()
-        self._loop.call_later(delay_s, self._handle_batch)
+        self._loop.call_later(_get_next_batch_s() - time.monotonic(), self._handle_batch)
         for _ in range(len(self._requests)):
             self._handle_request(*self._requests.popleft())
 
 
-async def serve_https(handle_request: RequestHandler, listener: Listener) -> None:
-    """Serve until the process exits."""
+async def serve_https(
+    handle_request: RequestHandler, listener: Listener, is_core_overloaded: Callable[[], bool]
+) -> None:
+    """Serve until the process exits. No connection is accepted while `is_core_overloaded` returns True."""
     file_limit = raise_file_limit()
     if sys.platform == "linux":  # A woken thread then does not preempt the one that feeds it, so work is batched.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
@@ -199,4 +204,6 @@ async def serve_https(handle_request: RequestHandler, listener: Listener) -> Non
     )
     application = _granian.App(queue.start_request, queue.start_request)
     worker.serve_str(application, asyncio.get_running_loop(), _granian.WorkerSignal())
-    await asyncio.gather(queue.abandon_late_reads(), limit_admission(listening_socket))
+    await asyncio.gather(
+        queue.abandon_late_reads(), limit_admission(listening_socket, is_core_overloaded, _get_next_batch_s)
+    )

@@ -32,6 +32,7 @@ from fedbandit.server.http import (
     hash_token,
 )
 from fedbandit.server.https import Listener, get_body_length, read_large_body, serve_https
+from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 
 logger = logging.getLogger(__name__)
 
@@ -55,17 +56,22 @@ class IngressSettings(msgspec.Struct, frozen=True):
     listener: Listener
     parsers_name: str
     """The importable name, as `module:attribute`, of a mapping from path to `RequestParser`."""
+    worker_count: int
 
 
 class Ingress:
-    def __init__(self, parsers: Mapping[str, RequestParser]) -> None:
+    def __init__(self, parsers: Mapping[str, RequestParser], worker_count: int) -> None:
         self.channel = Channel(tuple[int, Response], self._receive_response)
         self._parsers = parsers
+        self._max_queue_length = MAX_CORE_QUEUE_LENGTH // worker_count
         self._request_ids = itertools.count()
         self._forwarded: dict[int, tuple[HTTPProtocol, bytes | HttpRequest]] = {}
         """For each request, its protocol, and either the token hash of a parsed request or the `HttpRequest`."""
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
+
+    def is_core_overloaded(self) -> bool:
+        return len(self._forwarded) > self._max_queue_length
 
     def handle_request(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
         parser = self._parsers.get(scope.path)
@@ -160,9 +166,9 @@ def _hash_basic_password(authorization: str) -> bytes:
 async def run_worker(connection: socket.socket, settings: IngressSettings) -> None:
     """Serve until the core closes `connection`."""
     os.nice(NICENESS)
-    ingress = Ingress(pkgutil.resolve_name(settings.parsers_name))
+    ingress = Ingress(pkgutil.resolve_name(settings.parsers_name), settings.worker_count)
     await ingress.channel.connect(connection)
-    server = asyncio.create_task(serve_https(ingress.handle_request, settings.listener))
+    server = asyncio.create_task(serve_https(ingress.handle_request, settings.listener, ingress.is_core_overloaded))
     done, _ = await asyncio.wait(
         [server, asyncio.create_task(ingress.channel.closed.wait())], return_when=asyncio.FIRST_COMPLETED
     )

@@ -1,21 +1,28 @@
 """Keeps a busy process from starting more work than it can finish before the stores time out."""
 
 import asyncio
+import ctypes
 import gc
 import select
 import socket
+import struct
+import sys
 import time
+from collections.abc import Callable
 
-BACKLOG = 4_096
+BACKLOG = 1_024
 OVERLOAD_BACKLOG = 2
 MAX_BUSY_CONNECTION_COUNT = 900
 """Just under a second of a worker's capacity."""
 BUSY_CPU_FRACTION = 0.3
 """Low, because a saturated worker shares its cores with the other workers, the core and etcd."""
-BUSY_CHECK_INTERVAL_S = 0.02
-IDLE_CHECK_INTERVAL_S = 0.1
+MAX_CORE_QUEUE_LENGTH = 2_400
+"""For all workers of a replica together: about 0.2 s of the core's time."""
 SAMPLED_DESCRIPTORS = range(16, 4_096, 32)
 YOUNG_GENERATION_THRESHOLD = 50_000
+
+_SO_ATTACH_FILTER = 26
+_TCP_SYN_FLAG = 0x02
 
 
 def reduce_garbage_collection() -> None:
@@ -39,16 +46,34 @@ def choose_backlog(cpu_fraction: float, connection_count: int) -> int:
     return OVERLOAD_BACKLOG if is_overloaded else BACKLOG
 
 
-async def limit_admission(listening_socket: socket.socket) -> None:
-    """Shorten the accept queue during an overload, so that the kernel drops the excess before it costs a handshake.
+def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> None:
+    """Make Linux drop or accept connection attempts. Accepted sockets inherit the filter, but receive no SYN."""
+    instructions = (  # Classic BPF: operation, jump if true, jump if false, operand.
+        (0x30, 0, 0, 13),  # Load the TCP header's flags.
+        (0x45, 0, 1, _TCP_SYN_FLAG if is_dropping else 0),  # Test them.
+        (0x06, 0, 0, 0),  # Drop.
+        (0x06, 0, 0, 0xFFFFFFFF),  # Accept.
+    )
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in instructions))
+    descriptor = struct.pack("HP", len(instructions), ctypes.addressof(program))
+    listening_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, descriptor)
 
-    granian has no connection limit: it accepts everything, and then completes handshakes whose stores have left.
+
+async def limit_admission(
+    listening_socket: socket.socket, is_core_overloaded: Callable[[], bool], get_next_check_s: Callable[[], float]
+) -> None:
+    """Make the kernel drop the excess connections of an overload before they cost a handshake.
+
+    granian has no connection limit: it accepts everything, and then completes handshakes whose stores have left. A
+    short accept queue overflows exactly while granian lags. When the core lags, granian is idle and needs the filter.
     """
-    interval_s = IDLE_CHECK_INTERVAL_S
+    is_dropping = False
     while True:
         start_s, start_cpu_s = time.monotonic(), time.process_time()
-        await asyncio.sleep(interval_s)
+        await asyncio.sleep(get_next_check_s() - start_s)
         cpu_fraction = (time.process_time() - start_cpu_s) / (time.monotonic() - start_s)
-        is_busy = cpu_fraction > BUSY_CPU_FRACTION
-        listening_socket.listen(choose_backlog(cpu_fraction, estimate_descriptor_count() if is_busy else 0))
-        interval_s = BUSY_CHECK_INTERVAL_S if is_busy else IDLE_CHECK_INTERVAL_S
+        connection_count = estimate_descriptor_count() if cpu_fraction > BUSY_CPU_FRACTION else 0
+        listening_socket.listen(choose_backlog(cpu_fraction, connection_count))
+        if is_core_overloaded() != is_dropping and sys.platform == "linux":
+            is_dropping = not is_dropping
+            set_syn_filter(listening_socket, is_dropping=is_dropping)
