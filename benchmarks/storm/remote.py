@@ -7,12 +7,13 @@ so load only your own.
 
 import os
 import pickle
+import time
 from pathlib import Path
 
 import click
 
 from benchmarks.storm.chain import Chain, create_chain
-from benchmarks.storm.generator import Load, LoadResult, run_load
+from benchmarks.storm.generator import DEADLINE_S, Load, LoadResult, run_load
 from benchmarks.storm.summary import check_totals, summarize_load
 from benchmarks.storm.targets import read_coordinator_totals
 from fedbandit.cli.output import write_json
@@ -49,14 +50,21 @@ def prepare_chain(directory: Path, hosts: tuple[str, ...], **options) -> None:
 @directory_argument
 @click.argument("result_path", type=click.Path(path_type=Path))
 @store_count_option
+@click.option("--first-store", "first_index", default=0, help="The number of stores in earlier storms.")
 @click.option("--shard", type=(int, int), default=(0, 1), help="This machine's index, and the number of machines.")
 @click.option("--window", "window_s", default=1.0)
 @click.option("--start-at", "start_s", type=float, help="Unix time.")
 def generate_load(
-    directory: Path, result_path: Path, store_count: int, shard: tuple[int, int], window_s: float, start_s: float | None
+    directory: Path,
+    result_path: Path,
+    store_count: int,
+    first_index: int,
+    shard: tuple[int, int],
+    window_s: float,
+    start_s: float | None,
 ) -> None:
     chain = load_chain(directory)
-    exchanges = chain.exchanges[shard[0] : store_count : shard[1]]
+    exchanges = chain.exchanges[first_index + shard[0] : first_index + store_count : shard[1]]
     load = Load(chain.admin_config.replica_urls, chain.admin_config.ca_certificate, exchanges, window_s)
     result_path.write_bytes(pickle.dumps(run_load(load, sorted(os.sched_getaffinity(0)), start_s=start_s)))
 
@@ -65,8 +73,10 @@ def generate_load(
 @directory_argument
 @store_count_option
 def check_cluster(directory: Path, store_count: int) -> None:
-    """Check the running cluster's totals."""
-    chain = load_chain(directory)
+    """Check the running cluster's totals, once it has merged as many increments as all storms had stores."""
+    chain, deadline_s = load_chain(directory), time.monotonic() + DEADLINE_S
+    while read_coordinator_totals(chain.admin_config)[0] < store_count and time.monotonic() < deadline_s:
+        time.sleep(0.5)
     check_totals(chain.exchanges[:store_count], *read_coordinator_totals(chain.admin_config))
     click.echo(f"the totals equal the sum of {store_count} increments")
 
