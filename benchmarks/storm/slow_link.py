@@ -64,7 +64,7 @@ async def time_exchanges(chain: Chain) -> None:
         for exchange in chain.exchanges[STORM_STORE_COUNT:]:
             duration_s, reply_bytes = await asyncio.to_thread(time_exchange, chain, exchange, url)
             click.echo(f"{duration_s:.2f} s, with a reply of {reply_bytes} bytes")
-        await asyncio.sleep(2 * ROUND_TRIP_S)  # The relay closes its last connection.
+        await asyncio.sleep(4 * ROUND_TRIP_S)  # The relay closes its last connection.
 
 
 @click.command(context_settings={"show_default": True})
