@@ -8,6 +8,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import IntArray
 from fedbandit.learning.evidence import create_evidence_table
+from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S
 from fedbandit.learning.planner import Planner
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.clock import DAY_S
@@ -16,7 +17,6 @@ from fedbandit.simulation.coordinator_model import CoordinatorModel
 from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
 from fedbandit.simulation.population import StorePopulation
 
-MAX_STEP_S = 600.0
 REQUEST_BYTES = 4_000
 """A request and its reply on a new TLS connection, without the view."""
 REQUEST_ROUND_TRIPS = 3
@@ -63,7 +63,8 @@ class FederatedLearner(Learner):
         self._make_shared_decisions(step)
         self._population.run_private_decisions(step)
         self._previous_start_s = step.start_s
-        step.max_next_step_s = min(MAX_STEP_S, 2 * self._coordinator.download_interval_s)
+        if self._coordinator.download_interval_s < MAX_DOWNLOAD_INTERVAL_S:
+            step.max_next_step_s = 2 * self._coordinator.download_interval_s
 
     def get_statistics(self) -> dict[str, float]:
         return {
