@@ -59,24 +59,29 @@ def _measure_storms(history: History) -> list[dict]:
 
 
 def _measure_rounds(history: History, rounds: list[events.FaultsHealed]) -> list[dict]:
-    """`gap_s` is the longest time without any acknowledgement, and `recovery_s` runs from healing to recovery."""
-    times_s = sorted(exchange.received_s for exchange in history.get_exchanges(UploadReply))
+    """`gap_s` is the longest time without an acknowledgement in a privacy mode. `recovery_s` starts at the healing."""
+    uploads = history.get_exchanges(UploadReply)
+    modes = group_by(uploads, lambda upload: history.stores[upload.store_id].segment in history.masked_segments)
+    mode_times_s = [sorted(upload.received_s for upload in group) for group in modes.values()] or [[]]
     measurements = []
     for event in rounds:
         if event.recovered_s is not None:
-            inner_times_s = times_s[bisect.bisect(times_s, event.start_s) : bisect.bisect(times_s, event.recovered_s)]
-            edges_s = [event.start_s, *inner_times_s, event.recovered_s]
             measurements.append(
                 {
                     "faults": event.fault_names,
                     "descriptions": event.descriptions,
                     "start_s": round(event.start_s, 2),
                     "duration_s": round(event.time_s - event.start_s, 2),
-                    "gap_s": round(max(b - a for a, b in itertools.pairwise(edges_s)), 2),
+                    "gap_s": round(max(_find_longest_gap_s(times_s, event) for times_s in mode_times_s), 2),
                     "recovery_s": round(event.recovered_s - event.time_s, 2),
                 }
             )
     return measurements
+
+
+def _find_longest_gap_s(times_s: list[float], event: events.FaultsHealed) -> float:
+    inner_times_s = times_s[bisect.bisect(times_s, event.start_s) : bisect.bisect(times_s, event.recovered_s)]
+    return max(b - a for a, b in itertools.pairwise([event.start_s, *inner_times_s, event.recovered_s]))
 
 
 def format_costs(rounds: list[dict]) -> str:
