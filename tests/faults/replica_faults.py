@@ -2,11 +2,19 @@
 
 import contextlib
 import functools
+import http.client
 import itertools
 import os
 import signal
 import time
+from pathlib import Path
 
+from fedbandit.client.transport import create_tls_context
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
+from fedbandit.protocol.view import KnownSections
+from fedbandit.server.https import raise_file_limit
+from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 from tests.faults.cluster import Part
 from tests.faults.fault import Fault, Requirement, define_fault, enter_all
 from tests.faults.syscalls import DATABASE_WRITE_CALLS, SYNC_CALLS, inject_into_syscalls
@@ -17,6 +25,7 @@ CLOCK_JUMPS_S = (-3e7, -86_400, -60, 60, 86_400, 3e7)
 DIVERGENCE_S = 2.0
 ELECTION_TIMEOUT_S = 8.0
 PROCESS_START_TIMEOUT_S = 20.0
+OVERLOAD_TIMEOUT_S = 2.0
 
 define_replica_fault = functools.partial(define_fault, REPLICA_FAULTS, Requirement.REPLICAS)
 define_disk_loss = define_replica_fault(Requirement.PEERS, exclusion_group="disk loss")
@@ -94,6 +103,23 @@ def pause_replica(system, random_source):
     replica = _choose_replica(system, random_source)
     with replica.pause(Part.ALL):
         yield str(replica)
+
+
+@define_replica_fault()
+def overload_core(system, random_source):
+    """Queue requests for a paused core until its workers drop new connections, and then let the core answer them."""
+    replica, body = _choose_replica(system, random_source), encode_message(ViewRequest("unknown", KnownSections()))
+    context = create_tls_context(Path(replica.config.replication.ca_path).read_text())
+    address, request_count = (replica.config.host, replica.config.port), 0
+    raise_file_limit()
+    with contextlib.ExitStack() as connections:
+        with replica.pause(Part.CORE), contextlib.suppress(OSError):
+            while request_count < 1.25 * MAX_CORE_QUEUE_LENGTH:
+                connection = http.client.HTTPSConnection(*address, timeout=OVERLOAD_TIMEOUT_S, context=context)
+                connections.callback(connection.close)
+                connection.request("POST", VIEW_PATH, body, {"authorization": f"Bearer token-{request_count}"})
+                request_count += 1
+        yield f"{replica} with {request_count} requests"
 
 
 @define_disk_loss
