@@ -25,7 +25,7 @@ MAX_INCREMENT_COST = 1_500_000_000
 ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may spend at once.
 PACE_EXPONENT = 3.0
 
-SPEED = 1.0
+SPEED = 0.75
 MAX_SHARED_FRACTION = 0.98
 MIN_WASTE_GAP = 0.01
 MAX_OVERSHOOT = 6.0  # A large chain starts this many more plans than it needs, and keeps the fastest.

@@ -13,16 +13,16 @@ PACE_RUN_EXPONENT = 0.5
 RUN_SCALE = 1.2
 TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 MIN_RUN_LENGTH = 14.0
-VALUE_SCALE = 0.6
+VALUE_SCALE = 0.42
 OWN_VALUE_SCALE = 1.4
-DRIFT_VALUE_SCALE = 0.5
+DRIFT_VALUE_SCALE = 1.0
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 UNEXPLORED_HORIZON_EXPONENT = 0.6
 HORIZON_PER_AGE = 5.0
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
 MAX_PRECISION_GROWTH = 7.0  # Per round, so that poor offers are dropped before the next one.
 
-SPARE_TARGET_SCALE = 0.5
+SPARE_TARGET_SCALE = 0.35
 SPARE_PACE_EXPONENT = 0.7
 
 

@@ -11,14 +11,15 @@ from fedbandit.learning.mean_requirement import Targets
 from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply
 
 MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
-SPREAD_ERROR_SCALE = 1.2
+SPREAD_ERROR_SCALE = 0.85
 SPREAD_ROW_SHARE = 0.3
 SPREAD_OFFER_COUNT = 6.0
-SPREAD_LOSS = 0.002
+SPREAD_LOSS = 0.1
 CONTENDER_DENSITY = 0.1  # Relative to the highest density.
 SETTLED_VARIANCE = 0.025
 
-FACTOR_VALUE_SCALE = 0.4
+FACTOR_VALUE_SCALE = 1.0
+FACTOR_LOSS_SCALE = 2.0
 FACTOR_OFFER_COUNT = 16.0
 MAX_FACTOR_GROWTH = 1.0
 
@@ -35,7 +36,7 @@ def add_spread_requirement(
     row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
     is_useful = is_contender & (KEEP_FACTOR * _get_spread_ratio(inputs) > 1)
     return add_dense_rows(
-        requirement, row_count, is_useful, SPREAD_LOSS * growth, targets.run_length, SPREAD_OFFER_COUNT
+        requirement, row_count, is_useful, SPREAD_LOSS * inputs.fit.spread.store_variance * growth, targets.run_length, SPREAD_OFFER_COUNT
     )
 
 
@@ -58,7 +59,7 @@ def add_factor_requirement(
     share = supply.spread_weight / (supply.spread_weight.sum() + 1e-12)
     row_count = growth / variance / efficiency / targets.run_precision.min() * share
     removed = factors.probability * variance * growth / (1 + growth)
-    loss = FACTOR_VALUE_SCALE * (inputs.comparison.density * removed).sum(axis=0) / 2
+    loss = FACTOR_LOSS_SCALE * (inputs.comparison.density * removed).sum(axis=0) / 2
     return add_dense_rows(
         requirement, row_count, (KEEP_FACTOR * ratio > 1) & (share > 0), loss, targets.run_length, FACTOR_OFFER_COUNT
     )

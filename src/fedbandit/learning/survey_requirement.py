@@ -21,7 +21,7 @@ SURVEY_LOSS = (
     0.005  # The expected regret of outliers that are present and unnoticed, as a fraction of the best revenue.
 )
 SURVEY_OFFER_COUNT = 10.0
-MIN_SETTLED_SHARE = 0.05
+MIN_SETTLED_SHARE = 0.5
 
 
 def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
