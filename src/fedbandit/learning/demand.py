@@ -23,6 +23,7 @@ from fedbandit.privacy.budget import compute_noise_variance
 MAX_INCREMENT_COST = 1_500_000_000
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
 ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may spend at once.
+SMALL_ROUND_FACTOR = 2.5
 PACE_EXPONENT = 3.0
 
 SPEED = 0.75
@@ -32,6 +33,7 @@ MAX_OVERSHOOT = 6.0  # A large chain starts this many more plans than it needs, 
 OVERSHOOT_STORE_COUNT = 250.0
 DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's age, at a gap of 1.
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
+SMALL_PLAN_TIME_FACTOR = 0.3
 
 INCREMENT_PRICE = 30.0  # The worth of one increment's budget, in checkouts at the best revenue.
 PRICE_PACE_EXPONENT = 5.5
@@ -92,7 +94,10 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     plans = _compute_plans(inputs, requirement, supply)
     deadline_s = np.minimum(
         DEADLINE_PER_AGE * inputs.age_s / (comparison.gap**2 + 1e-6),
-        MAX_PLAN_TIME_SHARE * inputs.remaining_s / plans.min_run_count,
+        MAX_PLAN_TIME_SHARE
+        * inputs.scale_for_small_chain(SMALL_PLAN_TIME_FACTOR)
+        * inputs.remaining_s
+        / plans.min_run_count,
     )
     columns = np.zeros((3, *inputs.fit.cell_variance.shape))
     columns[:, inputs.is_open] = np.array([plans.weight, requirement.run_length, deadline_s]) * requirement.is_useful
@@ -111,7 +116,8 @@ def _get_increment_cost(budget_limit: int) -> int:
 
 def _get_supply(inputs: DemandInputs, cost: int) -> Supply:
     chain = inputs.chain
-    spendable = ROUND_BUDGET_SHARE * chain.budget_left_fraction * inputs.pace**PACE_EXPONENT * chain.budget_limit
+    round_share = ROUND_BUDGET_SHARE * inputs.scale_for_small_chain(SMALL_ROUND_FACTOR)
+    spendable = round_share * chain.budget_left_fraction * inputs.pace**PACE_EXPONENT * chain.budget_limit
     increment_count = inputs.store_count * spendable / cost + 1e-12
     variance, store_count = compute_noise_variance(cost), inputs.store_count
     return Supply(np.full(len(store_count), variance), variance, increment_count, store_count[None, :], store_count)
@@ -148,7 +154,10 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
         start_probability=np.minimum(fraction / (1 - fraction) / length, 1),
         shared_fraction=fraction,
         min_run_count=np.maximum(TRIGGER_SHARE * run_count, 1),
-        hold_s=np.minimum(HOLD_SCALE * (run_count - 1) * run_length / inputs.checkouts_per_s, HOLD_PER_AGE * np.maximum(age_s - inputs.delay_s, 0)),
+        hold_s=np.minimum(
+            HOLD_SCALE * (run_count - 1) * run_length / inputs.checkouts_per_s,
+            HOLD_PER_AGE * np.maximum(age_s - inputs.delay_s, 0),
+        ),
     )
 
 

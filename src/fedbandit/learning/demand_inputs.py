@@ -12,6 +12,7 @@ from fedbandit.learning.cohorts import estimate_pooled_store_counts
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.outliers import OutlierEstimate
+from fedbandit.learning.small_chain import compute_small_chain_weight
 from fedbandit.protocol.clock import DAY_S
 
 DEFAULT_HORIZON_S = 28 * DAY_S
@@ -77,6 +78,13 @@ class DemandInputs:
     remaining_s: FloatArray
     delay_s: float
     pace: float
+
+    def scale_for_small_chain(self, factor: float) -> float:
+        """Return `factor` for a chain of a few hundred stores or fewer, and 1 for a large one.
+
+        A small chain's rows are cheap only while its stores would explore anyway, so it shares at once and then stops.
+        """
+        return float(factor ** compute_small_chain_weight(self.store_count.sum()))
 
 
 def build_demand_inputs(

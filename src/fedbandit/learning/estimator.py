@@ -14,6 +14,7 @@ from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTER
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.outliers import estimate_outliers
 from fedbandit.learning.prior import Prior
+from fedbandit.learning.small_chain import bound_store_variance
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1
 STORE_DRIFT_SHARE = 0.14
@@ -42,7 +43,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
         demand = create_empty_demand(len(offers.number), len(store_count), chain.budget_limit)
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
-    priors = _build_priors(fit, demand.pending_variance, outliers.probability)
+    priors = _build_priors(fit, demand.pending_variance, outliers.probability, store_count.sum())
     models = [
         encode_model(SegmentModel(offers.number, prior, segment_demand, chain.now_s - evidence_time_s, interval_s))
         for prior, segment_demand in zip(priors, demand.demands, strict=True)
@@ -65,22 +66,26 @@ def _list_offers(chain: ChainDescription) -> OfferColumns:
     )
 
 
-def _build_priors(fit: Fit, pending_variance: FloatArray, outlier_probability: float) -> list[Prior]:
+def _build_priors(
+    fit: Fit, pending_variance: FloatArray, outlier_probability: float, store_count: float
+) -> list[Prior]:
     components, spread, factors = fit.components, fit.spread, fit.factors
     log_rate = np.vstack([fit.compute_log_rates()[:, :, -1], components.intercept + fit.segment_level])
     new_offer_variance = np.full_like(fit.segment_level, components.offer_variance + components.segment_variance)
     variance = np.vstack([fit.cell_variance, new_offer_variance])
+    store_variance = bound_store_variance(fit, store_count)
     return [
         Prior(
             time_s=fit.knot_s[-1],
             mean_rate=np.exp(segment_log_rate),
             mean_variance=segment_variance,
-            store_variance=np.append(factors.own_variance, np.log1p(spread.store_variance)),
+            store_variance=store_variance,
             drift_variance_per_day=np.full(len(log_rate), components.drift_variance_per_day),
             loadings=np.pad(factors.loadings, ((0, 0), (0, 1))),
             level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
             store_drift_variance_per_day=STORE_DRIFT_SHARE * components.drift_variance_per_day,
             outlier_probability=outlier_probability,
+            misfit_probability=spread.misfit_probability,
             pending_variance=np.append(segment_pending, 0),
         )
         for segment_log_rate, segment_variance, segment_pending in zip(

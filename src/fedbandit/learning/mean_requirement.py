@@ -11,12 +11,14 @@ from fedbandit.protocol.clock import DAY_S
 
 PACE_RUN_EXPONENT = 0.5
 RUN_SCALE = 1.2
+SMALL_RUN_FACTOR = 0.62
 TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 MIN_RUN_LENGTH = 14.0
 VALUE_SCALE = 0.42
 OWN_VALUE_SCALE = 1.4
 DRIFT_VALUE_SCALE = 1.0
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
+SMALL_LEARNED_FACTOR = 3.0
 UNEXPLORED_HORIZON_EXPONENT = 0.6
 HORIZON_PER_AGE = 5.0
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
@@ -54,7 +56,8 @@ def compute_targets(inputs: DemandInputs, supply: Supply) -> Targets:
     # An increment's other rows cancel most of the store level.
     row_spread = spread.store_variance + spread.level_variance / 3
     # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
-    redemptions = RUN_SCALE / inputs.pace**PACE_RUN_EXPONENT * np.sqrt(supply.noise_variance / row_spread)
+    run_scale = RUN_SCALE * inputs.scale_for_small_chain(SMALL_RUN_FACTOR)
+    redemptions = run_scale / inputs.pace**PACE_RUN_EXPONENT * np.sqrt(supply.noise_variance / row_spread)
     run_length = redemptions / inputs.comparison.design_rate / inputs.eligibility
     run_precision = _compute_row_precision(redemptions, supply, row_spread)
     price = compute_decision_cost(inputs) * run_length / run_precision
@@ -119,6 +122,9 @@ def _compute_target_precisions(
     age = count_checkouts_so_far(inputs, inputs.age_s)
     remaining = np.minimum(inputs.checkouts_per_s * inputs.remaining_s, HORIZON_PER_AGE * age)
     horizon = 1 / (1 / local_horizon + 1 / remaining)
+    # By now, a small chain's stores may have learned the same by themselves.
+    learned_ratio = inputs.checkouts_per_s * inputs.age_s / local_horizon
+    horizon /= (1 + learned_ratio) ** (inputs.scale_for_small_chain(SMALL_LEARNED_FACTOR) - 1)
     stake_per_checkout = VALUE_SCALE * inputs.store_count * comparison.best_revenue * comparison.density / 2
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.

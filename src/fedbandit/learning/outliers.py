@@ -14,6 +14,7 @@ from fedbandit.learning.components import Number
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
+from fedbandit.learning.small_chain import compute_small_chain_weight
 
 OUTLIER_REVENUE_RATIO = 2.4  # An outlier's median revenue, over the best of the segment's mean revenues.
 OUTLIER_REVENUE_VARIANCE = 0.15
@@ -26,7 +27,6 @@ CANDIDATE_PRIOR_ODDS = np.array([0.2, 0.12, 0.06, 0.02])  # Against the first, a
 TYPICAL_STORE_VARIANCE = 0.05
 MAX_PRIOR_SCALE = 3.0
 OFFER_CHANGE_PROBABILITY = 0.002
-HEDGED_STORE_COUNT = 1000.0  # A much smaller chain has too few rows to rule out outliers.
 HEDGE_MARGIN = 4.0
 MAX_HEDGE_PROBABILITY = 1e-3
 CONFIDENCE_EXPONENT = 6
@@ -88,7 +88,7 @@ def estimate_outliers(rows: Observations, fit: Fit, offers: OfferColumns, store_
     posterior = np.append(1, prior_odds) * _compute_likelihoods(rows.offer[kept], ratio, weight)
     posterior /= posterior.sum()
     presence_probability, mean = 1 - float(posterior[0]), float(posterior[1:] @ CANDIDATE_PROBABILITIES[1:])
-    hedge = min(HEDGE_MARGIN * mean, MAX_HEDGE_PROBABILITY) / (1 + (store_count / HEDGED_STORE_COUNT) ** 2)
+    hedge = min(HEDGE_MARGIN * mean, MAX_HEDGE_PROBABILITY) * compute_small_chain_weight(store_count)
     power = np.minimum(rows.exposure * contender_rate / compute_decisive_count(count_noise), 1) ** 3
     return OutlierEstimate(
         probability=max(presence_probability**CONFIDENCE_EXPONENT * mean, hedge, DEFAULT_OUTLIER_PROBABILITY),

@@ -6,13 +6,14 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.observations import Observations, sum_by_index
-from fedbandit.learning.prior import DEFAULT_STORE_VARIANCE
+from fedbandit.learning.prior import DEFAULT_MISFIT_PROBABILITY, DEFAULT_STORE_VARIANCE
 
 PRIOR_LEVEL_VARIANCE = 0.05
 PRIOR_STANDARD_ERROR = 0.04
 PRIOR_LOG_SD = 1.0  # Of the sum of both variances.
 PRIOR_SHARE_SHAPES = (0.8, 1.2)  # Of the Beta distribution of the store-offer variance's share in that sum.
-STORE_VARIANCE_MARGIN = 0.0
+MISFIT_PER_VARIANCE = 1.5
+MAX_MISFIT_PROBABILITY = 0.2
 
 _TOTAL_NODES = np.geomspace(2e-3, 3.0, 120)[:, None]
 _SHARE_NODES = np.linspace(0.05, 0.97, 60) ** 2
@@ -29,6 +30,12 @@ class Spread:
     @property
     def total_variance(self) -> float:
         return self.store_variance + self.level_variance
+
+    @property
+    def misfit_probability(self) -> float:
+        """A wide or uncertain spread may be due to a minority of stores that are unlike their segment."""
+        probability = MISFIT_PER_VARIANCE * (self.store_variance + 2 * self.store_variance_error)
+        return min(max(probability, DEFAULT_MISFIT_PROBABILITY), MAX_MISFIT_PROBABILITY)
 
 
 @dataclass(frozen=True, slots=True)
@@ -117,4 +124,4 @@ def _compute_posterior(total: _Moment, store: _Moment) -> Spread:
     probability /= probability.sum()
     mean = float((probability * store_variance).sum())
     error = float(np.sqrt((probability * (store_variance - mean) ** 2).sum()))
-    return Spread(mean + STORE_VARIANCE_MARGIN * error, float((probability * _TOTAL_NODES).sum()) - mean, error)
+    return Spread(mean, float((probability * _TOTAL_NODES).sum()) - mean, error)

@@ -3,13 +3,9 @@
 import numpy as np
 
 from fedbandit.learning.demand_inputs import DemandInputs
-from fedbandit.learning.outliers import (
-    CANDIDATE_PROBABILITIES,
-    HEDGED_STORE_COUNT,
-    MAX_RELATIVE_RATE,
-    compute_decisive_count,
-)
+from fedbandit.learning.outliers import CANDIDATE_PROBABILITIES, MAX_RELATIVE_RATE, compute_decisive_count
 from fedbandit.learning.requirements import Requirement, Supply
+from fedbandit.learning.small_chain import SMALL_STORE_COUNT
 from fedbandit.learning.structure_requirement import add_dense_rows, compute_settled_share
 
 STOP_PROBABILITIES = (0.03, 0.98)  # The survey goes on while the presence of outliers lies between these.
@@ -27,7 +23,7 @@ MIN_SETTLED_SHARE = 0.5
 def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
     """A sequential test: it asks for the rows that would rule out the rarest outliers, unless it has found some."""
     comparison, outliers = inputs.comparison, inputs.outliers
-    if inputs.store_count.sum() < HEDGED_STORE_COUNT or outliers.presence_probability > STOP_PROBABILITIES[1]:
+    if inputs.store_count.sum() < SMALL_STORE_COUNT or outliers.presence_probability > STOP_PROBABILITIES[1]:
         return requirement
     stake = min(inputs.checkouts_per_s * inputs.remaining_s.max() / FULL_HORIZON, 1)
     risk = outliers.presence_probability * stake
