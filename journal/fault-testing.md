@@ -23,9 +23,8 @@ the fix.
 Bug 5 never appeared in more than 3,000 faults on one machine, where the two events arrive together. It was also under
 the 120 s recovery timeout, so no checker reported it: it showed in the table of costs.
 
-Not fixed: a worker that is exiting can answer with status 500 and no body, although the protocol says that every error
-carries a `Refusal`. The client treats it as a timeout. It happened in 2 of the first 10 long runs, and reports count it
-as `bare_error_count`.
+A worker that was exiting could answer with status 500 and no body, in 2 of the first 10 long runs. It now closes its
+connections instead, and `check_errors_carry_a_refusal` makes such a response a violation.
 
 ## Decisions
 
@@ -69,8 +68,8 @@ replica for a view five times a second, and its exchanges are part of the histor
 | Stores that waited for a storm held unreleased decisions, and evaluated their trigger every 0.1 s | 1,400 stores saturated 32 cores | They make shared decisions only when a storm is announced |
 
 Someone other than their author read the two changed checkers. The first is as strict as before. The second is as strict
-about a missing report, and looser about an early one, which it accepts once 1% of the budget is spent. Nobody else has read
-the changes to the planner and the operator. `test_checkers.py` shows that each checker still fails on a broken history.
+about a missing report, and looser about an early one, which it accepts once 1% of the budget is spent. The second review,
+below, replaced it. `test_checkers.py` shows that each checker still fails on a broken history.
 
 ## Runs during development
 
@@ -85,3 +84,37 @@ the changes to the planner and the operator. `test_checkers.py` shows that each 
 
 The second row's three runs with restores had the code of bug 2 and did not hit it: among 50 kinds of fault, two restores
 rarely follow each other closely enough. `--fault` narrows a schedule for that reason. docs/promises.md has the final runs.
+
+## Second review
+
+Another model, which had written neither the product nor the tests, listed the promises again from the requirements and
+the user docs before it read the checkers. It then compared the two lists, and read the planner, the operator and the
+change from zCDP to pure ε.
+
+| Gap in the tests | What could pass | Change |
+|---|---|---|
+| `check_exhaustion_is_reported` read only a store's last decision, and accepted an early report once 1% was spent | Bug 6 | Every recorded decision is checked in both directions. The reservations before it bound what is left to within one increment, and its view gives the threshold |
+| Only the noise of counts was measured | Sums with half the noise, or one draw added to both values | Both magnitudes, and the correlation of the signs |
+| Masked segments were inferred from the uploads | A store that ignores its aggregator key: every cohort checker then had nothing to check. Also a missing 1% share | `check_distributed_increments_are_masked` |
+| The planner draws a new ID after each seal | Decisions that a seal does not remove. They would be released again under the new ID | An increment may not exceed one plan's size. Comparing it with its own plan gives false alarms: after a failed commit and a crash, an unreleased plan rightly returns under the next ID |
+| The operator called the API directly, and nothing checked the result | A lost change. `changes.sqlite` was always empty, so no restore under faults repeated one | It uses the command line's session; `check_offer_changes_are_durable` |
+| Recovery and the gap needed any acknowledgement | Stalled cohorts, hidden by the local segment until the end of the run | Both are per privacy mode |
+| A store with a spent budget only had to say so | One that stops downloading | It must get a new view at the end |
+| The view age had only a lower bound | An age that is always huge | `check_view_age_is_not_overstated` |
+| No run queued more than a few hundred requests | Any fault in the dropping of connections, which starts at 2,400 | The fault `overload_core`. Its connections time out after about 2,370 requests |
+| `tests.faults.remote` had no aggregator | | `--aggregator-host` |
+
+The change to pure ε was sound. The mean magnitude of discrete Laplace noise is 1 / sinh ε, and its tolerance of
+5 / √n equals the old one of 7 √(2 / n) on the variance, which is 4.95 / √n on the scale. The small budget still pays for
+12 increments. Deleting archived logs before a restore follows the manual. All ten planted bugs were still caught.
+
+| # | Promise | Found by | Bug | Fix |
+|---|---|---|---|---|
+| 6 | P3, the report | The stricter exhaustion checker, in two of the three state machines on its first run | Under the coordinator's limit, what was left came from the last ledger alone. That lacks a sealed increment until its grant, and resends after a restore. The store showed spent budget as available and the flag as false. Nothing was overspent, because no seal happens in either state | The accountant subtracts what the ledger lacks |
+| 7 | A restore repeats token changes | Reading, while looking for bug 8 | If the reply to `token rotate` was lost, the retry carried the old token and was refused, which deleted the change from `changes.sqlite`. The command still succeeded, and a later restore would bring back the old admin token | The command records the change again with the new token |
+| 8 | `status` names a refused token | `test_admin_token_rotation_completes_after_an_interruption`, once in 11 runs under load | `status` confirms a refusal with `/readyz`, and dropped it if that probe failed. The probe waits for a round, and so for the disk | The report has both the probe's error and the refusal |
+
+Bug 8 was reproduced with `strace --inject` delaying each fsync. Of 5 calls of `status` at each delay, the advice was
+missing in 0 at 0.5 s and 2.5 s, in 1 at 4 s and in 3 at 6 s, each time because the probe timed out. After the fix it was
+missing in none. The original failure's output was not kept, so a stalled shared disk is its likely cause, not a proven
+one. The fix covers every other failure of that probe too.
