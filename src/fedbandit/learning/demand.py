@@ -26,25 +26,25 @@ ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may 
 SMALL_ROUND_FACTOR = 2.5
 PACE_EXPONENT = 3.0
 
-SPEED = 0.75
+SPEED = 0.85
 MAX_SHARED_FRACTION = 0.98
-MIN_WASTE_GAP = 0.01
-MAX_OVERSHOOT = 6.0  # A large chain starts this many more plans than it needs, and keeps the fastest.
+MIN_WASTE_GAP = 0.002
+MAX_OVERSHOOT = 3.5  # A large chain starts this many more plans than it needs, and keeps the fastest.
 OVERSHOOT_STORE_COUNT = 250.0
-DEADLINE_PER_AGE = 0.45  # The time allowed for a run, per second of the offer's age, at a gap of 1.
+DEADLINE_PER_AGE = 0.12  # The time allowed for a run, per second of the offer's age, at a gap of 1.
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 SMALL_PLAN_TIME_FACTOR = 0.3
 
-INCREMENT_PRICE = 30.0  # The worth of one increment's budget, in checkouts at the best revenue.
+INCREMENT_PRICE = 10.0  # The worth of one increment's budget, in checkouts at the best revenue.
 PRICE_PACE_EXPONENT = 5.5
 PRICE_STORE_EXPONENT = 1.0
 MAX_TYPICAL_RUN_COUNT = 18.0
 PLAN_EXTENSION = 1.25  # The offers that a plan names, over those that a typical store serves.
-TRIGGER_SHARE = 0.6  # The runs at the trigger, over those that a typical store serves.
+TRIGGER_SHARE = 0.7  # The runs at the trigger, over those that a typical store serves.
 HOLD_SCALE = 0.8
 HOLD_PER_AGE = 1.3
 PLAN_LENGTH_PER_AGE = 0.15
-DENSE_LENGTH_PER_AGE = 1.6
+DENSE_LENGTH_PER_AGE = 2.8
 PENDING_STORE_COUNT = 250.0  # The number of stores at which half of the error is left to the chain.
 
 

@@ -18,9 +18,9 @@ from fedbandit.protocol.clock import DAY_S
 DEFAULT_HORIZON_S = 28 * DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000
-TAIL_WIDTH = 1.1  # Widens the normal density, because rates have heavier tails.
+TAIL_WIDTH = 0.93  # Widens the normal density, because rates have heavier tails.
 TAIL_SHRINKAGE = 0.45
-OPTIMISM_SD = 0.95  # In standard errors of the log rate.
+OPTIMISM_SD = 0.75  # In standard errors of the log rate.
 
 
 @dataclass(frozen=True, slots=True)

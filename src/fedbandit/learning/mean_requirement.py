@@ -12,17 +12,17 @@ from fedbandit.protocol.clock import DAY_S
 PACE_RUN_EXPONENT = 0.5
 RUN_SCALE = 1.2
 SMALL_RUN_FACTOR = 0.62
-TRIGGER_STORE_COUNT = 800.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
-MIN_RUN_LENGTH = 14.0
-VALUE_SCALE = 0.42
-OWN_VALUE_SCALE = 1.4
-DRIFT_VALUE_SCALE = 1.0
+TRIGGER_STORE_COUNT = 2000.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
+MIN_RUN_LENGTH = 16.0
+VALUE_SCALE = 0.85
+OWN_VALUE_SCALE = 2.3
+DRIFT_VALUE_SCALE = 0.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 SMALL_LEARNED_FACTOR = 3.0
 UNEXPLORED_HORIZON_EXPONENT = 0.6
-HORIZON_PER_AGE = 5.0
+HORIZON_PER_AGE = 20.0
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
-MAX_PRECISION_GROWTH = 7.0  # Per round, so that poor offers are dropped before the next one.
+MAX_PRECISION_GROWTH = 13.0  # Per round, so that poor offers are dropped before the next one.
 
 SPARE_TARGET_SCALE = 0.35
 SPARE_PACE_EXPONENT = 0.7

@@ -11,17 +11,18 @@ from fedbandit.learning.mean_requirement import Targets
 from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply
 
 MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
-SPREAD_ERROR_SCALE = 0.85
+SPREAD_ERROR_SCALE = 1.3
 SPREAD_ROW_SHARE = 0.3
-SPREAD_OFFER_COUNT = 6.0
+SPREAD_OFFER_COUNT = 5.0
+SPREAD_RUN_SCALE = 0.4
 SPREAD_LOSS = 0.1
 CONTENDER_DENSITY = 0.1  # Relative to the highest density.
-SETTLED_VARIANCE = 0.025
+SETTLED_VARIANCE = 0.04
 
-FACTOR_VALUE_SCALE = 1.0
-FACTOR_LOSS_SCALE = 2.0
+FACTOR_VALUE_SCALE = 0.5
+FACTOR_LOSS_SCALE = 3.5
 FACTOR_OFFER_COUNT = 16.0
-MAX_FACTOR_GROWTH = 1.0
+MAX_FACTOR_GROWTH = 1.5
 
 
 def add_spread_requirement(
@@ -35,8 +36,13 @@ def add_spread_requirement(
     )
     row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
     is_useful = is_contender & (KEEP_FACTOR * _get_spread_ratio(inputs) > 1)
+    # A run measures a variance best where its sampling variance is about as large.
+    spread = inputs.fit.spread
+    redemptions = SPREAD_RUN_SCALE / (spread.store_variance + MIN_RELEVANT_VARIANCE)
+    stretch = np.maximum(redemptions / targets.run_redemptions, 1)
+    loss = SPREAD_LOSS * spread.store_variance * growth
     return add_dense_rows(
-        requirement, row_count, is_useful, SPREAD_LOSS * inputs.fit.spread.store_variance * growth, targets.run_length, SPREAD_OFFER_COUNT
+        requirement, row_count / stretch, is_useful, loss, stretch * targets.run_length, SPREAD_OFFER_COUNT
     )
 
 
