@@ -39,3 +39,11 @@ def test_jump_of_a_rarely_shown_offer_is_found():
 def test_two_lucky_redemptions_do_not_multiply_a_rate():
     shift = DriftFilter((1, 1)).estimate_shift(np.full((1, 1), 2.0), np.full((1, 1), 0.001), STEP_S)
     assert 0 < shift < np.log(2.1)
+
+
+def test_a_large_jump_does_not_erase_the_learned_variance():
+    daily_steps = np.random.default_rng(1).normal(0, 0.1, (14, 30))
+    daily_steps[10, 0] = 1.0
+    log_rates = np.repeat(daily_steps.cumsum(axis=0), int(DAY_S / STEP_S), axis=0)
+    drift_filter, _ = track_log_rates(log_rates, 5000.0)
+    assert 0.007 < drift_filter.drift_variance_per_day < 0.02

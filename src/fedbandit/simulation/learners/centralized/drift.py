@@ -48,15 +48,14 @@ class DriftFilter:
 
         # Cells that are tracked precisely show their quadratic variation, which estimates the random walk's variance.
         is_large_jump = is_jump & (np.abs(shift) > LARGE_JUMP)
-        weight = ~is_large_jump * information / (information + 1 / PRECISE_VARIANCE)
+        is_precise = predicted < PRECISE_JUMP_VARIANCE
+        weight = (is_precise & ~is_large_jump) * information / (information + 1 / PRECISE_VARIANCE)
         variation = shift**2 + ~is_jump * (self.variance - predicted + step_variance)
         memory = np.exp(-elapsed_s / MEMORY_S)
         self._variation = memory * self._variation + (weight * variation).sum()
         self._observed_days = memory * self._observed_days + weight.sum() * elapsed_s / DAY_S
         # Offers seldom change alone. A higher variance makes the chain probe the others in the same row.
-        has_large_jump = (
-            is_large_jump & (predicted < PRECISE_JUMP_VARIANCE) & (expected > MIN_PRECISE_JUMP_COUNT)
-        ).any(axis=1, keepdims=True)
+        has_large_jump = (is_large_jump & is_precise & (expected > MIN_PRECISE_JUMP_COUNT)).any(axis=1, keepdims=True)
         self.variance = np.maximum(self.variance, VARIANCE_AFTER_LARGE_JUMP * (has_large_jump & ~is_jump))
         # A suspected jump, or the part of one that the pseudo-counts held back, is left to probes to confirm.
         unconfirmed = np.log(observed / (expected + 1e-9) + 1e-9) - shift
