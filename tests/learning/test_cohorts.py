@@ -4,7 +4,7 @@ import pytest
 from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT, STORE_NOISE_SHARE, pool_cohort_rows
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, create_evidence_table
-from tests.learning.evidence_samples import SEGMENT_COUNT, SampleChain, describe_chain, estimate_first_model
+from tests.learning.evidence_samples import BUDGET, SEGMENT_COUNT, SampleChain, describe_chain, estimate_first_model
 
 
 def test_a_cohort_has_one_row_per_offer():
@@ -35,7 +35,8 @@ def test_a_pooled_row_weighs_as_much_as_its_stores():
     assert np.abs(chain.compute_log_errors(model)).max() < 0.2
 
 
-def test_one_segment_has_cohorts_of_one_store_while_the_spread_is_unknown():
-    table = SampleChain.create(10).draw_rows(1000, offers_per_store=1)
-    rules = estimate_models(table, describe_chain(10, 3600.0, is_aggregated=True)).cohort_rules
-    assert [rule.size for rule in rules].count(1) == 1
+@pytest.mark.parametrize(("store_count", "epsilon", "single_count"), [(0, 1, 0), (3000, 1, SEGMENT_COUNT), (3000, 0.25, 1)])
+def test_cohorts_pool_stores_at_launch_and_at_a_small_epsilon(store_count, epsilon, single_count):
+    table = SampleChain.create(10).draw_rows(store_count)
+    chain = describe_chain(10, 3600.0, is_aggregated=True, budget_limit=int(epsilon * BUDGET))
+    assert [rule.size for rule in estimate_models(table, chain).cohort_rules].count(1) == single_count

@@ -23,7 +23,7 @@ def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply
     odds = fit.jump_odds[inputs.is_open, None]
     alarm = np.clip(np.log(odds / threshold + 1e-12), *CHECK_ALARM_RANGE)
     is_due = alarm > CHECK_ALARM_RANGE[0]
-    share = supply.segment_weight / supply.segment_weight.sum(axis=1, keepdims=True)
+    share = inputs.store_count / inputs.store_count.sum()
     return replace(
         requirement,
         row_count=np.maximum(requirement.row_count, np.logaddexp(0, 2 * alarm) / 2 * is_due * share),

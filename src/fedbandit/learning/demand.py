@@ -120,7 +120,7 @@ def _get_supply(inputs: DemandInputs, cost: int) -> Supply:
     spendable = round_share * chain.budget_left_fraction * inputs.pace**PACE_EXPONENT * chain.budget_limit
     increment_count = inputs.store_count * spendable / cost + 1e-12
     variance, store_count = compute_noise_variance(cost), inputs.store_count
-    return Supply(np.full(len(store_count), variance), variance, increment_count, store_count[None, :], store_count)
+    return Supply(np.full(len(store_count), variance), variance, increment_count, store_count)
 
 
 def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Supply) -> _Plans:

@@ -10,7 +10,8 @@ from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, co
 from fedbandit.protocol.clock import DAY_S
 
 PACE_RUN_EXPONENT = 0.5
-RUN_SCALE = 1.2
+RUN_SCALE = 0.7
+ROW_OVERHEAD_VARIANCE = 8.0  # A row's share of a budget lengthens its run as this much more noise would.
 SMALL_RUN_FACTOR = 0.62
 TRIGGER_STORE_COUNT = 2000.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 MIN_RUN_LENGTH = 16.0
@@ -57,11 +58,15 @@ def compute_targets(inputs: DemandInputs, supply: Supply) -> Targets:
     row_spread = spread.store_variance + spread.level_variance / 3
     # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
     run_scale = RUN_SCALE * inputs.scale_for_small_chain(SMALL_RUN_FACTOR)
-    redemptions = run_scale / inputs.pace**PACE_RUN_EXPONENT * np.sqrt(supply.noise_variance / row_spread)
+    redemptions = (
+        run_scale
+        / inputs.pace**PACE_RUN_EXPONENT
+        * np.sqrt((supply.noise_variance + ROW_OVERHEAD_VARIANCE) / row_spread)
+    )
     run_length = redemptions / inputs.comparison.design_rate / inputs.eligibility
     run_precision = _compute_row_precision(redemptions, supply, row_spread)
     price = compute_decision_cost(inputs) * run_length / run_precision
-    share = supply.segment_weight / price**2
+    share = inputs.store_count / price**2
     share /= share.sum(axis=1, keepdims=True)
     precisions = _compute_target_precisions(inputs, price, (share * price).sum(axis=1, keepdims=True))
     return Targets(*precisions, share, row_spread, run_length, redemptions, run_precision)

@@ -5,40 +5,39 @@ import numpy as np
 from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT, STORE_NOISE_SHARE, CohortRule
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.requirements import Supply
-from fedbandit.learning.structure_requirement import compute_spread_growth
+from fedbandit.learning.structure_requirement import compute_settled_share
 from fedbandit.protocol.clock import HOUR_S
 
 COHORT_SIZE = 500
 MAX_POOLED_STORE_COUNT = 8.0
-MAX_POOLED_SPREAD_GROWTH = 0.05
-COHORT_DEADLINE_SHARE = 0.2  # Of the newest offer's age, or of the time for the checkouts below.
+MAX_POOLED_SETTLED_SHARE = 0.3
+MAX_SINGLE_NOISE_VARIANCE = 12.0
+SINGLE_SEGMENT_PERIOD = 4  # Above that noise, one segment in this many has cohorts of one store.
+SEGMENT_TURN_COUNT = 16  # The times that this role passes to the next segment, per budget.
+COHORT_DEADLINE_SHARE = 0.25  # Of the newest offer's age, or of the time for the checkouts below.
 MAX_COHORT_CHECKOUT_COUNT = 1200.0
 MAX_COHORT_WAIT_S = 3 * HOUR_S
-NEW_OFFER_VARIANCE = 0.03  # Above this chain-wide error variance, an offer has its own preferred segment.
-OTHER_SEGMENT_WEIGHT = 0.15
-SEGMENT_ROTATION_COUNT = 4  # The turns that each segment gets per budget.
 
 
 def pool_supply(inputs: DemandInputs, supply: Supply) -> tuple[Supply, list[CohortRule]]:
-    """Return the supply under secure aggregation, and the cohort rules that give it.
+    """Return the supply under secure aggregation, and each segment's cohort rule.
 
-    A cohort covers one segment, so chain-wide evidence is pooled best where one segment gathers it: each its own offers
-    at launch, and later one segment at a time. The turn passes on as the budget is spent. While the spread is being
-    measured, the next segment has cohorts of one store.
+    A sum over stores hides how they differ. Cohorts therefore pool stores only while noise is most of a row's
+    variance: for the short runs of a launch, and at a small epsilon.
     """
-    segments = np.arange(len(inputs.store_count))
-    turn = int((1 - inputs.chain.budget_left_fraction) * SEGMENT_ROTATION_COUNT * len(segments))
-    is_single = (segments == (turn + 1) % len(segments)) & (compute_spread_growth(inputs) > MAX_POOLED_SPREAD_GROWTH)
-    is_new = inputs.comparison.chain_variance > NEW_OFFER_VARIANCE
-    is_preferred = segments == (turn + np.flatnonzero(inputs.is_open)[:, None] * is_new) % len(segments)
-    pooled_count = np.where(is_single, 1, np.minimum(inputs.pooled_store_count, MAX_POOLED_STORE_COUNT))
+    single_variance = supply.single_noise_variance * (COHORT_NOISE_DRAW_COUNT + STORE_NOISE_SHARE)
+    turn = int(inputs.chain.budget_left_fraction * SEGMENT_TURN_COUNT)
+    is_single = (np.arange(len(inputs.store_count)) + turn) % SINGLE_SEGMENT_PERIOD == 0
+    is_single |= single_variance < MAX_SINGLE_NOISE_VARIANCE
+    is_single &= compute_settled_share(inputs) > MAX_POOLED_SETTLED_SHARE
     wait_s = COHORT_DEADLINE_SHARE * min(inputs.age_s.min(), MAX_COHORT_CHECKOUT_COUNT / inputs.checkouts_per_s)
+    wait_s = 0.0 if is_single.all() else float(min(wait_s, MAX_COHORT_WAIT_S))
+    pooled_count = np.where(is_single, 1, np.minimum(inputs.pooled_store_count, MAX_POOLED_STORE_COUNT))
     pooled = Supply(
-        noise_variance=supply.noise_variance * (COHORT_NOISE_DRAW_COUNT / pooled_count + STORE_NOISE_SHARE),
-        single_noise_variance=supply.single_noise_variance * COHORT_NOISE_DRAW_COUNT,
+        noise_variance=single_variance / pooled_count,
+        single_noise_variance=single_variance,
         increment_count=supply.increment_count,
-        segment_weight=supply.segment_weight * np.where(is_preferred, 1, OTHER_SEGMENT_WEIGHT),
         spread_weight=supply.spread_weight * is_single,
-        wait_s=float(min(wait_s, MAX_COHORT_WAIT_S)),
+        wait_s=wait_s,
     )
-    return pooled, [CohortRule(1 if single else COHORT_SIZE, pooled.wait_s) for single in is_single]
+    return pooled, [CohortRule(1 if single else COHORT_SIZE, wait_s) for single in is_single]

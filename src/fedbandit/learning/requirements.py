@@ -23,15 +23,13 @@ class Supply:
         noise_variance: By segment, the privacy noise in one store's row, or that row's part of a cohort's noise.
         single_noise_variance: The noise in a row that covers one store.
         increment_count: By segment, the increments that the budget allows for this round.
-        segment_weight: The preference among the segments for evidence that any of them could give.
-        spread_weight: The same for evidence on the spread, which must come from single stores.
+        spread_weight: The preference among the segments for evidence on the spread, which comes from single stores.
         wait_s: The time that an increment waits for its cohort.
     """
 
     noise_variance: FloatArray
     single_noise_variance: float
     increment_count: FloatArray
-    segment_weight: FloatArray
     spread_weight: FloatArray
     wait_s: float = 0.0
 

@@ -29,7 +29,7 @@ def add_spread_requirement(
     requirement: Requirement, inputs: DemandInputs, supply: Supply, targets: Targets
 ) -> Requirement:
     """Stores explore in proportion to the spread, so it must be known before they have done so."""
-    comparison, growth = inputs.comparison, compute_spread_growth(inputs)
+    comparison, growth = inputs.comparison, _compute_spread_growth(inputs)
     share = comparison.density * supply.spread_weight
     is_contender = (comparison.density > CONTENDER_DENSITY * comparison.density.max(axis=0)) & (
         supply.spread_weight > 0
@@ -41,12 +41,11 @@ def add_spread_requirement(
     redemptions = SPREAD_RUN_SCALE / (spread.store_variance + MIN_RELEVANT_VARIANCE)
     stretch = np.maximum(redemptions / targets.run_redemptions, 1)
     loss = SPREAD_LOSS * spread.store_variance * growth
-    return add_dense_rows(
-        requirement, row_count / stretch, is_useful, loss, stretch * targets.run_length, SPREAD_OFFER_COUNT
-    )
+    length = stretch * targets.run_length
+    return add_dense_rows(requirement, row_count / stretch, is_useful, loss, length, SPREAD_OFFER_COUNT)
 
 
-def compute_spread_growth(inputs: DemandInputs) -> float:
+def _compute_spread_growth(inputs: DemandInputs) -> float:
     """Return how far the spread's precision is below its target, from 0 to 1."""
     return float(np.clip(_get_spread_ratio(inputs) - 1, 0, 1)) * compute_settled_share(inputs)
 
