@@ -6,6 +6,7 @@ request that is authenticated and would change the state is written to the log; 
 
 import asyncio
 import functools
+import time
 from collections import Counter
 from typing import Any
 
@@ -32,7 +33,7 @@ from fedbandit.server.replica_status import ReplicaStatus, StatusReporter
 from fedbandit.server.routes import Routes
 
 UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
-PENDING_HOLD_S = 0.6
+PENDING_HOLD_S = 0.5
 """A masked upload waits this long for its cohort, to save the store a second connection. Below a store's timeout."""
 PENDING_POLL_INTERVAL_S = 0.1
 
@@ -51,6 +52,9 @@ class Coordinator:
         self.response_counts: Counter[int] = Counter()
         self._status_reporter = StatusReporter(config)
         self._machine = group_commit.replicated.machine
+        self._held: list[tuple[float, bytes, StoreRequest, Respond]] = []
+        """The end of each hold, and the digest of its increment."""
+        self._has_held = asyncio.Event()
         self._clock_reporter = ClockReporter(group_commit, clock, config.name, len(config.replication.members))
 
     @property
@@ -71,6 +75,7 @@ class Coordinator:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._clock_reporter.run())
+            tasks.create_task(self._answer_held_requests())
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
@@ -99,17 +104,26 @@ class Coordinator:
         self.group_commit.enqueue(command, functools.partial(self._finish_request, request, respond))
 
     def _finish_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
-        if is_confirmed and isinstance(request.command, Merge) and request.command.envelope:
-            self._hold_request(request, respond, request.command.digest, self.clock.to_real_s(PENDING_HOLD_S))
+        command = request.command
+        if is_confirmed and isinstance(command, Merge) and command.digest in self.state.aggregation.pending:
+            self._held.append((time.monotonic() + self.clock.to_real_s(PENDING_HOLD_S), command.digest, request, respond))
+            self._has_held.set()
         else:
             self._answer_request(request, respond, is_confirmed)
 
-    def _hold_request(self, request: StoreRequest, respond: Respond, digest: bytes, hold_s: float) -> None:
-        if hold_s >= PENDING_POLL_INTERVAL_S and digest in self.state.aggregation.pending:
-            arguments = (request, respond, digest, hold_s - PENDING_POLL_INTERVAL_S)
-            asyncio.get_running_loop().call_later(PENDING_POLL_INTERVAL_S, self._hold_request, *arguments)
-        else:
-            self._answer_request(request, respond, is_confirmed=True)
+    async def _answer_held_requests(self) -> None:
+        while True:
+            await self._has_held.wait()
+            await asyncio.sleep(min(PENDING_POLL_INTERVAL_S, self.clock.to_real_s(PENDING_HOLD_S)))
+            held, self._held, now_s = self._held, [], time.monotonic()
+            for item in held:
+                end_s, digest, request, respond = item
+                if end_s > now_s and digest in self.state.aggregation.pending:
+                    self._held.append(item)
+                else:
+                    self._answer_request(request, respond, is_confirmed=True)
+            if not self._held:
+                self._has_held.clear()
 
     def _answer_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
         response = answer_request(self._machine.state, request) if is_confirmed else UNAVAILABLE_RESPONSE

@@ -25,7 +25,7 @@ from granian.rsgi import HTTPProtocol, Scope
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
-from fedbandit.server.overload import BACKLOG, limit_admission, reduce_garbage_collection
+from fedbandit.server.overload import BACKLOG, AdmissionControl, reduce_garbage_collection
 
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
@@ -96,10 +96,6 @@ async def read_large_body(protocol: HTTPProtocol) -> bytes | None:
         return None
 
 
-def _get_next_batch_s() -> float:
-    return get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S)
-
-
 class _Read(msgspec.Struct, gc=False):
     deadline_s: float
     abort: Callable[[], None] | None = None
@@ -108,8 +104,9 @@ class _Read(msgspec.Struct, gc=False):
 class _RequestQueue:
     """`start_request` and what it calls run on granian's callback thread, and the rest on the event loop."""
 
-    def __init__(self, handle_request: RequestHandler) -> None:
+    def __init__(self, handle_request: RequestHandler, admission: AdmissionControl) -> None:
         self._handle_request = handle_request
+        self._admission = admission
         self._loop = asyncio.get_running_loop()
         self._requests: collections.deque[tuple[HTTPProtocol, Scope, bytes | None]] = collections.deque()
         self._is_batch_scheduled = False
@@ -160,12 +157,14 @@ class _RequestQueue:
             self._loop.call_soon_threadsafe(self._handle_batch)
 
     def _handle_batch(self) -> None:
-        if not self._requests:
+        self._admission.update_limits()
+        if not (self._requests or self._admission.is_limiting):
             self._is_batch_scheduled = False
             if not self._requests:  # A request that arrived just before the flag was cleared scheduled nothing.
                 return
             self._is_batch_scheduled = True
-        self._loop.call_later(_get_next_batch_s() - time.monotonic(), self._handle_batch)
+        delay_s = get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S) - time.monotonic()
+        self._loop.call_later(delay_s, self._handle_batch)
         for _ in range(len(self._requests)):
             self._handle_request(*self._requests.popleft())
 
@@ -178,9 +177,9 @@ async def serve_https(
     if sys.platform == "linux":  # A woken thread then does not preempt the one that feeds it, so work is batched.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     reduce_garbage_collection()
-    queue = _RequestQueue(handle_request)
     socket_holder = _granian.ListenerSpec(listener.address, listener.port, BACKLOG).build()
     listening_socket = socket.socket(fileno=os.dup(socket_holder.get_fd()))
+    queue = _RequestQueue(handle_request, AdmissionControl(listening_socket, is_core_overloaded))
     # granian's public servers create a task for each request. These are the arguments that they pass to a worker in
     # granian/server/mp.py, whose version pyproject.toml pins.
     create_worker: Any = _granian.RSGIWorker  # Its type stub is out of date.
@@ -204,6 +203,4 @@ async def serve_https(
     )
     application = _granian.App(queue.start_request, queue.start_request)
     worker.serve_str(application, asyncio.get_running_loop(), _granian.WorkerSignal())
-    await asyncio.gather(
-        queue.abandon_late_reads(), limit_admission(listening_socket, is_core_overloaded, _get_next_batch_s)
-    )
+    await queue.abandon_late_reads()

@@ -1,6 +1,5 @@
 """Keeps a busy process from starting more work than it can finish before the stores time out."""
 
-import asyncio
 import ctypes
 import gc
 import select
@@ -59,21 +58,32 @@ def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> Non
     listening_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, descriptor)
 
 
-async def limit_admission(
-    listening_socket: socket.socket, is_core_overloaded: Callable[[], bool], get_next_check_s: Callable[[], float]
-) -> None:
-    """Make the kernel drop the excess connections of an overload before they cost a handshake.
+class AdmissionControl:
+    """Makes the kernel drop the excess connections of an overload before they cost a handshake.
 
     granian has no connection limit: it accepts everything, and then completes handshakes whose stores have left. A
     short accept queue overflows exactly while granian lags. When the core lags, granian is idle and needs the filter.
     """
-    is_dropping = False
-    while True:
-        start_s, start_cpu_s = time.monotonic(), time.process_time()
-        await asyncio.sleep(get_next_check_s() - start_s)
-        cpu_fraction = (time.process_time() - start_cpu_s) / (time.monotonic() - start_s)
-        connection_count = estimate_descriptor_count() if cpu_fraction > BUSY_CPU_FRACTION else 0
-        listening_socket.listen(choose_backlog(cpu_fraction, connection_count))
-        if is_core_overloaded() != is_dropping and sys.platform == "linux":
-            is_dropping = not is_dropping
-            set_syn_filter(listening_socket, is_dropping=is_dropping)
+
+    def __init__(self, listening_socket: socket.socket, is_core_overloaded: Callable[[], bool]) -> None:
+        self._socket = listening_socket
+        self._is_core_overloaded = is_core_overloaded
+        self._backlog, self._is_dropping = BACKLOG, False
+        self._update_s, self._cpu_s = time.monotonic(), time.process_time()
+
+    @property
+    def is_limiting(self) -> bool:
+        return self._is_dropping or self._backlog != BACKLOG
+
+    def update_limits(self) -> None:
+        """Call this periodically while requests arrive or `is_limiting`."""
+        now_s, cpu_s = time.monotonic(), time.process_time()
+        cpu_fraction = (cpu_s - self._cpu_s) / (now_s - self._update_s)
+        self._update_s, self._cpu_s = now_s, cpu_s
+        backlog = choose_backlog(cpu_fraction, estimate_descriptor_count() if cpu_fraction > BUSY_CPU_FRACTION else 0)
+        if backlog != self._backlog:
+            self._backlog = backlog
+            self._socket.listen(backlog)
+        if self._is_core_overloaded() != self._is_dropping and sys.platform == "linux":
+            self._is_dropping = not self._is_dropping
+            set_syn_filter(self._socket, is_dropping=self._is_dropping)

@@ -1,10 +1,23 @@
 """Chooses which pending increments form the cohorts of the next batch."""
 
-from collections import defaultdict
+from dataclasses import dataclass, field
 
-from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
+from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.aggregation import MAX_BATCH_INCREMENT_COUNT, MAX_BATCH_ROW_COUNT
 from fedbandit.protocol.limits import MAX_OFFERS_PER_INCREMENT
+
+
+@dataclass(slots=True)
+class _Cohort:
+    max_size: int
+    deadline_ms: int
+    digests: list[bytes] = field(default_factory=list)
+    row_count: int = 0
+
+    @property
+    def is_full(self) -> bool:
+        """Whether the cohort has its size, or one more member could exceed the limits of a batch."""
+        return len(self.digests) >= self.max_size or self.row_count > MAX_BATCH_ROW_COUNT - MAX_OFFERS_PER_INCREMENT
 
 
 def choose_cohorts(state: CoordinatorState) -> tuple[tuple[bytes, ...], ...]:
@@ -12,33 +25,25 @@ def choose_cohorts(state: CoordinatorState) -> tuple[tuple[bytes, ...], ...]:
 
     A cohort gets the noise of its lowest cost, so its members' costs are within a factor of 2 of each other.
     """
-    queues: defaultdict[tuple[str, bool, int, int], list[list[PendingIncrement]]] = defaultdict(list)
+    newest_cohorts: dict[tuple[str, bool, int, int], _Cohort] = {}
     cohorts = []
     for pending in state.aggregation.pending.values():
         merge, account = pending.merge, state.accounts[pending.merge.store_id]
-        cost_classes = (merge.count_cost.bit_length(), merge.sum_cost.bit_length())
-        queue = queues[account.segment, account.is_excluded, *cost_classes]
-        if not queue or _is_full(state, queue[-1]):
-            queue.append([])
-            cohorts.append(queue[-1])
-        queue[-1].append(pending)
+        key = (account.segment, account.is_excluded, merge.count_cost.bit_length(), merge.sum_cost.bit_length())
+        cohort = newest_cohorts.get(key)
+        if cohort is None or cohort.is_full:
+            max_size = min(state.get_cohort_rule(pending).size, MAX_BATCH_INCREMENT_COUNT)
+            cohort = newest_cohorts[key] = _Cohort(max_size, state.get_cohort_deadline_ms(pending))
+            cohorts.append(cohort)
+        cohort.digests.append(merge.digest)
+        cohort.row_count += len(merge.offer_ids)
         if len(cohorts) > MAX_BATCH_INCREMENT_COUNT:
             break
     chosen, increment_count, row_count = [], 0, 0
     for cohort in cohorts:
-        if _is_full(state, cohort) or state.get_cohort_deadline_ms(cohort[0]) <= state.time_ms:
-            increment_count, row_count = increment_count + len(cohort), row_count + _count_rows(cohort)
+        if cohort.is_full or cohort.deadline_ms <= state.time_ms:
+            increment_count, row_count = increment_count + len(cohort.digests), row_count + cohort.row_count
             if increment_count > MAX_BATCH_INCREMENT_COUNT or row_count > MAX_BATCH_ROW_COUNT:
                 break
-            chosen.append(tuple(pending.merge.digest for pending in cohort))
+            chosen.append(tuple(cohort.digests))
     return tuple(chosen)
-
-
-def _is_full(state: CoordinatorState, cohort: list[PendingIncrement]) -> bool:
-    """Whether the cohort has its size, or one more member could exceed the limits of a batch."""
-    max_size = min(state.get_cohort_rule(cohort[0]).size, MAX_BATCH_INCREMENT_COUNT)
-    return len(cohort) >= max_size or _count_rows(cohort) > MAX_BATCH_ROW_COUNT - MAX_OFFERS_PER_INCREMENT
-
-
-def _count_rows(cohort: list[PendingIncrement]) -> int:
-    return sum(len(pending.merge.offer_ids) for pending in cohort)

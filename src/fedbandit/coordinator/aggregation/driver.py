@@ -20,12 +20,15 @@ from fedbandit.privacy.noise import SERVER_BLOCK_SIZE, NoisePool
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.05
+FOLLOWER_POLL_INTERVAL_S = 0.25
+MAX_SCAN_DUTY_CYCLE = 0.02
 MIN_TIMEOUT_S = 3.0
 MAX_RETRY_DELAY_S = 5.0
 MAX_LOGGED_REPLY_BYTES = 300
@@ -40,6 +43,8 @@ class CohortDriver:
         self._transport = HttpsTransport(connection.link)
         self._failover = Failover(connection.link.replica_urls, random.Random(), clock_scale=1.0)
         self._is_stopped = threading.Event()
+        self._scanned_version: ViewVersion | None = None
+        self._next_scan_s = 0.0
         self._has_all_batches = False
         """After a restore, the aggregator holds batches that the backup lacked."""
 
@@ -48,7 +53,9 @@ class CohortDriver:
             while True:
                 start_s = time.monotonic()
                 try:
-                    if not (self._group_commit.is_leading and await self._advance()):
+                    if not self._group_commit.is_leading:
+                        await asyncio.sleep(FOLLOWER_POLL_INTERVAL_S)
+                    elif not await self._advance():
                         await asyncio.sleep(POLL_INTERVAL_S)
                 except (TransportError, ProtocolError, LogUnavailableError) as error:
                     logger.warning("cannot merge cohorts with %s: %s", self._failover.replica_url, error)
@@ -63,9 +70,7 @@ class CohortDriver:
         batch = ClosedBatch(state.aggregation.batch_count + 1)
         if self._has_all_batches:
             if not state.aggregation.closed_cohorts:
-                if cohorts := choose_cohorts(state):
-                    await self._group_commit.commit(CloseCohorts(batch.number, cohorts))
-                return bool(cohorts)
+                return await self._close_cohorts(batch.number)
             batch = ClosedBatch.from_state(state)
         command = await asyncio.to_thread(self._request_batch, batch)
         if command == DropIncrements(batch.number, (), ()):
@@ -77,6 +82,18 @@ class CohortDriver:
             if isinstance(command, MergeCohorts) and self._machine.state.aggregation.batch_count < batch.number:
                 raise ProtocolError(f"the memo of batch {batch.number} does not follow the batch merged before it")
         return True
+
+    async def _close_cohorts(self, batch_number: int) -> bool:
+        """Choosing reads every pending increment, so it waits for a new state, and keeps a low duty cycle."""
+        state, start_s = self._machine.state, time.monotonic()
+        if state.version == self._scanned_version or start_s < self._next_scan_s:
+            return False
+        if cohorts := choose_cohorts(state):
+            await self._group_commit.commit(CloseCohorts(batch_number, cohorts))
+        else:
+            self._scanned_version = state.version
+            self._next_scan_s = start_s + (time.monotonic() - start_s) / MAX_SCAN_DUTY_CYCLE
+        return bool(cohorts)
 
     def _request_batch(self, batch: ClosedBatch) -> MergeCohorts | DropIncrements:
         request, failover = encode_message(build_request(batch, self._memo_key, self._sampler)), self._failover

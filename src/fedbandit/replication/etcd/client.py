@@ -16,7 +16,7 @@ from grpclib.exceptions import GRPCError, StreamTerminatedError
 from fedbandit.replication.log import LogUnavailableError
 
 BUSY_POLL_INTERVAL_S = 0.025
-IDLE_POLL_INTERVAL_S = 0.25
+IDLE_POLL_INTERVAL_S = 0.5
 # Longer than etcd's internal request timeout at the default election timeout.
 READ_INDEX_RECOVERY_S = 8.0
 
@@ -29,7 +29,8 @@ class EtcdClient:
         self._channel = Channel(path=socket_path)
         self.timeout_s = timeout_s
         self._on_change = on_change
-        self._call_start_times: dict[asyncio.Task[Any], float] = {}
+        self._open_calls: set[asyncio.Task[Any]] = set()
+        self._has_slow_call = asyncio.Event()
         self._read_index_recovery_time = 0.0
         self._is_closed = False
         self.member_id = 0
@@ -120,24 +121,28 @@ class EtcdClient:
 
     async def _call(self, name: str, request: Any) -> Any:
         call = self._start_call(name, request)
-        self._call_start_times[call] = time.monotonic()
+        self._open_calls.add(call)
+        timer = asyncio.get_running_loop().call_later(BUSY_POLL_INTERVAL_S, self._has_slow_call.set)
         try:
             return await _await_reply(call)
         except LogUnavailableError:
             self._read_index_recovery_time = time.monotonic() + READ_INDEX_RECOVERY_S
             raise
         finally:
-            del self._call_start_times[call]
+            timer.cancel()
+            self._open_calls.remove(call)
+            if not self._open_calls:
+                self._has_slow_call.clear()
 
     async def _monitor_leader(self) -> None:
-        next_poll_time = 0.0
         while True:
-            now = time.monotonic()
-            oldest_start_time = next(iter(self._call_start_times.values()), now)
-            if not self.leader_id or now >= next_poll_time or now - oldest_start_time > BUSY_POLL_INTERVAL_S:
-                await self.refresh_status()
-                next_poll_time = now + IDLE_POLL_INTERVAL_S
-            await asyncio.sleep(BUSY_POLL_INTERVAL_S)
+            await self.refresh_status()
+            if not self.leader_id or self._has_slow_call.is_set():
+                await asyncio.sleep(BUSY_POLL_INTERVAL_S)
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(IDLE_POLL_INTERVAL_S):
+                    await self._has_slow_call.wait()
 
     async def refresh_status(self) -> None:
         previous = (self.leader_id, self.term)
@@ -150,7 +155,7 @@ class EtcdClient:
             self.leader_id, self.term = status.leader, status.raftTerm
         if (self.leader_id, self.term) != previous:
             self._read_index_recovery_time = time.monotonic() + READ_INDEX_RECOVERY_S
-            for call in self._call_start_times:
+            for call in self._open_calls:
                 call.cancel()
             self._on_change()
 
