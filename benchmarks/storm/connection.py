@@ -31,7 +31,7 @@ class Connection:
     """Each wait raises `TimeoutError` after `timeout_s` without progress, as in the real client."""
 
     def __init__(self, timeout_s: float) -> None:
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._loop = asyncio.get_running_loop()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -87,7 +87,7 @@ class Connection:
 
         descriptor = self._socket.fileno()
         add_callback(descriptor, finish_wait, True)
-        timer = self._loop.call_later(self._timeout_s, finish_wait, False)
+        timer = self._loop.call_later(self.timeout_s, finish_wait, False)
         try:
             if not await future:
                 raise TimeoutError

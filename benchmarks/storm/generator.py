@@ -21,7 +21,7 @@ from benchmarks.storm.connection import Connection
 from benchmarks.storm.exchanges import Exchange
 from fedbandit.client.failover import Failover
 from fedbandit.protocol.codec import decode_message
-from fedbandit.protocol.messages import UploadReply
+from fedbandit.protocol.messages import PENDING_HOLD_S, UploadReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.https import raise_file_limit
 
@@ -81,6 +81,7 @@ class _Generator:
                     if not is_granted:
                         await self._post(connection, exchange.reserve_request)
                         is_granted = True
+                    connection.timeout_s += PENDING_HOLD_S if exchange.increment.envelope else 0.0
                     self._check_replies(exchange, await self._post(connection, exchange.upload_request))
                     self.result.scheduled_s.append(scheduled_s)
                     self.result.finished_s.append(time.time())

@@ -106,6 +106,7 @@ class Engine:
         )
         self.synchronizer = Synchronizer(
             config.store_id,
+            is_masking=config.privacy.aggregator_key is not None,
             uploader=self._uploader,
             accountant=self._accountant,
             failover=Failover(config.replica_urls, dependencies.random_source, clock.scale),

@@ -45,6 +45,8 @@ class Request:
     """In real seconds."""
     sent_s: float
     release: Release | None
+    hold_s: float
+    """The part of `timeout_s` for which the replica may hold the request."""
 
 
 class Synchronizer:
@@ -54,6 +56,7 @@ class Synchronizer:
         self,
         store_id: str,
         *,
+        is_masking: bool,
         uploader: Uploader,
         accountant: Accountant,
         failover: Failover,
@@ -63,6 +66,7 @@ class Synchronizer:
         discard_evidence: Callable[[], None],
     ) -> None:
         self._store_id = store_id
+        self._is_masking = is_masking
         self._uploader = uploader
         self._accountant = accountant
         self._failover = failover
@@ -94,8 +98,10 @@ class Synchronizer:
         else:
             message = self._uploader.build_request(release, known)
             path = messages.RESERVE_PATH if isinstance(message, messages.ReserveRequest) else messages.UPLOAD_PATH
-        failover = self._failover
-        return Request(failover.replica_url, path, encode_message(message), failover.timeout_s, now_s, release)
+        failover, can_be_held = self._failover, self._is_masking and path == messages.UPLOAD_PATH
+        hold_s = self._timeline.clock.to_real_s(messages.PENDING_HOLD_S) if can_be_held else 0.0
+        body = encode_message(message)
+        return Request(failover.replica_url, path, body, failover.timeout_s + hold_s, now_s, release, hold_s)
 
     def handle_reply(self, request: Request, status: int, body: bytes, now_s: float) -> None:
         try:
@@ -114,7 +120,7 @@ class Synchronizer:
         except ProtocolError as error:
             self.handle_failure(request, str(error), now_s)
         else:
-            self._failover.record_success(self._timeline.clock.to_real_s(now_s - request.sent_s))
+            self._failover.record_success(self._timeline.clock.to_real_s(now_s - request.sent_s) - request.hold_s)
 
     def handle_failure(self, request: Request, reason: str, now_s: float, retry_after_real_s: float = 0.0) -> None:
         clock = self._timeline.clock

@@ -25,16 +25,18 @@ from fedbandit.coordinator.store_api import StoreRequest, answer_request, check_
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.messages import PENDING_HOLD_S
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import UNAVAILABLE, Respond, encode_refusal
+from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 from fedbandit.server.replica_status import ReplicaStatus, StatusReporter
 from fedbandit.server.routes import Routes
 
 UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
-PENDING_HOLD_S = 0.5
-"""A masked upload waits this long for its cohort, to save the store a second connection. Below a store's timeout."""
+MAX_HELD_COUNT = MAX_CORE_QUEUE_LENGTH * 2 // 3
+"""Workers count a held request as queued, and must not mistake these for an overload."""
 PENDING_POLL_INTERVAL_S = 0.1
 
 
@@ -105,8 +107,11 @@ class Coordinator:
 
     def _finish_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
         command = request.command
-        if is_confirmed and isinstance(command, Merge) and command.digest in self.state.aggregation.pending:
-            self._held.append((time.monotonic() + self.clock.to_real_s(PENDING_HOLD_S), command.digest, request, respond))
+        can_hold = is_confirmed and len(self._held) < MAX_HELD_COUNT
+        if can_hold and isinstance(command, Merge) and command.digest in self.state.aggregation.pending:
+            self._held.append(
+                (time.monotonic() + self.clock.to_real_s(PENDING_HOLD_S), command.digest, request, respond)
+            )
             self._has_held.set()
         else:
             self._answer_request(request, respond, is_confirmed)

@@ -13,6 +13,9 @@ VIEW_PATH = "/v2/view"
 RESERVE_PATH = "/v2/reserve"
 UPLOAD_PATH = "/v2/upload"
 
+PENDING_HOLD_S = 2.0
+"""A replica may hold a masked upload this long for its cohort, which saves the store a second connection."""
+
 
 class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Fields are encoded by position. A later version may append fields that have defaults."""
