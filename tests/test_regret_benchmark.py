@@ -1,8 +1,10 @@
+from collections import defaultdict
+
 import msgspec
 import pytest
 from click.testing import CliRunner
 
-from benchmarks.regret import runs
+from benchmarks.regret import report, runs
 from benchmarks.regret.__main__ import main, read_records
 
 
@@ -29,3 +31,15 @@ def test_a_study_resumes_with_the_runs_that_have_no_record(tmp_path):
     records = read_records(path)
     assert [record.run for record in records] == [*finished, missing]
     assert records[-1].figures["regret_per_store"] > 0
+
+
+@pytest.mark.parametrize("studies", [["half-year"], runs.STUDIES])
+def test_the_report_has_ratios_and_core_hours_for_the_recorded_studies(studies):
+    def create_record(run):
+        figure = 3.0 if run.learner == "federated" else 2.0
+        return runs.Record(run, defaultdict(lambda: figure, cpu_time_s=1800.0), [])
+
+    tables = report.format_tables(report.Results(map(create_record, runs.plan_runs(studies, [0]))))
+    assert "| no renewal | 1.50 (1.50) | 1.50 (1.50) | 1.50 (1.50) |" in tables
+    assert "| half-year | 4 | 2.00 |" in tables
+    assert ("**1.50**" in tables) == ("standard" in studies)

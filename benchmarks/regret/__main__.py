@@ -69,7 +69,7 @@ def run_studies(
 @click.argument("records_paths", type=click.Path(exists=True, path_type=Path), nargs=-1, required=True)
 @click.option("--plot", "plot_path", type=click.Path(path_type=Path))
 def print_report(records_paths: tuple[Path, ...], plot_path: Path | None) -> None:
-    """Print the tables. They need the study `standard`."""
+    """Print the tables. Those of `conditions` and `libraries`, and the plot, also need the study `standard`."""
     results = report.Results(record for path in records_paths for record in read_records(path))
     click.echo(report.format_tables(results))
     if plot_path:

@@ -54,6 +54,8 @@ def _format_spread(ratios: list[float]) -> str:
 def list_standard_rows(results: Results) -> Rows:
     learners = [name for name in ("federated", "centralized", *runs.COMPARATORS) if results.has_workloads(name)]
     yield ["Workload", *learners, "federated / centralized"]
+    if not {"federated", "centralized"} <= set(learners):
+        return
     for workload in STANDARD_SCENARIOS:
         regrets = (f"{median(results.get_figures(workload, learner)):,.0f}" for learner in learners)
         yield [workload, *regrets, _format_spread(results.get_ratios(workload, "centralized"))]
