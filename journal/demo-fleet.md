@@ -65,9 +65,27 @@ fix the learner, which at 150 stores is sometimes worse than not sharing.
 ## 12,000 processes against the simulator
 
 In 30 real-time minutes the fleet's regret per store was 15.8, and that of ten simulated runs 13.3 to 14.6. After 150 s
-it was 7.9 against a mean of 6.0; from then on the fleet added 7.9 and the simulator a mean of 7.9. The cause was not
-isolated. Candidates are the 12,000 first connections within four seconds, during which stores fell up to 2.8 s behind,
-and the real estimator's latency, which the simulator omits.
+it was 7.9 against a mean of 6.0; from then on the fleet added 7.9 and the simulator a mean of 7.9. Until the first
+uploads return, regret grows by 0.35 a second, so the gap is a delay of 5.4 s.
+
+We suspected the 12,000 first connections and the estimator's latency. The cause was in the client: to save CPU, its
+planner ran at most once in 4 s, so a store began its shared decisions up to 4 s late and noticed their end up to 4 s late.
+It now also runs when its queue is empty, and when a plan is likely to start.
+
+A small chain cannot show this, because it lacks data and not time, and one run varies by 15%. So 700 processes ran with
+12,000 stores enrolled, 20 offers and one segment, which makes the demand that of a large launch. One real run each, on an
+overloaded machine:
+
+| Regret per store after | 9 s | 15 s | 30 s | 60 s | Uploads after 15 and 60 s |
+|---|---|---|---|---|---|
+| Fleet, before | 1.72 | 2.57 | 3.16 | 3.52 | 327, 557 |
+| Fleet, after | 1.57 | 1.93 | 2.23 | 2.61 | 395, 543 |
+| Simulator, mean of 10 runs | 1.79 | 2.00 | 2.25 | 2.69 | 459, 460 |
+| Its standard deviation | 0.02 | 0.04 | 0.16 | 0.34 | |
+
+The difference of 0.9 is 4.6 s of this launch. The simulator needed no change: its 5 s steps delay evidence about as much
+as the real estimator and links do. The number of uploads in a launch does depend on the step. With steps of 1.5 s,
+12,000 simulated stores made 3,200 to 3,800 in the first 30 s, against 8,900 to 9,800, at the same regret after 300 s.
 
 The full `launch-day` was not run. In ten minutes it needs an estimated 150 cores or more, and one coordinator machine
 would then allow a download only every nine campaign minutes, which would measure the acceleration and not the fleet.
