@@ -10,7 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.learning import store_learner
-from fedbandit.learning.prior import create_default_prior
+from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import ProtocolError
@@ -27,6 +27,7 @@ def create_prior(mean_rate, time_s=0.0, **changes):
         store_variance=0.02 * ones,
         drift_variance_per_day=0 * ones,
         level_variance=0.02,
+        outlier_probability=DEFAULT_OUTLIER_PROBABILITY,
     )
     return replace(prior, **changes)
 
@@ -118,7 +119,7 @@ def test_late_redemption_equals_a_timely_one():
 
 
 def test_restored_learner_does_not_explore_as_if_untrained():
-    rates = [0.02, 0.03, 0.15, 0.04]
+    rates = [0.06, 0.08, 0.15, 0.1]  # Offers without a redemption would tie.
     learner = StoreLearner(0.0)
     learner.set_offers(create_offers(4), 0.0)
     serve_customers(learner, rates, 0.0, 4000)

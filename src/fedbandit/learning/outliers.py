@@ -13,7 +13,7 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.components import Number
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
-from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
+from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, UNINFORMED_OUTLIER_PROBABILITY
 from fedbandit.learning.small_chain import compute_small_chain_weight
 
 OUTLIER_REVENUE_RATIO = 2.4  # An outlier's median revenue, over the best of the segment's mean revenues.
@@ -28,7 +28,6 @@ TYPICAL_STORE_VARIANCE = 0.05
 MAX_PRIOR_SCALE = 3.0
 OFFER_CHANGE_PROBABILITY = 0.002
 HEDGE_MARGIN = 4.0
-MAX_HEDGE_PROBABILITY = 1e-3
 CONFIDENCE_EXPONENT = 6
 LINEAR_RATIO_LIMIT = 3.0
 
@@ -88,7 +87,7 @@ def estimate_outliers(rows: Observations, fit: Fit, offers: OfferColumns, store_
     posterior = np.append(1, prior_odds) * _compute_likelihoods(rows.offer[kept], ratio, weight)
     posterior /= posterior.sum()
     presence_probability, mean = 1 - float(posterior[0]), float(posterior[1:] @ CANDIDATE_PROBABILITIES[1:])
-    hedge = min(HEDGE_MARGIN * mean, MAX_HEDGE_PROBABILITY) * compute_small_chain_weight(store_count)
+    hedge = min(HEDGE_MARGIN * mean, UNINFORMED_OUTLIER_PROBABILITY) * compute_small_chain_weight(store_count)
     power = np.minimum(rows.exposure * contender_rate / compute_decisive_count(count_noise), 1) ** 3
     return OutlierEstimate(
         probability=max(presence_probability**CONFIDENCE_EXPONENT * mean, hedge, DEFAULT_OUTLIER_PROBABILITY),

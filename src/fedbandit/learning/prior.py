@@ -26,6 +26,7 @@ DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY = 1e-4
 DEFAULT_VALUE_SLOPE_SD = 0.5
 DEFAULT_MISFIT_PROBABILITY = 0.02
 DEFAULT_OUTLIER_PROBABILITY = 1e-7
+UNINFORMED_OUTLIER_PROBABILITY = 1e-3  # For a store that no evidence tells whether it has outliers.
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,4 +86,5 @@ def create_default_prior(offer_value: FloatArray, time_s: float) -> Prior:
         loadings=loadings[None],
         level_variance=DEFAULT_LEVEL_VARIANCE,
         store_drift_variance_per_day=DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY,
+        outlier_probability=UNINFORMED_OUTLIER_PROBABILITY,
     )
