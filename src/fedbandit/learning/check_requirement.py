@@ -9,6 +9,7 @@ from fedbandit.learning.requirements import Requirement, Supply, compute_decisio
 from fedbandit.protocol.clock import DAY_S
 
 JUMP_LOSS = 0.007  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
+SMALL_LOSS_FACTOR = 0.1
 CHECK_SCALE = 2.6  # The redemptions that a check expects from a contender, in standard deviations of noise.
 CHECK_ALARM_RANGE = (-3.0, 6.0)
 
@@ -18,7 +19,8 @@ def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply
     comparison, fit = inputs.comparison, inputs.fit
     length = CHECK_SCALE * np.sqrt(supply.single_noise_variance) / comparison.contender_rate / inputs.eligibility
     cost = (compute_decision_cost(inputs) * length).mean(axis=1, keepdims=True)
-    loss_per_s = JUMP_LOSS * inputs.checkouts_per_s * inputs.store_count @ comparison.best_revenue
+    jump_loss = JUMP_LOSS * SMALL_LOSS_FACTOR**inputs.small_chain_weight
+    loss_per_s = jump_loss * inputs.checkouts_per_s * inputs.store_count @ comparison.best_revenue
     threshold = np.sqrt(2 * cost * fit.jumps_per_day / DAY_S / loss_per_s) + cost / (loss_per_s * inputs.remaining_s)
     odds = fit.jump_odds[inputs.is_open, None]
     alarm = np.clip(np.log(odds / threshold + 1e-12), *CHECK_ALARM_RANGE)
@@ -28,6 +30,6 @@ def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply
         requirement,
         row_count=np.maximum(requirement.row_count, np.logaddexp(0, 2 * alarm) / 2 * is_due * share),
         is_useful=requirement.is_useful | is_due,
-        relative_loss=requirement.relative_loss + JUMP_LOSS * (np.minimum(odds, 1) * is_due).sum(),
+        relative_loss=requirement.relative_loss + jump_loss * (np.minimum(odds, 1) * is_due).sum(),
         run_length=np.where(requirement.is_useful, requirement.run_length, length),
     )

@@ -32,6 +32,7 @@ MIN_WASTE_GAP = 0.002
 MAX_OVERSHOOT = 3.5  # A large chain starts this many more plans than it needs, and keeps the fastest.
 OVERSHOOT_STORE_COUNT = 250.0
 DEADLINE_PER_AGE = 0.12  # The time allowed for a run, per second of the offer's age, at a gap of 1.
+SMALL_DEADLINE_FACTOR = 4.0
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 SMALL_PLAN_TIME_FACTOR = 0.3
 
@@ -93,9 +94,9 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     requirement = add_survey_requirement(requirement, inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)
     deadline_s = np.minimum(
-        DEADLINE_PER_AGE * inputs.age_s / (comparison.gap**2 + 1e-6),
+        DEADLINE_PER_AGE * SMALL_DEADLINE_FACTOR**inputs.small_chain_weight * inputs.age_s / (comparison.gap**2 + 1e-6),
         MAX_PLAN_TIME_SHARE
-        * inputs.scale_for_small_chain(SMALL_PLAN_TIME_FACTOR)
+        * SMALL_PLAN_TIME_FACTOR**inputs.small_chain_weight
         * inputs.remaining_s
         / plans.min_run_count,
     )
@@ -116,7 +117,7 @@ def _get_increment_cost(budget_limit: int) -> int:
 
 def _get_supply(inputs: DemandInputs, cost: int) -> Supply:
     chain = inputs.chain
-    round_share = ROUND_BUDGET_SHARE * inputs.scale_for_small_chain(SMALL_ROUND_FACTOR)
+    round_share = ROUND_BUDGET_SHARE * SMALL_ROUND_FACTOR**inputs.small_chain_weight
     spendable = round_share * chain.budget_left_fraction * inputs.pace**PACE_EXPONENT * chain.budget_limit
     increment_count = inputs.store_count * spendable / cost + 1e-12
     variance, store_count = compute_noise_variance(cost), inputs.store_count

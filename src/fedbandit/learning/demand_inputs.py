@@ -79,12 +79,10 @@ class DemandInputs:
     delay_s: float
     pace: float
 
-    def scale_for_small_chain(self, factor: float) -> float:
-        """Return `factor` for a chain of a few hundred stores or fewer, and 1 for a large one.
-
-        A small chain's rows are cheap only while its stores would explore anyway, so it shares at once and then stops.
-        """
-        return float(factor ** compute_small_chain_weight(self.store_count.sum()))
+    @property
+    def small_chain_weight(self) -> float:
+        """A small chain's rows are cheap only while its stores would explore anyway, so it shares early and stops."""
+        return compute_small_chain_weight(float(self.store_count.sum()))
 
 
 def build_demand_inputs(

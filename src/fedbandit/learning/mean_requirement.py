@@ -12,14 +12,14 @@ from fedbandit.protocol.clock import DAY_S
 PACE_RUN_EXPONENT = 0.5
 RUN_SCALE = 0.7
 ROW_OVERHEAD_VARIANCE = 8.0  # A row's share of a budget lengthens its run as this much more noise would.
-SMALL_RUN_FACTOR = 0.62
+SMALL_RUN_FACTOR = 0.42
 TRIGGER_STORE_COUNT = 2000.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 MIN_RUN_LENGTH = 16.0
 VALUE_SCALE = 0.85
 OWN_VALUE_SCALE = 2.3
 DRIFT_VALUE_SCALE = 0.5
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
-SMALL_LEARNED_FACTOR = 3.0
+SMALL_LEARNED_EXPONENT = 2.0
 UNEXPLORED_HORIZON_EXPONENT = 0.6
 HORIZON_PER_AGE = 20.0
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
@@ -57,7 +57,7 @@ def compute_targets(inputs: DemandInputs, supply: Supply) -> Targets:
     # An increment's other rows cancel most of the store level.
     row_spread = spread.store_variance + spread.level_variance / 3
     # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
-    run_scale = RUN_SCALE * inputs.scale_for_small_chain(SMALL_RUN_FACTOR)
+    run_scale = RUN_SCALE * SMALL_RUN_FACTOR**inputs.small_chain_weight
     redemptions = (
         run_scale
         / inputs.pace**PACE_RUN_EXPONENT
@@ -129,7 +129,7 @@ def _compute_target_precisions(
     horizon = 1 / (1 / local_horizon + 1 / remaining)
     # By now, a small chain's stores may have learned the same by themselves.
     learned_ratio = inputs.checkouts_per_s * inputs.age_s / local_horizon
-    horizon /= (1 + learned_ratio) ** (inputs.scale_for_small_chain(SMALL_LEARNED_FACTOR) - 1)
+    horizon /= (1 + learned_ratio) ** (SMALL_LEARNED_EXPONENT * inputs.small_chain_weight)
     stake_per_checkout = VALUE_SCALE * inputs.store_count * comparison.best_revenue * comparison.density / 2
     static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.

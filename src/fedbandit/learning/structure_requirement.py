@@ -12,6 +12,8 @@ from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply
 
 MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
 SPREAD_ERROR_SCALE = 1.3
+EXPLORATION_COUNT = 5000.0  # The decisions in which a store does most of its exploration.
+SMALL_LATENESS_EXPONENT = 4.0
 SPREAD_ROW_SHARE = 0.3
 SPREAD_OFFER_COUNT = 5.0
 SPREAD_RUN_SCALE = 0.4
@@ -103,4 +105,7 @@ def _get_spread_ratio(inputs: DemandInputs) -> float:
     spread = inputs.fit.spread
     relative_error = spread.store_variance_error / (spread.store_variance + MIN_RELEVANT_VARIANCE)
     scaled_error = relative_error * inputs.comparison.contention / SPREAD_ERROR_SCALE
-    return float(scaled_error**2 * np.sqrt(inputs.store_count.sum()))
+    # A small chain may not reach the target before its stores have explored, and the spread matters little after that.
+    lateness = 1 + inputs.checkouts_per_s * inputs.age_s.min() / EXPLORATION_COUNT
+    discount = lateness ** (SMALL_LATENESS_EXPONENT * inputs.small_chain_weight)
+    return float(scaled_error**2 * np.sqrt(inputs.store_count.sum()) / discount)
