@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from fedbandit.learning.outliers import compute_count_density
+from fedbandit.learning.outliers import SEARCH_MARGIN, compute_count_density
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
 from tests.learning.evidence_samples import SUM_COST, SampleChain, describe_chain, estimate_first_model
 
@@ -20,15 +20,21 @@ def estimate_probability(table, store_count=12_000):
     return estimate_first_model(table, chain).prior.outlier_probability
 
 
-@pytest.mark.parametrize(("seed", "store_sd"), [(0, 0.0), (1, 0.2), (2, 0.2), (3, 0.6)])
+@pytest.mark.parametrize(("seed", "store_sd"), [(0, 0.0), (1, 0.2), (2, 0.2), (3, 0.4)])
 def test_lognormal_stores_have_no_outliers(seed, store_sd):
     assert estimate_probability(draw_table(seed=seed, store_sd=store_sd)) < NEGLIGIBLE_PROBABILITY
+
+
+def test_stores_that_try_every_offer_anyway_search_without_evidence():
+    sample = SampleChain.create(OFFER_COUNT, segment_sd=0.0, store_sd=0.6)
+    sample.rates[:] = 0.05
+    assert estimate_probability(sample.draw_rows(3000, decision_count=RUN_LENGTH)) >= 1e-3
 
 
 def test_outliers_on_many_offers_are_measured():
     table = draw_table()
     table["noised_sum"][::301] = 0.3 * RUN_LENGTH
-    assert 0.5 / 301 < estimate_probability(table) < 2 / 301
+    assert 0.5 / 301 < estimate_probability(table) / SEARCH_MARGIN < 2 / 301
 
 
 def test_change_of_one_offer_is_no_outlier():

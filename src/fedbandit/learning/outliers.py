@@ -1,8 +1,8 @@
 """How often an offer that a segment ranks low is by far the best in one of its stores.
 
 A store cannot notice such an outlier without showing the offer, and searches in proportion to the probability that
-the view gives. In a large chain that is the posterior mean once the presence of outliers is nearly certain, because
-the survey (`survey_requirement`) settles that far more cheaply than a search. In a small chain it is an upper bound.
+the view gives. A large chain waits until the presence of outliers is nearly certain, because the survey
+(`survey_requirement`) settles that far more cheaply than a search. A small chain gives an upper bound.
 """
 
 from dataclasses import dataclass
@@ -28,7 +28,10 @@ TYPICAL_STORE_VARIANCE = 0.05
 MAX_PRIOR_SCALE = 3.0
 OFFER_CHANGE_PROBABILITY = 0.002
 HEDGE_MARGIN = 4.0
-CONFIDENCE_EXPONENT = 6
+SEARCH_MARGIN = 2.5
+CONFIDENCE_EXPONENT = 8.0
+SMALL_CONFIDENCE_SCALE = 15.0
+WIDE_STORE_VARIANCE = 0.22
 LINEAR_RATIO_LIMIT = 3.0
 
 SPREAD_MARGIN = 1.1
@@ -87,13 +90,27 @@ def estimate_outliers(rows: Observations, fit: Fit, offers: OfferColumns, store_
     posterior = np.append(1, prior_odds) * _compute_likelihoods(rows.offer[kept], ratio, weight)
     posterior /= posterior.sum()
     presence_probability, mean = 1 - float(posterior[0]), float(posterior[1:] @ CANDIDATE_PROBABILITIES[1:])
-    hedge = min(HEDGE_MARGIN * mean, UNINFORMED_OUTLIER_PROBABILITY) * compute_small_chain_weight(store_count)
+    probability = _choose_search_probability(presence_probability, mean, fit, store_count)
     power = np.minimum(rows.exposure * contender_rate / compute_decisive_count(count_noise), 1) ** 3
     return OutlierEstimate(
-        probability=max(presence_probability**CONFIDENCE_EXPONENT * mean, hedge, DEFAULT_OUTLIER_PROBABILITY),
+        probability=probability,
         presence_probability=presence_probability,
         decisive_row_count=float(power[is_single & is_poor].sum()),
     )
+
+
+def _choose_search_probability(presence_probability: float, mean: float, fit: Fit, store_count: float) -> float:
+    """Return the probability for the view, given the posterior `mean`.
+
+    A search's cost grows with the logarithm of the probability, so one that takes place is sized above the mean. The
+    larger the chain, the more nearly certain it waits to be. It does not wait if stores try most offers anyway.
+    """
+    weight = compute_small_chain_weight(store_count)
+    confidence = presence_probability ** (CONFIDENCE_EXPONENT / (1 + SMALL_CONFIDENCE_SCALE * weight))
+    lowest_variance = fit.factors.own_variance - 2 * fit.spread.store_variance_error
+    hedge = min(HEDGE_MARGIN * mean, UNINFORMED_OUTLIER_PROBABILITY)
+    hedge *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else weight
+    return max(confidence * SEARCH_MARGIN * mean, hedge, DEFAULT_OUTLIER_PROBABILITY)
 
 
 def _predict_rows(rows: Observations, fit: Fit, offers: OfferColumns) -> tuple[FloatArray, FloatArray, FloatArray]:

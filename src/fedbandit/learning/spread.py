@@ -13,7 +13,7 @@ PRIOR_STANDARD_ERROR = 0.04
 PRIOR_LOG_SD = 1.0  # Of the sum of both variances.
 PRIOR_SHARE_SHAPES = (0.8, 1.2)  # Of the Beta distribution of the store-offer variance's share in that sum.
 MISFIT_PER_VARIANCE = 1.5
-MAX_MISFIT_PROBABILITY = 0.2
+MAX_MISFIT_PROBABILITY = 0.35
 
 _TOTAL_NODES = np.geomspace(2e-3, 3.0, 120)[:, None]
 _SHARE_NODES = np.linspace(0.05, 0.97, 60) ** 2

@@ -8,7 +8,7 @@ from fedbandit.learning.requirements import Requirement, Supply
 from fedbandit.learning.small_chain import SMALL_STORE_COUNT
 from fedbandit.learning.structure_requirement import add_dense_rows, compute_settled_share
 
-STOP_PROBABILITIES = (0.03, 0.98)  # The survey goes on while the presence of outliers lies between these.
+STOP_PROBABILITIES = (0.015, 0.98)  # The survey goes on while the presence of outliers lies between these.
 ROUND_ROW_COUNT = 1500.0
 MAX_ROW_COUNT = 12_000.0
 MAX_ROWS_PER_STORE = 2.0
