@@ -168,10 +168,14 @@ def test_envelope_for_another_key_is_refused_and_blocks_no_other_increment():
 
 
 def test_garbage_vector_leaves_only_its_cohort_out():
-    coordinator = InMemoryCoordinator()
-    upload_masked(coordinator, "a", mask=lambda increment: replace(MASK(increment), noised_values=os.urandom(8)))
-    upload_masked(coordinator, "b")
-    upload_masked(coordinator, "c")
+    """At this cost, random bytes are plausible with a probability below 1e-14."""
+
+    def mask_with_garbage(increment):
+        return replace(MASK(increment), noised_values=os.urandom(8))
+
+    coordinator = InMemoryCoordinator(budget=10**9)
+    for store_id, mask in (("a", mask_with_garbage), ("b", MASK), ("c", MASK)):
+        upload_masked(coordinator, store_id, mask=mask, cost=10**9)
     merge_pending(coordinator, InMemoryAggregator())
     assert coordinator.state.aggregation.spoiled_cohort_count == 1
     assert (get_totals(coordinator), get_totals(coordinator, "rural")) == ({TEA: (2, 0, 0, 0)}, {TEA: (1, 12, 10, 3)})

@@ -82,7 +82,7 @@ class StoreApi:
 class InMemoryCoordinator(StoreApi):
     """Stores `a` and `b` are in the segment `city`, and `c` in `rural`. A store's token is its ID."""
 
-    def __init__(self, renewal_ms=None, upload_interval_s=INTERVAL_S):
+    def __init__(self, renewal_ms=None, upload_interval_s=INTERVAL_S, budget=BUDGET):
         segments = {"a": "city", "b": "city", "c": "rural"}
         self.machine = CoordinatorMachine(
             create_state(
@@ -90,7 +90,7 @@ class InMemoryCoordinator(StoreApi):
                 admin_token_hash=ADMIN_HASH,
                 upload_interval_s=upload_interval_s,
                 catalogue=CATALOGUE,
-                enrolments=[Enrolment(name, segments[name], hash_token(name), BUDGET, renewal_ms) for name in segments],
+                enrolments=[Enrolment(name, segments[name], hash_token(name), budget, renewal_ms) for name in segments],
             )
         )
         self.time_s = START_S
