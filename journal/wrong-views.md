@@ -46,9 +46,10 @@ through that workload's zero rates, which it took as a sign of outliers. With La
 | The same, on favourites | Missed: local-favourites 6.9 and rare-favourites 2.7 at 12,000 stores |
 | Only the rows of poor offers count against outliers | Still missed. Most rows are too short, or are of the best offers |
 | A survey of 3,000 long runs of poor offers | 0.74 and 0.56, but launch-day rose by 4 to 6 per store, mostly in discarded plans |
-| The survey as a sequential test that stops at a probability of 3% (chosen) | 0.75 and 0.55 |
+| The survey as a sequential test that stops at a probability of 3% | 0.75 and 0.55, but one rare-favourites run of seven was missed (2.2), and stopping early underestimated the frequency (local-favourites 0.98 / 1.30) |
+| Stop at 1.5%, and search at 2.5 times the estimate (chosen) | 0.82 / 0.49 and 0.70 / 0.81 on two seeds, which include those two runs |
 
-The sequential survey's cost, in regret per store at 12,000 stores on seeds 0 to 2:
+The sequential survey's cost when it stopped at 3%, in regret per store at 12,000 stores on seeds 0 to 2:
 
 | Workload | Without (`survey_requirement.MAX_ROW_COUNT=0`) | With |
 |---|---|---|
@@ -66,8 +67,11 @@ with, 0.57 without, over six workloads), and the stores search on an upper bound
 | local-favourites | 2.29 / 2.54 | 1.28 / 1.58 | 0.89 / 0.86 |
 | rare-favourites | 0.99 / 1.56 | 0.66 / 0.78 | 0.66 / 0.52 |
 
-Two unit tests found that one faulty store could start the whole chain's search. Its twelve rows first counted as twelve
-outliers, and then as one that was decisive. A store now counts once, and the null hypothesis allows 2 outliers in 100,000.
+The same search, at a probability of 0.001, lowered local-only's regret by 3% over 25 workloads, and by 42% on price-ladder. It
+is therefore part of the default prior, and the ratios above it in this file are against the weaker baseline.
+
+A unit test found that one faulty store could start the whole chain's search. Its twelve rows were evidence on twelve
+offers, and even one of them was decisive. A store now counts once, and the null hypothesis allows 2 outliers in 100,000.
 
 ## Small chains
 
@@ -83,3 +87,28 @@ held 500 stores at 0.67 on launch-day and 0.70 on similar-stores. With Laplace n
 | And residuals around the fit without the row (chosen) | 0.22 | 0.37 |
 
 The weights lower the estimate because they make its error honest, which matters in a large chain's first minute.
+
+We then set 9 to 18 constants high or low at random in 140 to 300 runs at a time, and regressed log regret on them. The
+standard errors are about 2.5% at 50 stores and 3.5% at 500, so single rows are weak evidence.
+
+| Change | 50 stores | 500 stores | Kept |
+|---|---|---|---|
+| Store variance raised to what a lone store assumes, within five standard errors | 0%; unrelated-stores 1.18 to 1.11 | −8%, worst decile −20% | yes |
+| The same, towards a total variance of 0.45 in place of 0.35 | +7% | +5% | no |
+| A plain margin of 1.5 standard errors | +2% | +2% | no |
+| Misfit probability 0.15 at 500 stores, 0.3 at 50 | +3% | −8% | it follows the spread |
+| Shorter runs | −4%, −3%, −1% | 0% | yes |
+| 60 to 70% of the budget in one round | 0%, −3% | −5% | yes |
+| The value of a mean fades with age | −3% | +2% | yes |
+| Plans limited to 3% of the time left | −5% | 0% | yes |
+| Rarer checks | −5%, +2% | +4% | yes, because they only cost where stores are unrelated |
+| Longer deadlines | −4% | −1% | yes |
+| Three or four times the speed of sharing | +5%, −2% | 0% | no |
+| A firmer prior on the segment variance | 0%, −4% | +9%, +2% | no |
+
+- We expected sharing everything at once at launch to be free, and the largest gain. A higher speed gained nothing.
+- Giving stores the default prior while they still shared showed the cost of sharing alone at 50 stores: 12% at first, and 3.5%
+  with late demand cut. Accounting for the regret of shared decisions by time found the rest far faster than the regressions: at
+  500 unrelated stores, the spread never reached its target, and rows after the first day cost 6% of all regret.
+- A misfit probability that follows the spread took wrong-segments from 0.70 / 0.99 to 0.65 / 0.90 at 12,000 stores, and did not
+  move launch-day, similar-stores or store-types.
