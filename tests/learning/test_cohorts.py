@@ -35,7 +35,9 @@ def test_a_pooled_row_weighs_as_much_as_its_stores():
     assert np.abs(chain.compute_log_errors(model)).max() < 0.2
 
 
-@pytest.mark.parametrize(("store_count", "epsilon", "single_count"), [(0, 1, 0), (3000, 1, SEGMENT_COUNT), (3000, 0.25, 1)])
+@pytest.mark.parametrize(
+    ("store_count", "epsilon", "single_count"), [(0, 1, 0), (3000, 1, SEGMENT_COUNT), (3000, 0.25, 1)]
+)
 def test_cohorts_pool_stores_at_launch_and_at_a_small_epsilon(store_count, epsilon, single_count):
     table = SampleChain.create(10).draw_rows(store_count)
     chain = describe_chain(10, 3600.0, is_aggregated=True, budget_limit=int(epsilon * BUDGET))

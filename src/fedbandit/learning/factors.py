@@ -11,16 +11,19 @@ from fedbandit.learning.spread import Spread
 
 MAX_FACTOR_OFFER_COUNT = 64
 MAX_FACTOR_STORE_COUNT = 20_000
-ITERATION_COUNT = 12
+ITERATION_COUNT = 18
 FACTOR_SHARES = (0.3, 0.7)  # The hypotheses: the share of the store-offer variance that factors explain.
 TYPICAL_RANK = 3.0
 PRIOR_FACTOR_PROBABILITY = 0.15
-TYPICAL_STORE_VARIANCE = 0.07  # A wider spread makes factors more probable.
+TYPICAL_STORE_VARIANCE = 0.055  # A wider spread makes factors more probable.
 MIN_FACTOR_PROBABILITY = 0.97  # Below it, the view has no factors.
 OFFER_SPREAD_ERROR = 0.15
-FACTOR_SPREAD_ERROR = 0.5
+FACTOR_SPREAD_ERROR = 0.3
+LOADING_PRIOR_SCALE = 1.8
+LOADING_SCALE = 1.15  # The variational fit shrinks loadings too far.
+OWN_VARIANCE_SCALE = 0.75  # Products of factors look like store-offer effects in the rows, but not on the log scale.
 MIN_LOADING = 0.05
-MIN_OWN_SHARE = 0.2
+MIN_OWN_SHARE = 0.16
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,7 +69,8 @@ def estimate_factors(
     unresolved_variance = factor_variance / (1 + (factor_variance / TYPICAL_RANK) ** 2 * pair_precision)
     loadings = np.zeros((MAX_RANK, offer_count))
     if probability > MIN_FACTOR_PROBABILITY and len(covariances.offers) > MAX_RANK:
-        loadings[:, covariances.offers] = _factorize_covariances(covariances, factor_variance / TYPICAL_RANK).T
+        prior_variance = LOADING_PRIOR_SCALE * factor_variance / TYPICAL_RANK
+        loadings[:, covariances.offers] = LOADING_SCALE * _factorize_covariances(covariances, prior_variance).T
     loadings = loadings[np.abs(loadings).max(axis=1, initial=0) > MIN_LOADING]
     shared_variance = (loadings**2).sum(axis=0)
 
@@ -82,7 +86,8 @@ def estimate_factors(
     explained_share = np.minimum(shared_variance / total, 1 - MIN_OWN_SHARE)
     log_total = np.log1p(total)
     loadings *= np.sqrt(explained_share * log_total / (shared_variance + 1e-12))
-    return Factors(loadings, (1 - explained_share) * log_total, probability, factor_variance, unresolved_variance)
+    own_variance = (1 - explained_share) * log_total * (OWN_VARIANCE_SCALE if len(loadings) else 1)
+    return Factors(loadings, own_variance, probability, factor_variance, unresolved_variance)
 
 
 def _measure_covariances(rows: Observations, residual: FloatArray, weight: FloatArray) -> _Covariances:

@@ -24,7 +24,7 @@ CERTAIN_RATIO = 1e4  # Such an offer's row counts only above this likelihood rat
 # The first candidate stands for no outliers. It allows for a stray faulty store, which is not worth a search.
 CANDIDATE_PROBABILITIES = np.array([2e-5, 6e-4, 2e-3, 6e-3, 2e-2])
 CANDIDATE_PRIOR_ODDS = np.array([0.2, 0.12, 0.06, 0.02])  # Against the first, at `TYPICAL_STORE_VARIANCE`.
-TYPICAL_STORE_VARIANCE = 0.05
+TYPICAL_STORE_VARIANCE = 0.055
 MAX_PRIOR_SCALE = 3.0
 OFFER_CHANGE_PROBABILITY = 0.002
 HEDGE_MARGIN = 4.0

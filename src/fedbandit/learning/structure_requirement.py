@@ -61,7 +61,7 @@ def add_factor_requirement(
     # A row measures a loading only as well as the increment's other rows measure the store's factors.
     signal = factors.factor_variance / TYPICAL_RANK * FACTOR_OFFER_COUNT * targets.run_precision.min()
     efficiency = signal / (1 + signal) / TYPICAL_RANK
-    ratio = targets.chain_precision * variance * np.sqrt(FACTOR_VALUE_SCALE * factors.probability * efficiency)
+    ratio = targets.chain_precision * variance * np.sqrt(FACTOR_VALUE_SCALE * factors.probability**1.5 * efficiency)
     growth = np.clip(ratio - 1, 0, MAX_FACTOR_GROWTH) * compute_settled_share(inputs)
     share = supply.spread_weight / (supply.spread_weight.sum() + 1e-12)
     row_count = growth / variance / efficiency / targets.run_precision.min() * share
