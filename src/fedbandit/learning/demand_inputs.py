@@ -19,6 +19,7 @@ DEFAULT_HORIZON_S = 28 * DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000
 TAIL_WIDTH = 0.93  # Widens the normal density, because rates have heavier tails.
+LOOKAHEAD_DAYS = 3.0  # An offer that drift could make the best within this time is a contender.
 TAIL_SHRINKAGE = 0.45
 OPTIMISM_SD = 0.75  # In standard errors of the log rate.
 
@@ -126,7 +127,8 @@ def _compare_offers(fit: Fit, value: FloatArray, is_open: BoolArray) -> OfferCom
     measured_share = np.maximum(1 - cell_variance / fit.components.offer_variance, 0)
     shrinkage = np.exp(-TAIL_SHRINKAGE * measured_share * np.minimum(log_gap, 2))
     store_variance = fit.factors.total_variance[is_open, None]
-    sd = np.sqrt(store_variance + cell_variance * shrinkage)
+    drift_variance = LOOKAHEAD_DAYS * fit.components.drift_variance_per_day
+    sd = np.sqrt(store_variance + cell_variance * shrinkage + drift_variance)
     threshold = _find_threshold(log_revenue, sd)
     closeness = np.exp(-0.5 * ((log_revenue - threshold) / (TAIL_WIDTH * sd)) ** 2) / np.sqrt(2 * np.pi)
     optimism = np.clip(threshold - log_revenue, 0, OPTIMISM_SD * np.sqrt(cell_variance))

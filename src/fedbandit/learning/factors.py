@@ -20,8 +20,7 @@ MIN_FACTOR_PROBABILITY = 0.97  # Below it, the view has no factors.
 OFFER_SPREAD_ERROR = 0.15
 FACTOR_SPREAD_ERROR = 0.3
 LOADING_PRIOR_SCALE = 1.8
-LOADING_SCALE = 1.15  # The variational fit shrinks loadings too far.
-OWN_VARIANCE_SCALE = 0.75  # Products of factors look like store-offer effects in the rows, but not on the log scale.
+ASSUMED_SHARE = 2.5  # Times the unresolved variance, what is credited to the factors before the chain has resolved it.
 MIN_LOADING = 0.05
 MIN_OWN_SHARE = 0.16
 
@@ -70,7 +69,7 @@ def estimate_factors(
     loadings = np.zeros((MAX_RANK, offer_count))
     if probability > MIN_FACTOR_PROBABILITY and len(covariances.offers) > MAX_RANK:
         prior_variance = LOADING_PRIOR_SCALE * factor_variance / TYPICAL_RANK
-        loadings[:, covariances.offers] = LOADING_SCALE * _factorize_covariances(covariances, prior_variance).T
+        loadings[:, covariances.offers] = _factorize_covariances(covariances, prior_variance).T
     loadings = loadings[np.abs(loadings).max(axis=1, initial=0) > MIN_LOADING]
     shared_variance = (loadings**2).sum(axis=0)
 
@@ -83,11 +82,11 @@ def estimate_factors(
     shrinkage = precision / (precision + (relative_error * spread.store_variance) ** -2)
     deviation = expected + shrinkage * (squares / precision - share @ (squares / precision) - expected)
     total = np.maximum(spread.store_variance + deviation, 0.4 * spread.store_variance)
-    explained_share = np.minimum(shared_variance / total, 1 - MIN_OWN_SHARE)
+    assumed_variance = np.minimum(ASSUMED_SHARE * unresolved_variance, shared_variance)
+    explained_share = np.minimum((shared_variance + assumed_variance) / total, 1 - MIN_OWN_SHARE)
     log_total = np.log1p(total)
     loadings *= np.sqrt(explained_share * log_total / (shared_variance + 1e-12))
-    own_variance = (1 - explained_share) * log_total * (OWN_VARIANCE_SCALE if len(loadings) else 1)
-    return Factors(loadings, own_variance, probability, factor_variance, unresolved_variance)
+    return Factors(loadings, (1 - explained_share) * log_total, probability, factor_variance, unresolved_variance)
 
 
 def _measure_covariances(rows: Observations, residual: FloatArray, weight: FloatArray) -> _Covariances:

@@ -8,12 +8,9 @@ from numpy.typing import NDArray
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable
 from fedbandit.privacy.budget import compute_noise_bound, compute_noise_variance
-from fedbandit.protocol.clock import DAY_S
 
 IndexArray = NDArray[np.intp]
 
-FIRST_AGE_CLASS_S = 14 * DAY_S
-AGE_CLASS_COUNT = 4
 MIN_ELIGIBILITY = 0.01
 STORE_ELIGIBILITY_VARIANCE = 0.01
 PRIOR_OFFER_ELIGIBILITY_VARIANCE = 1e-3
@@ -24,13 +21,12 @@ class Observations:
     """Parallel columns, except `eligibility`, which has one entry per offer.
 
     Attributes:
-        group: Rows of one store share a group, and so a store level, unless they are weeks apart: a store's old rows
-            would otherwise dilute those of a renewed budget. A cohort's row is a group by itself.
+        group: Rows of one store share a group, and so a store level. A cohort's row is a group by itself.
         exposure: The estimated number of customers who could contribute.
         rate: Noised redemptions per contributing customer. It may be negative.
         noise_variance: The variance of `rate` that is due to privacy noise.
         spread_share: The factor of a between-store variance in this row: 1 / stores for a cohort.
-        repeat_count: The number of rows with this row's group and offer, which share one store-offer effect.
+        repeat_count: The number of rows with this row's store and offer, which share one store-offer effect.
         eligibility: The probability that a shared decision contributes.
     """
 
@@ -80,16 +76,13 @@ def extract_observations(
     )
     exposure = decision_count * eligibility[offer]
     store = table["store_index"][rows].astype(np.intp)
-    time_s = np.minimum(table["time_s"][rows], now_s)
-    age_class = np.minimum(np.log2(1 + (now_s - time_s) / FIRST_AGE_CLASS_S), AGE_CLASS_COUNT - 1).astype(np.intp)
-    group = store * AGE_CLASS_COUNT + age_class
-    group = np.where(store == COHORT_STORE_INDEX, group.max(initial=0) + 1 + np.arange(len(rows)), group)
+    group = np.where(store == COHORT_STORE_INDEX, store.max(initial=0) + 1 + np.arange(len(rows)), store)
     _, pair, pair_row_count = np.unique(group * len(offer_numbers) + offer, return_inverse=True, return_counts=True)
     return Observations(
         offer=offer,
         segment=table["segment_index"][rows].astype(np.intp),
         group=group,
-        time_s=time_s,
+        time_s=np.minimum(table["time_s"][rows], now_s),
         exposure=exposure,
         rate=table["noised_sum"][rows] / exposure,
         noise_variance=sum_variance[rows] / exposure**2,
