@@ -13,9 +13,7 @@ ROUND_ROW_COUNT = 1500.0
 MAX_ROW_COUNT = 12_000.0
 MAX_ROWS_PER_STORE = 2.0
 FULL_HORIZON = 100_000.0  # In a store's checkouts. A missed outlier costs in proportion to the horizon.
-SURVEY_LOSS = (
-    0.005  # The expected regret of outliers that are present and unnoticed, as a fraction of the best revenue.
-)
+SURVEY_LOSS = 0.005  # The regret of unnoticed outliers, as a fraction of the best revenue.
 SURVEY_OFFER_COUNT = 10.0
 MIN_SETTLED_SHARE = 0.5
 
@@ -33,10 +31,10 @@ def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, suppl
         ROUND_ROW_COUNT,
     )
     settled_share = compute_settled_share(inputs)
-    if missing_count < 1 or settled_share < MIN_SETTLED_SHARE:
-        return requirement
     share = (comparison.gap > 1 - MAX_RELATIVE_RATE) * supply.spread_weight
-    row_count = settled_share * missing_count * share / (share.sum() + 1e-12)
+    if missing_count < 1 or settled_share < MIN_SETTLED_SHARE or not share.any():
+        return requirement
+    row_count = settled_share * missing_count * share / share.sum()
     length = compute_decisive_count(supply.single_noise_variance) / comparison.contender_rate / inputs.eligibility
     return add_dense_rows(
         requirement, row_count, share > 0, SURVEY_LOSS * risk * settled_share, length, SURVEY_OFFER_COUNT
