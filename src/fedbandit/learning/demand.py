@@ -24,12 +24,12 @@ MAX_INCREMENT_COST = 1_500_000_000
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
 ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may spend at once.
 SMALL_ROUND_FACTOR = 2.5
-PACE_EXPONENT = 3.0
+PACE_EXPONENT = 5.5
 
 SPEED = 0.85
 MAX_SHARED_FRACTION = 0.98
 MIN_WASTE_GAP = 0.002
-MAX_OVERSHOOT = 3.5  # A large chain starts this many more plans than it needs, and keeps the fastest.
+MAX_OVERSHOOT = 2.5  # A large chain starts this many more plans than it needs, and keeps the fastest.
 OVERSHOOT_STORE_COUNT = 250.0
 DEADLINE_PER_AGE = 0.18  # The time allowed for a run, per second of the offer's age, at a gap of 1.
 SMALL_DEADLINE_FACTOR = 4.0
@@ -37,12 +37,12 @@ MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gai
 SMALL_PLAN_TIME_FACTOR = 0.3
 
 INCREMENT_PRICE = 10.0  # The worth of one increment's budget, in checkouts at the best revenue.
-PRICE_PACE_EXPONENT = 5.5
+PRICE_PACE_EXPONENT = 7.5
 PRICE_STORE_EXPONENT = 1.0
 MAX_TYPICAL_RUN_COUNT = 18.0
-PLAN_EXTENSION = 1.25  # The offers that a plan names, over those that a typical store serves.
+PLAN_EXTENSION = 1.35  # The offers that a plan names, over those that a typical store serves.
 TRIGGER_SHARE = 0.7  # The runs at the trigger, over those that a typical store serves.
-HOLD_SCALE = 0.8
+HOLD_SCALE = 0.4
 HOLD_PER_AGE = 1.3
 PLAN_LENGTH_PER_AGE = 0.15
 DENSE_LENGTH_PER_AGE = 2.8
