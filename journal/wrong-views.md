@@ -111,4 +111,8 @@ standard errors are about 2.5% at 50 stores and 3.5% at 500, so single rows are 
   with late demand cut. Accounting for the regret of shared decisions by time found the rest far faster than the regressions: at
   500 unrelated stores, the spread never reached its target, and rows after the first day cost 6% of all regret.
 - A misfit probability that follows the spread took wrong-segments from 0.70 / 0.99 to 0.65 / 0.90 at 12,000 stores, and did not
-  move launch-day, similar-stores or store-types.
+  move launch-day, similar-stores or store-types. One seed still had a worst decile of 1.15. Making it quadratic in the spread, up
+  to 0.45, gave 0.56 / 0.79 over five seeds.
+- Searching at up to 0.05 on faulty-stores gave 0.94, and a limit of 0.006 gave 0.66.
+- Eight more constants, in 300 runs at 50 stores, moved nothing. Unrelated-stores stays at about 1.10 there. Sharing alone costs
+  3%, and some 200 short rows cannot tell a spread of 0.43 from noise in the means.

@@ -33,8 +33,8 @@ def test_stores_that_try_every_offer_anyway_search_without_evidence():
 
 def test_outliers_on_many_offers_are_measured():
     table = draw_table()
-    table["noised_sum"][::301] = 0.3 * RUN_LENGTH
-    assert 0.5 / 301 < estimate_probability(table) / SEARCH_MARGIN < 2 / 301
+    table["noised_sum"][::601] = 0.3 * RUN_LENGTH
+    assert 0.5 / 601 < estimate_probability(table) / SEARCH_MARGIN < 2 / 601
 
 
 def test_change_of_one_offer_is_no_outlier():

@@ -29,6 +29,7 @@ MAX_PRIOR_SCALE = 3.0
 OFFER_CHANGE_PROBABILITY = 0.002
 HEDGE_MARGIN = 4.0
 SEARCH_MARGIN = 2.5
+MAX_SEARCH_PROBABILITY = 0.006  # A longer search finds hardly any more.
 CONFIDENCE_EXPONENT = 8.0
 SMALL_CONFIDENCE_SCALE = 15.0
 WIDE_STORE_VARIANCE = 0.22
@@ -110,7 +111,7 @@ def _choose_search_probability(presence_probability: float, mean: float, fit: Fi
     lowest_variance = fit.factors.own_variance - 2 * fit.spread.store_variance_error
     hedge = min(HEDGE_MARGIN * mean, UNINFORMED_OUTLIER_PROBABILITY)
     hedge *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else weight
-    return max(confidence * SEARCH_MARGIN * mean, hedge, DEFAULT_OUTLIER_PROBABILITY)
+    return max(confidence * min(SEARCH_MARGIN * mean, MAX_SEARCH_PROBABILITY), hedge, DEFAULT_OUTLIER_PROBABILITY)
 
 
 def _predict_rows(rows: Observations, fit: Fit, offers: OfferColumns) -> tuple[FloatArray, FloatArray, FloatArray]:

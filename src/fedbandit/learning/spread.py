@@ -12,8 +12,9 @@ PRIOR_LEVEL_VARIANCE = 0.05
 PRIOR_STANDARD_ERROR = 0.04
 PRIOR_LOG_SD = 1.0  # Of the sum of both variances.
 PRIOR_SHARE_SHAPES = (0.8, 1.2)  # Of the Beta distribution of the store-offer variance's share in that sum.
-MISFIT_PER_VARIANCE = 1.5
-MAX_MISFIT_PROBABILITY = 0.35
+MISFIT_VARIANCE = 0.18
+MISFIT_PER_ERROR = 3.0
+MAX_MISFIT_PROBABILITY = 0.45
 
 _TOTAL_NODES = np.geomspace(2e-3, 3.0, 120)[:, None]
 _SHARE_NODES = np.linspace(0.05, 0.97, 60) ** 2
@@ -34,7 +35,7 @@ class Spread:
     @property
     def misfit_probability(self) -> float:
         """A wide or uncertain spread may be due to a minority of stores that are unlike their segment."""
-        probability = MISFIT_PER_VARIANCE * (self.store_variance + 2 * self.store_variance_error)
+        probability = (self.store_variance / MISFIT_VARIANCE) ** 2 + MISFIT_PER_ERROR * self.store_variance_error
         return min(max(probability, DEFAULT_MISFIT_PROBABILITY), MAX_MISFIT_PROBABILITY)
 
 
