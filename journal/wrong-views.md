@@ -116,3 +116,10 @@ standard errors are about 2.5% at 50 stores and 3.5% at 500, so single rows are 
 - Searching at up to 0.05 on faulty-stores gave 0.94, and a limit of 0.006 gave 0.66.
 - Eight more constants, in 300 runs at 50 stores, moved nothing. Unrelated-stores stays at about 1.10 there. Sharing alone costs
   3%, and some 200 short rows cannot tell a spread of 0.43 from noise in the means.
+
+With all of it, over 31 workloads (half of the runs predate the last two changes to the misfit and search limits):
+
+| Stores | Seeds | Geometric mean | Workloads whose mean is above 1.05 | Single runs above 1.05 |
+|---|---|---|---|---|
+| 500 | 5 | 0.62 / 0.55 | None. Unrelated-stores has 1.04 / 1.03 | 4 of 155, at most 1.10 |
+| 50 | 8 | 0.87 / 0.80 | Unrelated-stores 1.14 / 1.19, two-clusters 1.07 / 1.17, and the worst decile of size-bias (1.25), many-segments (1.17) and sudden-change (1.08) | 38 of 248, at most 1.57 |
