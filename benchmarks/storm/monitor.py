@@ -9,7 +9,6 @@ from collections.abc import Collection
 import psutil
 
 from fedbandit.coordinator.publisher import ESTIMATOR_NAME
-from fedbandit.server.ingress import WORKER_NAME
 
 
 def _read_cpu_s(pid: int) -> float:
@@ -24,7 +23,8 @@ def _get_role(process: psutil.Process) -> str:
         return process.name()
     if ESTIMATOR_NAME in arguments:
         return "estimator"
-    return "worker" if WORKER_NAME in arguments or arguments == psutil.Process().cmdline() else "core"
+    is_worker = any(argument.endswith(":run_worker") for argument in arguments)
+    return "worker" if is_worker or arguments == psutil.Process().cmdline() else "core"
 
 
 class ServerMonitor:

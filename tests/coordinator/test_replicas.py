@@ -1,5 +1,6 @@
 """Real replica processes, on the embedded log and on etcd."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -68,6 +69,23 @@ def test_duplicates_at_every_replica_count_once_through_kills_and_restarts(deplo
         cluster.start_replica(index)
     assert [count_increments(client) for client in clients] == [len(increments)] * len(clients)
     assert {(sealed, clients[-1].upload(sealed).acknowledgement) for sealed in increments} == acknowledgements
+
+
+def test_replicas_share_an_entry_and_commit_without_the_leaders_core(tmp_path):
+    def upload_at_two_replicas():
+        sequence = next(sequences)
+        increments = [seal_increment(f"store-{index}", sequence, cost=2) for index in range(len(followers))]
+        replies = executor.map(ReplicaClient.exchange, followers, increments)
+        return {reply.acknowledgement.merged_version for reply in replies}
+
+    deployment, sequences = create_test_deployment(tmp_path, 3), itertools.count(1)
+    with LocalCluster(deployment.replica_config_paths) as cluster, ThreadPoolExecutor(2) as executor:
+        leader = cluster.find_leader()
+        followers = [ReplicaClient(deployment, index) for index in range(3) if index != leader]
+        wait_until(lambda: len(upload_at_two_replicas()) == 1)
+        os.kill(cluster.get_pid(leader), signal.SIGSTOP)
+        upload_at_two_replicas()
+        assert count_increments(followers[0]) == len(followers) * (next(sequences) - 1)
 
 
 def test_estimates_absorb_increments_and_survive_killed_children(cluster, clients):

@@ -87,6 +87,7 @@ class Coordinator:
         if command_id not in self.state.change_outcomes:
             # A committed command that does not decode would stop every replica.
             command = decode_message(encode_message(ApplyChange(command_id, admin_token_hash, change)), ApplyChange)
+            await self.group_commit.confirm_state()  # Answers the stores that waited while a large change was decoded.
             await self.group_commit.commit(command)
         outcome = self.state.change_outcomes.get(command_id)
         if outcome is None:

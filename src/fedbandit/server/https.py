@@ -157,7 +157,6 @@ class _RequestQueue:
             self._loop.call_soon_threadsafe(self._handle_batch)
 
     def _handle_batch(self) -> None:
-        self._admission.update_limits()
         if not (self._requests or self._admission.is_limiting):
             self._is_batch_scheduled = False
             if not self._requests:  # A request that arrived just before the flag was cleared scheduled nothing.
@@ -165,6 +164,7 @@ class _RequestQueue:
             self._is_batch_scheduled = True
         delay_s = get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S) - time.monotonic()
         self._loop.call_later(delay_s, self._handle_batch)
+        self._admission.update_limits()
         for _ in range(len(self._requests)):
             self._handle_request(*self._requests.popleft())
 
