@@ -6,7 +6,7 @@ with the machine's load, so only figures from one table are comparable.
 ## Failing fast
 
 A proposal forwarded to a dead leader hangs for 6 to 7 s. A short timeout would cancel healthy writes on a busy disk and
-add duplicates. Instead the client polls the local member's status, every 25 ms while a request is slow and every 250 ms
+add duplicates. Instead the client polls the local member's status, every 25 ms while a request is slow and every 500 ms
 otherwise, and cancels all requests when the term or the leader changes.
 
 For 8 s after such a change, a quorum read is a transaction with an empty write. In etcd 3.4, reads share one ReadIndex

@@ -83,13 +83,92 @@ timeout of 2 s) completed no exchange in 30 s. An election timeout of 2 s comple
 The demo, whose replicas share a disk with thousands of stores, therefore uses 2 s, and `init` scales the request timeout
 with the election timeout.
 
+## Wake-ups
+
+The next profile counted context switches for each thread, from `/proc/PID/task/*/schedstat`. An exchange caused six in the
+worker, two in etcd and one in the core, and on these virtual machines a switch from idle costs tens of microseconds. Almost
+every gain below removes wake-ups, not instructions.
+
+CPU µs for one exchange at 4,000 stores, as medians of three runs on the idle machine. Each row adds one change to the row
+above. Followers were still writing separately in some of these runs (see below), which adds noise to core and etcd.
+
+| Change | Worker | Core | etcd | Rate | Empty handler |
+|---|---|---|---|---|---|
+| Shared writes and grpclib | 699 | 240 | 118 | 945 | 1,613 |
+| granian's callback thread sleeps between batches, and one batch a round instead of two | 600 | 230 | 108 | 1,053 | 1,940 |
+| 1 ms of timer slack for etcd | 599 | 228 | 87 | 1,085 | |
+| etcd commits its database every 1 s instead of 0.1 s | 583 | 224 | 75 | 1,123 | |
+
+These were measured only on a busy machine, in single runs:
+
+| Change | Before | After |
+|---|---|---|
+| Shared writes: 60 etcd writes in a storm instead of 150 | etcd 164 µs, core 272 | etcd 127-137, core 248-286 |
+| grpclib instead of grpcio, whose two extra threads woke for each message | core 231-250 µs | 203-212 |
+| Timers only while there is work: status polls, admission control, the supervisor | idle cores 80 ms/s, workers 88 | 44 and 0 |
+| Sampling descriptors with `poll` instead of listing `/proc/self/fd` | 5% of an overloaded worker in `getdents` alone | not visible |
+
+**Shared writes** are the single proposer that the first profile suggested, as an optional path: records keep their
+proposer's name and compare-and-set, so a lost, late or repeated one needs no new reasoning. The first version often made 90 or
+120 writes instead of 60. The guess was scheduling jitter beyond the 4 ms wait. In fact a follower learned the leader's name
+from a report that it refreshed every 5 s, and the storm started sooner.
+
+**The callback thread.** granian hands each request from its I/O thread to a Python thread and back twice. Sleeping in
+the callback lets the requests queue without a wake-up: 0.7 switches an exchange instead of 2.8. It sleeps only after an idle
+gap, so a backlog is never throttled. The empty handler gained as much, which again moved the 70% target away.
+
+Tried without a gain, or rejected:
+
+| Attempt | Result |
+|---|---|
+| `TCP_DEFER_ACCEPT` | Rate 1,033 against 1,085 |
+| `SCHED_BATCH` for etcd | No change in its switches |
+| `GOMAXPROCS=1` | etcd 61-76 µs against 87-109. Still rejected for the heartbeats |
+| Rounds of 22.5 and 25 ms | 25 ms: rate 1,154 against 1,033, but p99 102 ms. 22.5 ms: within the noise, p99 96 ms |
+| Two workers instead of three | Rate 1,141 against 1,044, but p99 at 12,000 stores 0.39-0.61 s |
+| Merging an increment's rows with `map` and `join` instead of a loop | 7.3 against 7.6 µs. With 4.5 rows, the set-up costs what the loop did |
+
+## Overload, when the core is the bottleneck
+
+With cheaper workers and a generator that could offer 150,000 stores, the short accept queue stopped working: it
+overflows only while granian lags, and now the core lagged. Workers forwarded until their queues of 4,096 were full. They
+now attach a socket filter that drops SYNs while 2,400 requests wait for the core. The backlog fell from 4,096 to 1,024
+in the same change.
+
+| 150,000 stores in a second | Goodput per second | `overloaded` refusals, each after a handshake |
+|---|---|---|
+| Accept queue only | 13,595 (8,664-13,764) | 11,000-26,000 |
+| The same with limits of 500 connections and a backlog of 256 | 13,221 (11,809-14,428) | 7,000-17,000 |
+| **With the filter** | 12,808 (12,601-13,152) | 56-1,400 |
+
+The rows are from two sessions, and the 8,664 from a run in which the host stole 70 s. The filter does not raise the median.
+It was kept because the work that is wasted no longer grows with the overload. The filter cannot replace the short queue:
+many open connections on slow links are no overload, and dropping their SYNs would cost each store a second.
+
 ## Distributed privacy
 
 The first distributed storms failed their audit with spoiled cohorts. The generator gave masked increments the noise of
-local privacy, which summed over a large cohort exceeds the plausibility margin. It now adds a store's share. This mode has
-not been profiled.
+local privacy, which summed over a large cohort exceeds the plausibility margin. It now adds a store's share.
+
+The guess was that HPKE would dominate. It takes 85 µs of an exchange. The rest of the difference to local privacy was
+waiting: a few stores wait 7 s for a cohort's deadline, and the idle CPU time of six replicas counts until then.
+
+| Change (busy machine, single runs) | Rate |
+|---|---|
+| Start | 329 |
+| No idle timers; the leader scans the pending increments only after a change, in linear time; one timer for all held uploads | 392-474 |
+| An upload is held for 2 s instead of 0.6 s, so most stores need no second request and no quorum read | 499-509 |
+
+## Separate machines
+
+Eight cores gave no more than four, again. This time the replicas were watched: workers used 2.5 of their 7 cores and the
+core 0.75 of its one, but the single thread that tunnels each machine's network was at 99%. The empty handler on the same
+machines stopped at the same 11,700 a second. The earlier runs whose totals went unchecked had a fixed time slot for the
+check; it now waits for the last store.
 
 ## What is left
 
-The core spends 67 µs an exchange on each replica, about 40% in the state machine and 25% in gRPC. Reaching 70% of the empty
-handler at 4,000 stores needs roughly half of the present overhead: a compiled state machine, or a single proposer.
+At 4,000 stores an exchange costs about 420 µs more than the empty handler, and 70% allows 230. In a tight loop, parsing,
+checking, three applications and the replies take 48 µs together; in a storm, with cold caches, they take more than three times
+that. One write a round costs etcd 70 µs and its client about 60. Reaching the target needs a compiled state machine and a
+cheaper log than etcd, or rounds so long that the p99 target fails.
