@@ -1,12 +1,15 @@
 """Exactly once, noised once."""
 
+import itertools
 import shutil
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedbandit import StoreClient
 from fedbandit.client.audit import read_releases
 from fedbandit.client.uploader import ReleaseState
 from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
@@ -119,6 +122,28 @@ def test_clone_never_reveals_its_second_noise(store, coordinator, tmp_path):
     assert "conflict" in clone.status.last_error
     assert clone.link.list_sent_bytes() == []
     assert coordinator.account.merged_count == 1
+
+
+def test_copy_of_a_stores_memory_reuses_no_draw(coordinator, tmp_path):
+    """Both copies start with the same block, as after a snapshot of a virtual machine. Later blocks are zeros."""
+
+    def start_copy(seed):
+        block_indexes = itertools.count()
+
+        class CopiedClient(StoreClient):
+            @staticmethod
+            def noise_pool_class():
+                return NoisePool(draw_block=lambda count: np.arange(count) * 10**9 * (next(block_indexes) == 0))
+
+        return Store(coordinator, tmp_path / str(seed), client_class=CopiedClient, sampler=None, seed=seed)
+
+    copies = [start_copy(seed) for seed in range(2)]
+    for copy in copies:
+        copy.skip_time(61)
+        copy.release_increment()
+    first, second = (list(copy.link.list_increments()[0].unpack_values()) for copy in copies)
+    assert first != [(4, 4)]
+    assert second == [(4, 4)]
 
 
 def test_wiped_store_regains_no_budget(store, coordinator, tmp_path):

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from scipy.stats import chisquare, dlaplace
 
-from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool, create_unit_measurement, rescale_noise
+from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool, create_unit_measurement, draw_unit_noise, rescale_noise
 from fedbandit.protocol.increment import pack_values, unpack_values
 
 INHERITED_POOL = NoisePool()
@@ -83,18 +83,29 @@ def test_noise_does_not_wait_for_the_next_block():
     calling_threads[1].join()
 
 
-def draw_noise_after_seeding(is_pool_inherited=False):
+def draw_block_after_seeding():
+    """Not through a pool, whose random subsets of two equal blocks would differ too."""
     random.seed(0)
     np.random.seed(0)
-    return (INHERITED_POOL if is_pool_inherited else NoisePool()).add_noise([0] * 32, 10**6)
+    return draw_unit_noise(32).tolist()
 
 
-def test_noise_ignores_global_seeds():
-    assert draw_noise_after_seeding() != draw_noise_after_seeding()
+def add_inherited_noise():
+    return INHERITED_POOL.add_noise([0], 1)
 
 
-@pytest.mark.parametrize("is_pool_inherited", [False, True])
-def test_forked_processes_draw_different_noise(is_pool_inherited):
+def test_draws_ignore_global_seeds():
+    assert draw_block_after_seeding() != draw_block_after_seeding()
+
+
+def test_forked_processes_draw_different_blocks():
+    draw_block_after_seeding()  # Initializes this thread's generator before the forks.
     with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as pool:
-        first, second = (pool.apply(draw_noise_after_seeding, [is_pool_inherited]) for _ in range(2))
-    assert first != second
+        blocks = [pool.apply(draw_block_after_seeding) for _ in range(2)]
+    first, second, parent = *blocks, draw_block_after_seeding()
+    assert first != second and parent not in blocks
+
+
+def test_forked_process_cannot_use_an_inherited_pool():
+    with multiprocessing.get_context("fork").Pool(1) as pool, pytest.raises(RuntimeError, match="cannot use the noise"):
+        pool.apply(add_inherited_noise)

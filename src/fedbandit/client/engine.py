@@ -55,7 +55,7 @@ STEP_PADDING_PER_OFFER_REAL_S = 2e-5
 class Dependencies:
     clock: Clock
     transport: Transport
-    sampler: Sampler
+    create_sampler: Callable[[], Sampler]
     random_source: random.Random
     create_planner: Callable[[bytes | None], StorePlanner]
     """Takes the planner's saved state, if there is one."""
@@ -79,6 +79,7 @@ class Engine:
         self._config = config
         self._mask = load_mask(config.privacy)
         self._dependencies = dependencies
+        self._sampler = dependencies.create_sampler()
         self._clock = clock = dependencies.clock
         self._database = None if isinstance(database, StorageError) else database
         self._storage_error = f"{database}; no increment is released" if self._database is None else None
@@ -113,7 +114,7 @@ class Engine:
             timeline=self._timeline,
             view=view,
             unsaved=self._unsaved,
-            discard_evidence=self.decider.discard_evidence,
+            discard_evidence=self._discard_evidence,
         )
         self._reload_blocklist()
 
@@ -279,13 +280,18 @@ class Engine:
             store_id=self._config.store_id,
             sequence=self._uploader.next_sequence,
             checkouts_per_day=self.decider.traffic.checkouts_per_day,
-            sampler=self._dependencies.sampler,
+            sampler=self._sampler,
             random_source=self._dependencies.random_source,
             mask=self._mask,
         )
         self._is_durable_commit_due = True
         self._uploader.seal_increment(increment, self._timeline.get_campaign_s())
         self._commit_state(now_s, is_durable=True)
+
+    def _discard_evidence(self) -> None:
+        """Another copy of this store may exist. If it was made from this memory, it has the same unused draws."""
+        self.decider.discard_evidence()
+        self._sampler = self._dependencies.create_sampler()
 
     def _reload_blocklist(self) -> None:
         if self._dependencies.blocklist.reload_file():

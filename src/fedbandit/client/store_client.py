@@ -45,6 +45,7 @@ class StoreClient:
 
     uploader_class: type[Uploader] = Uploader
     database_class: type[Database] = Database
+    noise_pool_class: type[NoisePool] = NoisePool
 
     def __init__(
         self,
@@ -69,7 +70,7 @@ class StoreClient:
         self._dependencies = Dependencies(
             clock=clock,
             transport=transport or HttpsTransport(config),
-            sampler=sampler or NoisePool().add_noise,
+            create_sampler=lambda: sampler or self.noise_pool_class().add_noise,
             random_source=random_source,
             create_planner=create_planner,
             uploader_class=self.uploader_class,

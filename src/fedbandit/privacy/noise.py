@@ -4,10 +4,12 @@ Invariants:
 - The noise for a cost has exactly the distribution of OpenDP's `make_laplace` at that cost and L1 sensitivity 1.
 - OpenDP takes longer for a larger draw, so it runs only on whole blocks, before their use is known. Turning draws into
   noise takes the same operations whatever their values are.
-- No draw is used twice. Draws come from the operating system's entropy through OpenSSL, and cannot be seeded.
+- No draw is used twice, so a forked process cannot use its parent's pool.
+- Draws come from the operating system's entropy through OpenSSL, and cannot be seeded.
 """
 
 import functools
+import os
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -62,6 +64,7 @@ class NoisePool:
     ) -> None:
         self._block_size = block_size
         self._draw_block = draw_block
+        self._process_id = os.getpid()
         self._lock = threading.Lock()
         self._draws = draw_block(block_size)
         self._next_block: Future[Draws] | None = None
@@ -70,6 +73,8 @@ class NoisePool:
         """Return `values` with independent discrete Laplace noise that costs `cost` nanoepsilon."""
         if cost < 1:
             raise ValueError(f"cost must be at least 1 nanoepsilon, not {cost}")
+        if os.getpid() != self._process_id:
+            raise RuntimeError(f"process {os.getpid()} cannot use the noise that process {self._process_id} drew")
         first_draws, second_draws = np.split(self._take_draws(2 * len(values)), 2)
         noised_values: list[int] = (
             np.array(values, np.int64) + rescale_noise(first_draws, second_draws, cost)
@@ -82,7 +87,7 @@ class NoisePool:
             while len(self._draws) < count + self._block_size // 4:
                 block, self._next_block = self._next_block or self._start_block(), None
                 self._draws = np.concatenate([self._draws, block.result()])
-            # Chosen with fresh entropy, so that two copies of a process's memory do not add the same noise.
+            # Chosen with fresh entropy, so that two copies of a virtual machine's memory do not add equal noise.
             indexes = np.random.default_rng().choice(len(self._draws), count, replace=False)
             draws, self._draws = self._draws[indexes], np.delete(self._draws, indexes)
             if self._next_block is None and len(self._draws) <= self._block_size // 2:
