@@ -92,10 +92,11 @@ class Coordinator:
         response = answer_request(self.machine.state, request)
         return response.status, response.body
 
-    def publish_demand(self, cost=INCREMENT_COST, download_interval_s=30.0, **prior_fields):
-        """Ask every store for 4 to 8 shared decisions of every offer."""
+    def publish_demand(self, cost=INCREMENT_COST, download_interval_s=30.0, demand_fields=None, **prior_fields):
+        """Ask every store for 4 to 8 shared decisions of every offer, unless `demand_fields` say otherwise."""
         state, count = self.machine.state, len(OFFER_IDS)
         demand = Demand(1.0, cost, 1.0, count, 0.0, np.ones(count), np.full(count, 8.5), np.full(count, 1e6))
+        demand = replace(demand, **(demand_fields or {}))
         prior = replace(create_default_prior(np.ones(count + 1), self.clock.true_s), **prior_fields)
         model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), download_interval_s))
         update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())
