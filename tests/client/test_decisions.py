@@ -3,13 +3,18 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
+import numpy as np
 import pytest
 
 from fedbandit import Decision, OutcomeResult, StoreClient
 from fedbandit.client.arguments import ClosedError
+from fedbandit.client.database import FILE_NAME, read_records
 from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
 from fedbandit.client.open_decisions import MAX_BLOCK_COUNT
+from fedbandit.client.records import Section, Table
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
+from fedbandit.learning import store_state as layout
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
@@ -151,6 +156,18 @@ def test_reloaded_learner_does_not_explore_as_if_untrained(store):
     store.run_for(1)
     store.restart_after_crash()
     assert {decision.offer_id for decision in store.serve_customers(5, redeemed=False)} == {"cheese"}
+
+
+@pytest.mark.parametrize("delay_s", [1, 61], ids=["before the learner is saved", "after"])
+def test_restart_gives_the_learner_each_outcome_once(store, delay_s):
+    store.serve_customers(50)
+    store.run_for(delay_s)
+    for _ in range(2):
+        store.restart_after_crash()
+    learner_state = read_records(store.directory / FILE_NAME, [Table.SECTIONS]).decode_section(Section.LEARNER, bytes)
+    _, offer_ids, table_bytes, _ = msgspec.msgpack.decode(learner_state)
+    table = np.frombuffer(table_bytes, "<f4").reshape(-1, len(offer_ids))
+    assert table[[layout.REDEEMED, layout.NEW_REDEEMED]].sum() == pytest.approx(50, rel=0.05)
 
 
 def test_retiring_an_offer_keeps_the_evidence_of_the_others(store, coordinator):

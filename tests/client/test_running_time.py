@@ -14,6 +14,8 @@ import pytest
 from fedbandit import StoreClient
 from fedbandit.client.database import Database
 from fedbandit.client.engine import KEEP_ALIVE_REAL_S, STEP_PADDING_REAL_S
+from fedbandit.client.open_decisions import BLOCK_DECISION_COUNT, MAX_DUE_BLOCK_COUNT, OpenDecisions
+from fedbandit.client.records import Records, Table
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
 from fedbandit.learning.store_planner import StorePlanner
@@ -177,3 +179,38 @@ def test_late_outcome_adds_no_commit_before_a_request(tmp_path):
         return commit_times_s
 
     assert record_commits(True) == record_commits(False)
+
+
+def open_blocks(block_count, deadline_s):
+    """Return decisions without outcomes, whose windows all close at `deadline_s`, as a coordinator can arrange."""
+    learner = StoreLearner(0.0)
+    learner.set_offers([Offer(offer_id) for offer_id in OFFER_IDS], 0.0)
+    decisions, decision_ids = OpenDecisions(learner, Records()), []
+    for start_s in range(block_count):
+        for index in range(BLOCK_DECISION_COUNT):
+            decision_ids.append(decisions.add_decision(OFFER_IDS[index % 2], start_s, deadline_s - start_s))
+        decisions.close_windows(start_s)
+        decisions.save_state(start_s, Records())
+    return decisions, decision_ids
+
+
+def test_windows_that_close_together_are_spread_over_snapshots():
+    decisions, _ = open_blocks(3 * MAX_DUE_BLOCK_COUNT, deadline_s=100)
+    row_counts = []
+    for now_s in range(100, 104):
+        unsaved = Records()
+        decisions.close_windows(now_s)
+        if now_s >= 102:
+            decisions.mark_learner_saved(unsaved)
+        decisions.save_state(now_s, unsaved)
+        row_counts.append(len(unsaved.tables[Table.DECISION_BLOCKS]))
+    assert row_counts == [MAX_DUE_BLOCK_COUNT] * 3 + [0]
+
+
+@pytest.mark.parametrize("redemption_count", [0, 1, 100])
+def test_closing_windows_searches_for_the_leader_once(redemption_count):
+    """A search reads every offer, and held redemptions of two equal offers change the leader each time."""
+    decisions, decision_ids = open_blocks(1, deadline_s=100)
+    for decision_id in decision_ids[:redemption_count]:
+        decisions.record_outcome(decision_id, True)
+    assert record_calls(functools.partial(decisions.close_windows, 100)).count(("ranking", "_find_leader")) == 1

@@ -180,7 +180,7 @@ class Decider:
             is_learner_due = now_s >= self._next_learner_save_s
             if self._open.evict_blocks(now_s, unsaved) or is_learner_due:
                 unsaved.put_section(Section.LEARNER, self._learner.dump())
-                self._open.mark_learner_saved()
+                self._open.mark_learner_saved(unsaved)
             if is_learner_due:
                 self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * self._timeline.clock.scale
             self._open.save_state(now_s, unsaved)

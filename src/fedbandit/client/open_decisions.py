@@ -1,14 +1,17 @@
-"""Decisions that can still take an outcome, at 6 bytes each, and the path from them to the local learner.
+"""Decisions that can still take an outcome, at 6 or 7 bytes each, and the path from them to the local learner.
 
 Invariants:
 - The learner takes each decision and its first outcome once, also across a crash. It is saved less often than the
   decisions, so a block keeps the states that the saved learner has seen, and a restart replays the difference.
 - Blocks are evicted by age and count, never by whether an outcome arrived.
+- A snapshot closes the windows of at most `MAX_DUE_BLOCK_COUNT` blocks that no call has changed. The coordinator sets
+  each offer's window and outcomes choose the offers, so unbounded work would show outcomes in a request's time.
 
 A terminal that reports only redemptions would show the learner a rate of 100% until the first windows close. While
 many recent decisions have no outcome, each outcome is therefore held until its decision's window closes.
 """
 
+import heapq
 import itertools
 import math
 import secrets
@@ -17,7 +20,7 @@ import struct
 import msgspec
 
 from fedbandit.client.offline_decisions import OfflineDecision
-from fedbandit.client.records import Records, Table
+from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.results import OutcomeResult
 from fedbandit.learning.store_learner import StoreLearner
 from fedbandit.protocol.clock import DAY_S
@@ -27,6 +30,7 @@ MAX_OPEN_DECISION_COUNT = 3_000_000
 MAX_BLOCK_COUNT = 16_384
 BLOCK_DECISION_COUNT = 256
 """A block is closed when it is saved with this many decisions or more, which bounds the size of the next write."""
+MAX_DUE_BLOCK_COUNT = 4
 MAX_UNANSWERED_FRACTION = 0.25
 MIN_UNANSWERED_COUNT = 8
 _MAX_BLOCK_OFFER_COUNT = 256
@@ -51,6 +55,8 @@ class _Block(msgspec.Struct, array_like=True, gc=False):
     states: bytearray = bytearray()
     learned_states: bytes | None = None
     """The states that the saved learner has seen, if they differ from `states`."""
+    learner_save_count: int = 0
+    """The save of the learner that `learned_states` refers to. A later save includes all of `states`."""
 
 
 class OpenDecisions:
@@ -64,15 +70,17 @@ class OpenDecisions:
         self._current: _Block | None = None
         self._offer_indexes: dict[str, int] = {}
         self._unsaved: dict[str, _Block] = {}
-        self._unlearned = {prefix: block for prefix, block in self._blocks.items() if block.learned_states is not None}
-        self._next_deadlines_s = {
-            prefix: -math.inf
-            for prefix, block in self._blocks.items()
-            if _PENDING in block.states.translate(_LEARNER_STATES)
-        }
+        self._unlearned: dict[str, _Block] = {}
+        self._next_deadlines_s: dict[str, float] = {}
+        self._learner_save_count = saved.decode_section(Section.LEARNER_SAVE_COUNT, int) or 0
         self._is_holding = False
-        for block in self._unlearned.values():
-            self._replay_block(block)
+        for block in self._blocks.values():
+            if block.learner_save_count < self._learner_save_count:
+                block.learned_states = None
+            if block.learned_states is not None:
+                self._unlearned[block.prefix] = block
+                self._replay_block(block)
+            self._expire_decisions(block, -math.inf)  # Only finds the block's next deadline.
 
     def add_decision(self, offer_id: str, now_s: float, window_s: float) -> str:
         """Return the new decision's ID."""
@@ -131,10 +139,12 @@ class OpenDecisions:
         return OutcomeResult.RECORDED
 
     def close_windows(self, now_s: float) -> None:
-        """Count each pending decision whose outcome window has closed as not redeemed."""
-        due_prefixes = [prefix for prefix, deadline_s in self._next_deadlines_s.items() if deadline_s <= now_s]
-        for prefix in {*due_prefixes, *self._unsaved}:
-            self._expire_decisions(self._blocks[prefix], now_s)
+        """Count each pending decision whose outcome window has closed as not redeemed, the longest overdue first."""
+        due = [(deadline_s, prefix) for prefix, deadline_s in self._next_deadlines_s.items() if deadline_s <= now_s]
+        due_prefixes = [prefix for _, prefix in heapq.nsmallest(MAX_DUE_BLOCK_COUNT, due)]
+        with self._learner.defer_ranking():
+            for prefix in {*due_prefixes, *self._unsaved}:
+                self._expire_decisions(self._blocks[prefix], now_s)
         recent_states = b"".join(block.states for block in itertools.islice(reversed(self._blocks.values()), 2))
         unanswered_count = recent_states.count(_PENDING) + recent_states.count(_EXPIRED)
         self._is_holding = unanswered_count > max(MIN_UNANSWERED_COUNT, MAX_UNANSWERED_FRACTION * len(recent_states))
@@ -156,11 +166,13 @@ class OpenDecisions:
             unsaved.delete_row(Table.DECISION_BLOCKS, oldest.row_id)
         return len(self._blocks) < block_count
 
-    def mark_learner_saved(self) -> None:
+    def mark_learner_saved(self, unsaved: Records) -> None:
+        """Writes one row, because the number of blocks that changed since the last save depends on outcomes."""
         for block in self._unlearned.values():
             block.learned_states = None
-        self._unsaved |= self._unlearned
         self._unlearned.clear()
+        self._learner_save_count += 1
+        unsaved.put_section(Section.LEARNER_SAVE_COUNT, self._learner_save_count)
 
     def save_state(self, now_s: float, unsaved: Records) -> None:
         for block in self._unsaved.values():
@@ -188,7 +200,7 @@ class OpenDecisions:
         """Call it before the change."""
         self._unsaved[block.prefix] = self._unlearned[block.prefix] = block
         if block.learned_states is None:
-            block.learned_states = bytes(block.states)
+            block.learned_states, block.learner_save_count = bytes(block.states), self._learner_save_count
 
     def _expire_decisions(self, block: _Block, now_s: float) -> None:
         next_deadline_s, index = math.inf, -1

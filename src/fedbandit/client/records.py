@@ -31,6 +31,7 @@ class Section(enum.IntEnum):
     VIEW = 9
     CATALOGUE = 10
     ESTIMATES = 11
+    LEARNER_SAVE_COUNT = 12
 
 
 class Records:

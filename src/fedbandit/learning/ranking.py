@@ -5,7 +5,8 @@ be stale, because it is recomputed only when enough updates have passed to bring
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 
 import msgspec
 
@@ -42,6 +43,7 @@ class Ranking:
         self._counters, self._offer_ids, self._indexes = counters, list(counters), indexes
         self._leader: OfferCounters | None = None
         self._runner_up_bound = INACTIVE  # At least the highest index other than the leader's.
+        self._is_search_deferred = False
         self.leader_id: str | None = None
         self._find_leader()
 
@@ -50,6 +52,8 @@ class Ranking:
         if not counters.value:
             return
         self._indexes[counters.column] = index = counters.compute_value_index()
+        if self._is_search_deferred:
+            return
         bound = self._runner_up_bound
         if counters is not self._leader:
             if index > bound:
@@ -59,6 +63,17 @@ class Ranking:
             margin = 1.0 - bound / index if bound > 0.0 else 1.0
             counters.slack = margin * (counters.trials + counters.new_exposure) / MAX_INDEX_ELASTICITY
         else:
+            self._find_leader()
+
+    @contextmanager
+    def defer_search(self) -> Iterator[None]:
+        """Search for the leader once, after the block. `leader_id` is stale within it."""
+        self._is_search_deferred = True
+        try:
+            yield
+        finally:
+            self._is_search_deferred = False
+            self._update_leader_index()
             self._find_leader()
 
     def select_best_offer(self, offer_ids: Collection[str]) -> str | None:

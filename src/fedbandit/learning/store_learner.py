@@ -8,6 +8,7 @@ Invariant: when a refresh runs, and which operations it executes, depend on no o
 
 import math
 from collections.abc import Collection, Sequence
+from contextlib import AbstractContextManager
 from typing import Self
 
 import msgspec
@@ -157,6 +158,10 @@ class StoreLearner:
         if counters is not None:
             counters.new_redeemed += 1.0
             self._ranking.update_offer(counters)
+
+    def defer_ranking(self) -> AbstractContextManager[None]:
+        """Return a context for adding outcomes, in which their cost does not depend on how often the leader changes."""
+        return self._ranking.defer_search()
 
     def advance(self, now_s: float) -> None:
         """Apply drift, the horizon and offer start and end times. Call it about once a second."""
