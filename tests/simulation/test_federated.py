@@ -43,9 +43,10 @@ def test_a_renewed_budget_is_spent_again():
 
 
 def test_downloads_can_be_held_to_one_in_ten_minutes():
-    statistics = simulate(min_download_interval_s=600.0, end_s=6000.0).statistics
+    workload = dataclasses.replace(WORKLOAD, reply_loss=0 * WORKLOAD.reply_loss)
+    statistics = simulate(workload=workload, min_download_interval_s=600.0, end_s=6000.0).statistics
     assert statistics["uploads_per_store"] > 0
-    assert statistics["max_megabytes_per_store_day"] < 0.1
+    assert statistics["max_megabytes_per_store_day"] < 0.08  # Eleven downloads and one upload.
 
 
 def test_secure_aggregation_beats_local_only():

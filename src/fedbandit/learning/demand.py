@@ -22,17 +22,17 @@ from fedbandit.privacy.budget import compute_noise_variance
 
 MAX_INCREMENT_COST = 1_500_000_000
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
-ROUND_BUDGET_SHARE = 0.24  # Of the budget left, what the plans in progress may spend at once.
-SMALL_ROUND_FACTOR = 2.5
+ROUND_BUDGET_SHARE = 0.3  # Of the budget left, what the plans in progress may spend at once.
+SMALL_ROUND_FACTOR = 2.0
 PACE_EXPONENT = 5.5
 
-SPEED = 0.85
+SPEED = 1.05
 MAX_SHARED_FRACTION = 0.98
 MIN_WASTE_GAP = 0.002
-MAX_OVERSHOOT = 2.5  # A large chain starts this many more plans than it needs, and keeps the fastest.
+MAX_OVERSHOOT = 3.3  # A large chain starts this many more plans than it needs, and keeps the fastest.
 OVERSHOOT_STORE_COUNT = 250.0
-DEADLINE_PER_AGE = 0.18  # The time allowed for a run, per second of the offer's age, at a gap of 1.
-SMALL_DEADLINE_FACTOR = 4.0
+DEADLINE_PER_AGE = 0.07  # The time allowed for a run, per second of the offer's age, at a gap of 1.
+SMALL_DEADLINE_FACTOR = 7.0
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
 SMALL_PLAN_TIME_FACTOR = 0.3
 
@@ -43,7 +43,7 @@ MAX_TYPICAL_RUN_COUNT = 18.0
 PLAN_EXTENSION = 1.35  # The offers that a plan names, over those that a typical store serves.
 TRIGGER_SHARE = 0.7  # The runs at the trigger, over those that a typical store serves.
 HOLD_SCALE = 0.4
-HOLD_PER_AGE = 1.3
+HOLD_PER_AGE = 2.5
 PLAN_LENGTH_PER_AGE = 0.15
 DENSE_LENGTH_PER_AGE = 2.8
 PENDING_STORE_COUNT = 250.0  # The number of stores at which half of the error is left to the chain.
@@ -93,8 +93,9 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     requirement = add_check_requirement(requirement, inputs, supply)
     requirement = add_survey_requirement(requirement, inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)
+    deadline_per_age = DEADLINE_PER_AGE * SMALL_DEADLINE_FACTOR**inputs.small_chain_weight
     deadline_s = np.minimum(
-        DEADLINE_PER_AGE * SMALL_DEADLINE_FACTOR**inputs.small_chain_weight * inputs.age_s / (comparison.gap**2 + 1e-6),
+        deadline_per_age * inputs.age_s / (comparison.gap**2 + 1e-6),
         MAX_PLAN_TIME_SHARE
         * SMALL_PLAN_TIME_FACTOR**inputs.small_chain_weight
         * inputs.remaining_s

@@ -18,10 +18,10 @@ from fedbandit.protocol.clock import DAY_S
 DEFAULT_HORIZON_S = 28 * DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000
-TAIL_WIDTH = 0.93  # Widens the normal density, because rates have heavier tails.
+TAIL_WIDTH = 0.9  # Widens the normal density, because rates have heavier tails.
 LOOKAHEAD_DAYS = 3.0  # An offer that drift could make the best within this time is a contender.
 TAIL_SHRINKAGE = 0.45
-OPTIMISM_SD = 0.75  # In standard errors of the log rate.
+OPTIMISM_SD = 0.9  # In standard errors of the log rate.
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,7 +13,7 @@ PACE_RUN_EXPONENT = 0.8
 RUN_SCALE = 0.7
 ROW_OVERHEAD_VARIANCE = 8.0  # A row's share of a budget lengthens its run as this much more noise would.
 SMALL_RUN_FACTOR = 0.42
-TRIGGER_STORE_COUNT = 2000.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
+TRIGGER_STORE_COUNT = 1300.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 MIN_RUN_LENGTH = 16.0
 VALUE_SCALE = 0.85
 OWN_VALUE_SCALE = 2.3
@@ -23,7 +23,7 @@ SMALL_LEARNED_EXPONENT = 2.0
 UNEXPLORED_HORIZON_EXPONENT = 0.6
 HORIZON_PER_AGE = 20.0
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
-MAX_PRECISION_GROWTH = 13.0  # Per round, so that poor offers are dropped before the next one.
+MAX_PRECISION_GROWTH = 24.0  # Per round, so that poor offers are dropped before the next one.
 
 SPARE_TARGET_SCALE = 0.35
 SPARE_PACE_EXPONENT = 0.7

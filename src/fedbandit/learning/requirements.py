@@ -12,7 +12,7 @@ MIN_GAP = 0.12  # Added to every gap, for the budget that a decision uses.
 PACE_PRICE_EXPONENT = 1.2
 LOCAL_LEARNING_COUNT = 1500.0  # The decisions in which a store alone gains half of what it can.
 EXPLORATION_DISCOUNT = 0.8
-KEEP_FACTOR = 1.2  # A row in progress is finished until the precision is this many times its target.
+KEEP_FACTOR = 1.15  # A row in progress is finished until the precision is this many times its target.
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,13 +9,13 @@ from fedbandit.learning.small_chain import SMALL_STORE_COUNT
 from fedbandit.learning.structure_requirement import add_dense_rows, compute_settled_share
 
 STOP_PROBABILITIES = (0.015, 0.98)  # The survey goes on while the presence of outliers lies between these.
-ROUND_ROW_COUNT = 1500.0
+ROUND_ROW_COUNT = 700.0
 MAX_ROW_COUNT = 12_000.0
 MAX_ROWS_PER_STORE = 2.0
 FULL_HORIZON = 100_000.0  # In a store's checkouts. A missed outlier costs in proportion to the horizon.
 SURVEY_LOSS = 0.005  # The regret of unnoticed outliers, as a fraction of the best revenue.
 SURVEY_OFFER_COUNT = 10.0
-MIN_SETTLED_SHARE = 0.5
+MIN_SETTLED_SHARE = 0.6
 
 
 def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
