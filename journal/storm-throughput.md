@@ -142,7 +142,8 @@ in the same change.
 | **With the filter** | 12,808 (12,601-13,152) | 56-1,400 |
 
 The rows are from two sessions, and the 8,664 from a run in which the host stole 70 s. The filter does not raise the median.
-It was kept because the work that is wasted no longer grows with the overload. The filter cannot replace the short queue:
+It was kept because it wastes fewer handshakes; with admission checks only in batches, three more runs had 0 to 7,800
+refusals. The filter cannot replace the short queue:
 many open connections on slow links are no overload, and dropping their SYNs would cost each store a second.
 
 ## Distributed privacy
