@@ -8,6 +8,7 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -19,6 +20,9 @@ from fedbandit.client.records import Records, Table
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
 from fedbandit.learning.store_planner import StorePlanner
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import ViewReply
+from fedbandit.protocol.view import Totals
 from tests.client.harness import OFFER_IDS, START_S, Coordinator, FakeLink, ManualClock, Store
 
 REFRESH_CALL, SAVE_CALL = ("posterior", "refresh_posterior"), ("store_learner", "dump")
@@ -94,6 +98,38 @@ def test_snapshot_between_two_socket_operations_is_padded(store):
     with store.create_client(transport=WaitingLink(store.coordinator)) as client:
         client.run_step()
     assert wait_times_s[0] >= STEP_PADDING_REAL_S
+
+
+def test_large_reply_does_not_use_up_the_padding(tmp_path):
+    """Saving this reply takes about as long as the base padding. The two commits end on either side of it."""
+
+    def enlarge_reply(path, status, body):
+        reply, recent = decode_message(body, ViewReply), Totals(*[(1,) * 10_000] * 5)
+        view = msgspec.structs.replace(reply.view, recent=recent)
+        return status, encode_message(ViewReply(view, reply.ledger))
+
+    def measure_request_gap_s(commit_s):
+        clock = ManualClock()
+
+        class SlowDatabase(Database):
+            def commit_records(self, records, *, is_durable):
+                clock.advance_time(commit_s * is_durable)
+                super().commit_records(records, is_durable=is_durable)
+
+        class SlowClient(StoreClient):
+            database_class = SlowDatabase
+
+        store = Store(Coordinator(clock), tmp_path / str(commit_s), client_class=SlowClient)
+        store.run_for(0.2)
+        store.link.rewrite_reply = enlarge_reply
+        for _ in range(2):
+            store.client.request_sync()
+            store.client.run_step()
+            clock.advance_time(store.client.run_step() + 1e-6)  # The second call returns the rest of the padding.
+        return store.link.exchanges[-1].time_s - store.link.exchanges[-2].time_s
+
+    fast_s, slow_s = (measure_request_gap_s(STEP_PADDING_REAL_S + offset_s) for offset_s in (-0.001, 0.001))
+    assert fast_s == pytest.approx(slow_s, abs=1e-3)
 
 
 def test_increment_does_not_hold_the_exact_time_of_a_checkout(tmp_path):

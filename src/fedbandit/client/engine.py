@@ -49,6 +49,8 @@ MIN_INCREMENT_COST = 2
 STEP_PADDING_REAL_S = 0.02
 STEP_PADDING_PER_OFFER_REAL_S = 2e-5
 """With `STEP_PADDING_REAL_S`, about eight times a refresh of the learner."""
+STEP_PADDING_PER_REPLY_BYTE_REAL_S = 5e-7
+"""Over twice the time to decode and save a byte, so that a large reply cannot move a step's end to the padding's."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -256,6 +258,7 @@ class Engine:
         self._last_reply_s = now_s = self._timeline.get_elapsed_s()
         self.synchronizer.handle_reply(request, status, body, now_s)
         self._padding_real_s = max(self._padding_real_s, self._get_step_padding_real_s())  # For a larger catalogue.
+        self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * len(body)
         if self._unsaved.tables:
             self._commit_state(now_s, is_durable=True)
         return now_s
