@@ -72,8 +72,26 @@ Its regret is at best that of one dose per sum with no minimum size. Geometric m
 Trusting the other stores would remove the second dose, about 15%, and would still only match local mode. The limit is how few
 stores share a sum, not who adds the noise.
 
-## What to try next
+## Cohorts under Laplace noise
 
-- Cohorts that span segments, for the chain-wide part of the demand.
-- A store in distributed mode could release a local increment whenever the view asks for cohorts of one. That is public
-  information and the stronger guarantee, and it has one dose, so the mode could no longer be worse than local.
+With a variance of 2.2, noise is a fifth of a settled row's variance, so there is little left for pooling to remove. Regret
+in the first 12 hours, over the whole run of `centralized`, on seeds 0 to 5 (0 to 3 in the first row):
+
+| Cohorts | launch-day | similar-stores | store-types |
+|---|---|---|---|
+| Pool always, each offer in a preferred segment (the first design) | 1.14 | 5.26 | 1.04 |
+| Pool always, except in one segment in four | 1.09 | 2.94 | 1.13 |
+| One store each, always | 1.09 | 1.44 | 0.87 |
+| **Pool at launch, then one store each** | 1.09 | 1.29 | 0.81 |
+| Local privacy | 1.06 | 1.2 to 1.7 | 0.80 |
+| Local privacy at ε = 3 in one increment, which has almost no noise (seeds 0 to 3) | 1.06 | 1.86 | 0.69 |
+
+The preferred segment confounded an offer's mean with that segment's effect. The last row bounds what any pooling can gain at
+ε = 1, so a geometric mean of 1.10 is out of reach while the noise-free learner is not below it.
+
+At ε = 0.25 distributed privacy is worse than local (1.44 against 1.31 on launch-day). Sizing runs for 2.5 or 6 times the
+pooling reached, or waiting three times as long for a cohort, changed nothing. Cohorts that span segments would pool eight
+times as many stores; they need totals that are not by segment, and are not built.
+
+We rejected letting a store send an unmasked increment when the view asks for cohorts of one. It would save a dose, but the
+coordinator would then select the mode.

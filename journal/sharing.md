@@ -80,3 +80,65 @@ protocol's totals. That is the next thing to try.
 | `similar-stores` | In two of three seeds one offer dominates and the centralized learner loses only 2 to 4. Launch alone costs about 2. |
 | `store-types` | The factors are learned hours later and less completely than from all private decisions. |
 | `drift` | The launch spends 45% of the budget, which leaves about 4% a day for tracking. |
+
+## Plans under Laplace noise
+
+Everything above was measured with Gaussian noise and plans of a fixed size; its module and constant names are of that time.
+Discrete Laplace noise (journal/noise-mechanism.md) made a row of 15 decisions useful, and traces then showed three faults:
+
+- On `store-types` seed 0, increments held 2 to 6 runs. Factors were found after three hours, and explained a third of what
+  they should after a day. Three quarters of the excess regret arose in those hours.
+- On `drift`, increments held 4 runs and the budget was the limit, while shared decisions were only 10 of 293 regret.
+- Simply asking for 20 offers per plan stalled the launch, because a quiet store takes hours over such a plan.
+
+The plan became an ordered list that a store works through until a hold time, so that its size follows the store's traffic
+without the coordinator knowing it. One run length replaced the run length and trigger count. Factors got their own demand,
+priced like an error of a mean and scaled by their posterior probability.
+
+Ratios to `centralized` below are geometric means over seeds 0 to 3 or 0 to 5, with private decisions at every second or third
+store. `similar-stores` varies by 25% between runs of one setting, and the others by 4 to 8%.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| Hold time and the demand for factors | store-types | 1.57 | 1.31 |
+| More factor rows once factors are probable, a wider prior on the loadings | store-types | 1.30 | 1.22 |
+| Price of an increment 30 in place of 300, so that launch plans have one run | similar-stores seed 1, regret at 46 minutes | 5.6 | 1.7 |
+| Deadline of a poor offer 0.07 in place of 0.18 times its age | similar-stores | 2.0 | 1.5 to 1.7 |
+| Shorter hold time, firmer pacing | drift | 1.39 | 1.36 |
+| A fixed overhead per row in the run length | launch-day at ε = 0.25, first 12 hours | 1.31 | 1.28 |
+
+Seven searches of 150 to 1,400 runs each set 18 to 35 constants high or low at random and followed the regression. Runs cut
+at 12 hours take 6 s, which made that affordable. The best search gained 3 to 6% per workload. Most gradients were noise.
+
+### Where the rest is
+
+| Replaced by the truth, on `drift` seed 0 | Regret (`centralized` then had 247) |
+|---|---|
+| Nothing | 312 |
+| The drift variances | 308 |
+| The store-offer variance | 320 |
+| The segment means | 231 |
+
+So the excess on `drift` is the error of the means, about 5%, which 600 increments a day cannot lower much further. The last
+row also shows that `centralized` is no lower bound. On `similar-stores` the excess is 2 to 4 of shared decisions, plus stores
+exploring on a store-offer variance of 0.004 to 0.01 when the truth is 0.0016.
+
+### What failed
+
+| Idea | Result |
+|---|---|
+| Two increments per budget under drift | 1.39 against 1.35 |
+| Much denser plans under drift | 1.41 to 1.43 against 1.35. The rows arrive hours after the change |
+| A drift clock that ticks at the daily step, given the true time of day | 1.46 against 1.38, so we did not build its estimator |
+| Not counting a store's rows of earlier budget periods as repeats | 1,238 against 1,198 over 90 days of `half-year`. Reverted |
+| Long runs of all contenders while the spread is imprecise | No gain on `similar-stores` in 18 runs a setting |
+| Scaling the loadings by 1.15 and the rest of the variance by 0.75 | Helped `store-types`, but a unit test showed 0.016 for a true 0.04 with ample data. The correction now fades with the unresolved variance |
+
+### Bugs that the searches found
+
+- A run length under 4 was encoded as 0, which means "not useful". The chain then asked for nothing, for ever, and regret was
+  six times the usual. Runs now have a minimum length, and the encoding keeps every positive value positive.
+- A hold time of 1.3 times the offers' age never expired for a plan that began at launch. A plan now keeps the hold time that
+  it started with.
+- With a wider prior on the spread, 2% of faulty stores raised the outlier threshold above their own rows. The threshold now
+  follows the upper quartile of the residuals.
