@@ -6,8 +6,9 @@ The arguments in `docs/privacy.md` and `docs/distributed-privacy.md` were writte
 by a model that wrote none of it, checked them against the code and against OpenDP's source, and built an audit that
 does not rely on them.
 
-It predates the change to Laplace noise ([noise-mechanism.md](noise-mechanism.md)) and the removal of the timing
+The first review predates the change to Laplace noise ([noise-mechanism.md](noise-mechanism.md)) and the removal of the timing
 dependence ([timing-channels.md](timing-channels.md)), so its figures are those of Gaussian noise with padding alone.
+The [second review](#second-review) covers both.
 
 ## Findings that were fixed
 
@@ -92,3 +93,45 @@ Read in the repository's `rust/src`; the stored revisions are not necessarily th
 
 The changes to the planner, the model's encoding and `client/` during the review added no input to the planner and no
 field to a request. The model gained `misfit_probability`, which `test_extreme_views.py` now varies.
+
+## Second review
+
+Another model that wrote none of the code reviewed the changes since `f6e1b03`: Laplace noise from draws made in advance, pure
+accounting, the planner's hold time and tickets, and the timing defences.
+
+### Findings that were fixed
+
+| # | Finding | Evidence before the fix | Fix |
+|---|---|---|---|
+| 6 | Closing outcome windows was unbounded work that depends on the offers served. The coordinator sets each offer's window in each view, so it can make a day's unanswered decisions of one offer expire together. One outcome can change that offer. The docs said "microseconds" | 230 blocks: a snapshot took 53 ms or 0.01 ms of CPU time, against 20 ms of padding. It now takes 0.8 ms, and up to 1.8 ms at 10,000 offers | At most four due blocks per snapshot, and one search for the leader. A save of the learner writes a counter instead of every changed block |
+| 7 | The coordinator could use up the padding with a large reply, and so put a step's end on the padding's edge on an idle machine. The docs said "on an overloaded machine" | 50 kB took 14 to 20 ms, and 7.5 MB up to 840 ms. In `test_large_reply_does_not_use_up_the_padding`, 2 ms moved a request by 20 ms | 0.5 µs of padding per byte |
+| 8 | Two copies of a process used the same draws. The random subset made their noise unequal, but not independent | Two forks shared 34 of 128 draws. The demo's stores were not affected, because each creates its pool after the fork | A pool refuses another process. A store replaces its pool when it learns of another copy, which is before it can release anything after that copy |
+| 9 | The tests for forks and global seeds could not fail: they compared random subsets, which differ for equal blocks too. Nothing else checked the generator after a fork, and one revision of OpenDP's repository uses a thread-local one instead of OpenSSL's | The installed wheel links `RAND_bytes`, and 200 forks of a parent that had drawn made 800 distinct draws | The tests compare blocks |
+
+Options for finding 6:
+
+| Option | Result |
+|---|---|
+| One window for all private decisions | Exact, but one three-day offer would delay all learning in a store that reports only redemptions. Not built |
+| Pad by the number of blocks that could be due | About 0.3 s per step for three days of a large store, and useless under overload. Not built |
+| **Bound the work** | Chosen. It leaves 1 to 2 ms to the padding. After downtime, 1,000 overdue blocks take four minutes to reach the learner |
+
+### Checked without a finding
+
+| Area | How |
+|---|---|
+| `rescale_noise` | With q = exp(−1e-9), the draws g and −g − 1 fold to g, with weight q^g (1 + q), so G is geometric. P(G // c ≥ k) = q^(ck) for every integer c ≥ 1. The difference of two independent such variables has weight q^(c·\|x\|). The scale 1e9 is exact as a float, and costs up to 2⁵³ fit in 64 bits |
+| OpenDP | `sample_discrete_laplace` in `traits/samplers/cks20/mod.rs` uses only rationals and big integers. The stored revision is not necessarily the wheel's |
+| Reuse of a draw | Draws are removed under a lock before use, and never saved. Counts and sums take separate ones. Retries send stored bytes, and a server reveals only the committed sum |
+| Saturation and wrapping | A draw saturates with probability exp(−9e9). Reduction modulo 2³² is post-processing |
+| Collusion | sinh(ε′ / 2) = 10 sinh(ε / 2) gives 0.78 + 4.53, and ε′ ≤ 10 ε. The store fixes the split, and rounds its share's cost down |
+| Sensitivity, ledger, renewal | Read again. A ledger only raises charges, and a clone's grant shows the sum of both copies' charges before its bytes leave |
+| Old costs | The version rose in the store's database and configuration, increments, models, envelopes, memos, log records, snapshots, backups, enrolment files and paths. An old state directory releases nothing |
+| The planner and the synchronizer | Hold time, tickets and early evaluations read only views, times and counts of checkouts. No client test varied the demand or the catalogue's values and windows; `test_extreme_views.py` now does |
+| Errors for some outcomes only | The expected finding again. 286 pairs of runs of 150 extreme views, with recent totals, offer values from 5e-324 to 1e12 and time jumps of 1e10 s, raised none and saved only finite state. This is a search, not a proof |
+| Whether the audit can fail | Each kind of case has a planted one that must be caught. `sampler-time` can fail only if drawing moves back into the seal. No case would have found 6, 7 or 8: the histories are short, the replies small, and there is one process |
+
+### What remains
+
+- A snapshot of a virtual machine also copies OpenSSL's generator, which OpenDP offers no way to reseed.
+- A step that overruns its padding can show the 1 to 2 ms of finding 6. Only a second process would remove that.

@@ -65,4 +65,4 @@ A second thread for the learner was rejected again. The network thread would sti
 ## What remains
 
 The ranking, the number of rows in a commit, evictions and the checkout's own calls still vary by microseconds. Only a second
-process on its own core would remove that.
+process on its own core would remove that. The [second review](privacy-review.md#second-review) found two larger channels.
