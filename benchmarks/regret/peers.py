@@ -5,7 +5,8 @@ import random
 
 import numpy as np
 
-from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.simulation.engine import Learner, Settings, Step
+from fedbandit.simulation.workload import Campaign
 
 MAX_DRAW_COUNT = 20
 

@@ -9,9 +9,9 @@ from fedbandit.learning.requirements import Requirement, Supply, compute_decisio
 from fedbandit.protocol.clock import DAY_S
 
 JUMP_LOSS = 0.007  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
-SMALL_LOSS_FACTOR = 0.1
+SMALL_LOSS_FACTOR = 0.1  # Multiplies `JUMP_LOSS` in a small chain.
 CHECK_SCALE = 2.6  # The redemptions that a check expects from a contender, in standard deviations of noise.
-CHECK_ALARM_RANGE = (-3.0, 6.0)
+CHECK_ALARM_RANGE = (-3.0, 6.0)  # Of the log of a jump's odds over their threshold. Below it, no row is required.
 
 
 def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:

@@ -12,8 +12,8 @@ COHORT_NOISE_DRAW_COUNT = 2
 """The aggregator and the coordinator each add the full noise to every sum of a cohort."""
 STORE_NOISE_SHARE = 0.01
 """The part of the full noise variance that each store adds before masking."""
-INITIAL_POOLED_STORE_COUNT = 2.0
-POOLING_ROWS_PER_SEGMENT = 30
+INITIAL_POOLED_STORE_COUNT = 2.0  # The prior, which counts as one row of this many stores.
+POOLING_ROWS_PER_SEGMENT = 30  # The newest rows that the estimate of the pooled stores reads.
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,22 +1,19 @@
 """What the offers have in common, learned by maximizing the marginal likelihood."""
 
 from dataclasses import dataclass
-from typing import TypeVar
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.arrays import FloatArray, Number
 from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_MEAN_VARIANCE
 from fedbandit.learning.smoother import Smoothed
 
-Number = TypeVar("Number", float, FloatArray)
-
 MIN_LOG_RATE = -11.0
 MAX_COMPONENT_VARIANCE = 4.0
-PRIOR_INTERCEPT_PRECISION = 2.0
-PRIOR_VALUE_SLOPE = -0.2
+PRIOR_INTERCEPT_PRECISION = 2.0  # Of the offers' mean log rate.
+PRIOR_VALUE_SLOPE = -0.2  # Of the log rate in the log value.
 PRIOR_VALUE_SLOPE_PRECISION = 6.0
-PRIOR_OFFER_WEIGHT = 4.0
+PRIOR_OFFER_WEIGHT = 4.0  # Each weight counts exactly measured parameters, as in `update_variance`.
 PRIOR_SEGMENT_VARIANCE = 0.02
 PRIOR_SEGMENT_WEIGHT = 1.0
 PRIOR_DRIFT_VARIANCE_PER_DAY = 3.5e-4

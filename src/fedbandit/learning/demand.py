@@ -1,6 +1,7 @@
 """Turns the chain's requirements into the stores' demand: how often to start a plan, and which offers to put in it.
 
-Arrays are as in `demand_inputs`. journal/sharing.md gives what the constants here and in the requirements gain.
+Arrays are as in `demand_inputs`, which also defines the pace. A `SMALL_` constant applies in proportion to
+`small_chain_weight`. journal/sharing.md gives what the constants here and in the requirements gain.
 """
 
 from dataclasses import dataclass
@@ -23,30 +24,33 @@ from fedbandit.privacy.budget import compute_noise_variance
 MAX_INCREMENT_COST = 1_500_000_000
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
 ROUND_BUDGET_SHARE = 0.3  # Of the budget left, what the plans in progress may spend at once.
-SMALL_ROUND_FACTOR = 2.0
-PACE_EXPONENT = 5.5
+SMALL_ROUND_FACTOR = 2.0  # Multiplies `ROUND_BUDGET_SHARE`.
+PACE_EXPONENT = 5.5  # A round's budget is proportional to the pace to this power.
 
-SPEED = 1.05
-MAX_SHARED_FRACTION = 0.98
-MIN_WASTE_GAP = 0.002
+SPEED = 1.05  # Multiplies the shared fraction that minimizes the modelled regret.
+MAX_DEMANDED_FRACTION = 0.98  # Of the checkouts. Each store also applies `planner.MAX_SHARED_FRACTION` over time.
+TRAFFIC_BUDGET_EXPONENT = 1.5  # The traffic of the stores with budget is about the budget left to this power.
+MIN_BUDGET_LEFT_FRACTION = 0.1  # A lower bound on that base.
+MIN_WASTE_GAP = 0.002  # Added to the gap of a wasted decision, so that the shared fraction stays finite.
 MAX_OVERSHOOT = 3.3  # A large chain starts this many more plans than it needs, and keeps the fastest.
-OVERSHOOT_STORE_COUNT = 250.0
+OVERSHOOT_STORE_COUNT = 250.0  # The number of stores at which half of `MAX_OVERSHOOT` applies.
 DEADLINE_PER_AGE = 0.07  # The time allowed for a run, per second of the offer's age, at a gap of 1.
-SMALL_DEADLINE_FACTOR = 7.0
-MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It spares stores too quiet to gain from the result.
-SMALL_PLAN_TIME_FACTOR = 0.3
+SMALL_DEADLINE_FACTOR = 7.0  # Multiplies `DEADLINE_PER_AGE`.
+MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It excludes stores with too few checkouts to gain from the result.
+SMALL_PLAN_TIME_FACTOR = 0.3  # Multiplies `MAX_PLAN_TIME_SHARE`.
 
-INCREMENT_PRICE = 10.0  # The worth of one increment's budget, in checkouts at the best revenue.
-PRICE_PACE_EXPONENT = 7.5
-PRICE_STORE_EXPONENT = 1.0
-MAX_TYPICAL_RUN_COUNT = 18.0
+INCREMENT_PRICE = 10.0  # The value of one increment's budget, in checkouts at the best revenue.
+PRICE_PACE_EXPONENT = 7.5  # The price is inversely proportional to the pace to this power.
+PRICE_STORE_COUNT = 12_000.0  # The chain size at which `INCREMENT_PRICE` holds. The price is inverse to the size.
+MAX_TYPICAL_RUN_COUNT = 18.0  # The most runs per plan that the price alone can justify.
 PLAN_EXTENSION = 1.35  # The offers that a plan names, over those that a typical store serves.
 TRIGGER_SHARE = 0.7  # The runs at the trigger, over those that a typical store serves.
-HOLD_SCALE = 0.4
-HOLD_PER_AGE = 2.5
-PLAN_LENGTH_PER_AGE = 0.15
-DENSE_LENGTH_PER_AGE = 2.8
+HOLD_SCALE = 0.4  # `hold_s`, over the time that a typical store needs for the runs after the first.
+HOLD_PER_AGE = 2.5  # The largest `hold_s`, per second of the offers' age.
+PLAN_LENGTH_PER_AGE = 0.15  # A plan's most decisions after its first run, per checkout of a typical store so far.
+DENSE_LENGTH_PER_AGE = 2.8  # The same, for a plan that needs `min_offer_count` offers.
 PENDING_STORE_COUNT = 250.0  # The number of stores at which half of the error is left to the chain.
+PENDING_PACE_SCALE = 3.0  # Below a pace of 1 over this, the pending variance falls with the pace.
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,7 +78,7 @@ class _Plans:
 
 
 def create_empty_demand(offer_count: int, segment_count: int, budget_limit: int) -> ChainDemand:
-    demand = Demand(0.0, _get_increment_cost(budget_limit), 0.0, 1.0, 0.0, *np.zeros((3, offer_count)))
+    demand = Demand(0.0, _compute_increment_cost(budget_limit), 0.0, 1.0, 0.0, *np.zeros((3, offer_count)))
     return ChainDemand(
         [demand] * segment_count, [CohortRule(1, 0.0)] * segment_count, np.zeros((offer_count, segment_count))
     )
@@ -82,8 +86,8 @@ def create_empty_demand(offer_count: int, segment_count: int, budget_limit: int)
 
 def compute_demand(inputs: DemandInputs) -> ChainDemand:
     chain, comparison = inputs.chain, inputs.comparison
-    cost = _get_increment_cost(chain.budget_limit)
-    supply, cohort_rules = _get_supply(inputs, cost), [CohortRule(1, 0.0)] * len(inputs.store_count)
+    cost = _compute_increment_cost(chain.budget_limit)
+    supply, cohort_rules = _compute_supply(inputs, cost), [CohortRule(1, 0.0)] * len(inputs.store_count)
     if chain.is_aggregated:
         supply, cohort_rules = pool_supply(inputs, supply)
     targets = compute_targets(inputs, supply)
@@ -108,15 +112,15 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
         Demand(probability, cost, fraction, run_count, hold_s, *columns[:, :, index])
         for index, (probability, fraction, run_count, hold_s) in enumerate(scalars.tolist())
     ]
-    return ChainDemand(demands, cohort_rules, _get_pending_variance(inputs, requirement, supply))
+    return ChainDemand(demands, cohort_rules, _compute_pending_variance(inputs, requirement, supply))
 
 
-def _get_increment_cost(budget_limit: int) -> int:
+def _compute_increment_cost(budget_limit: int) -> int:
     """Split the budget evenly, so that no remainder is too small to use."""
     return max(2, budget_limit // (budget_limit // MAX_INCREMENT_COST + 1))
 
 
-def _get_supply(inputs: DemandInputs, cost: int) -> Supply:
+def _compute_supply(inputs: DemandInputs, cost: int) -> Supply:
     chain = inputs.chain
     round_share = ROUND_BUDGET_SHARE * SMALL_ROUND_FACTOR**inputs.small_chain_weight
     spendable = round_share * chain.budget_left_fraction * inputs.pace**PACE_EXPONENT * chain.budget_limit
@@ -131,7 +135,7 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
     run_length = (mix * requirement.run_length).sum(axis=0) + 1
     # Each further run delays a round's evidence, and spreads its budget charge over one more row.
     store_count = inputs.store_count
-    price = INCREMENT_PRICE / inputs.pace**PRICE_PACE_EXPONENT * (12000 / store_count.sum()) ** PRICE_STORE_EXPONENT
+    price = INCREMENT_PRICE / inputs.pace**PRICE_PACE_EXPONENT * (PRICE_STORE_COUNT / store_count.sum())
     delay_loss = requirement.relative_loss * store_count * run_length + 1e-12
     economic_count = np.minimum(np.sqrt(price * row_count / delay_loss), MAX_TYPICAL_RUN_COUNT)
     # Evidence that took longer than the offers have been known would be overtaken by the stores' own.
@@ -150,7 +154,8 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
     length = run_count * run_length
     fraction = _compute_shared_fraction(inputs, requirement, supply, mix, increment_count, length)
     # Busy stores spend their budget first, so the traffic that can take part falls faster than the budget.
-    fraction = np.minimum(fraction / max(inputs.chain.budget_left_fraction, 0.1) ** 1.5, MAX_SHARED_FRACTION)
+    traffic_share = max(inputs.chain.budget_left_fraction, MIN_BUDGET_LEFT_FRACTION) ** TRAFFIC_BUDGET_EXPONENT
+    fraction = np.minimum(fraction / traffic_share, MAX_DEMANDED_FRACTION)
     return _Plans(
         weight=weight,
         start_probability=np.minimum(fraction / (1 - fraction) / length, 1),
@@ -173,7 +178,7 @@ def _compute_shared_fraction(
 ) -> FloatArray:
     """Return the fraction f of the checkouts to share, by segment.
 
-    `work` decisions per store take work / f checkouts, during which the missing rows cost regret. Another f * latency
+    n shared decisions per store take n / f checkouts, during which the missing rows cost regret. Another f * latency
     decisions are wasted on plans that the view overtakes. The best f balances the two.
     """
     comparison, store_count = inputs.comparison, inputs.store_count
@@ -187,12 +192,12 @@ def _compute_shared_fraction(
     return fraction
 
 
-def _get_pending_variance(inputs: DemandInputs, requirement: Requirement, supply: Supply) -> FloatArray:
-    """What a large chain with budget left does not find worth measuring is not worth exploring for one store."""
+def _compute_pending_variance(inputs: DemandInputs, requirement: Requirement, supply: Supply) -> FloatArray:
+    """A store need not explore an error that a large chain with budget left can measure more cheaply."""
     fit, store_count = inputs.fit, inputs.store_count
     row_supply = MAX_TYPICAL_RUN_COUNT * supply.increment_count.sum() / (requirement.row_count.sum() + 1e-12)
     chain_variance = np.minimum(fit.chain_variance[:, None], fit.cell_variance)
     variance = chain_variance * store_count.sum() / (store_count.sum() + PENDING_STORE_COUNT)
     variance += (fit.cell_variance - chain_variance) * store_count / (store_count + PENDING_STORE_COUNT)
-    pending: FloatArray = min(1, row_supply, 3 * inputs.pace) * variance * inputs.is_open[:, None]
+    pending: FloatArray = min(1, row_supply, inputs.pace * PENDING_PACE_SCALE) * variance * inputs.is_open[:, None]
     return pending

@@ -17,11 +17,12 @@ from fedbandit.protocol.clock import DAY_S
 
 DEFAULT_HORIZON_S = 28 * DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
-TRAFFIC_ROW_COUNT = 5_000
-TAIL_WIDTH = 0.9  # Widens the normal density, because rates have heavier tails.
+TRAFFIC_ROW_COUNT = 5_000  # The newest rows, from which the checkout rate is estimated.
+TRAFFIC_QUANTILE = 0.35  # The quantile of their reported rates that approximates the mean over all stores.
+TAIL_WIDTH = 0.9  # Multiplies the standard deviation of the density of ties.
 LOOKAHEAD_DAYS = 3.0  # An offer that drift could make the best within this time is a contender.
-TAIL_SHRINKAGE = 0.45
-OPTIMISM_SD = 0.9  # In standard errors of the log rate.
+TAIL_SHRINKAGE = 0.45  # The fall in the log of a measured offer's error variance, per unit of its log gap.
+OPTIMISM_SD = 0.9  # The most by which `design_rate` exceeds the estimate, in standard errors of the log rate.
 
 
 @dataclass(frozen=True, slots=True)
@@ -97,7 +98,7 @@ def build_demand_inputs(
 ) -> DemandInputs | None:
     """Return None if no offer is open or the chain has no segment."""
     start_s = np.maximum(offers.start_s, chain.now_s)
-    remaining_s = np.minimum(offers.end_s, _get_horizon_s(chain)) - start_s - offers.outcome_window_s
+    remaining_s = np.minimum(offers.end_s, _compute_horizon_s(chain)) - start_s - offers.outcome_window_s
     is_open = ~offers.is_paused & (start_s <= chain.now_s + download_interval_s) & (remaining_s > 0)
     if not is_open.any() or not chain.segment_store_counts:
         return None
@@ -114,7 +115,7 @@ def build_demand_inputs(
         age_s=(start_s - offers.start_s)[is_open, None] + download_interval_s,
         remaining_s=remaining_s[is_open, None],
         delay_s=download_interval_s + float(offers.outcome_window_s[is_open].mean()),
-        pace=_get_budget_pace(chain, float(fit.knot_s[0])),
+        pace=_compute_budget_pace(chain, float(fit.knot_s[0])),
     )
 
 
@@ -161,10 +162,10 @@ def _estimate_checkouts_per_s(table: EvidenceTable) -> float:
     """Stores take part in proportion to their traffic, so the chain's mean lies below the median of the rows."""
     reported = table["checkouts_per_day"][-TRAFFIC_ROW_COUNT:]
     reported = reported[reported > 0]
-    return (float(np.quantile(reported, 0.35)) if len(reported) else DEFAULT_CHECKOUTS_PER_DAY) / DAY_S
+    return (float(np.quantile(reported, TRAFFIC_QUANTILE)) if len(reported) else DEFAULT_CHECKOUTS_PER_DAY) / DAY_S
 
 
-def _get_horizon_s(chain: ChainDescription) -> float:
+def _compute_horizon_s(chain: ChainDescription) -> float:
     """Without a campaign end in the future, assume that the campaign lasts as long again, and at least four weeks."""
     start_s, end_s = chain.catalogue.campaign_start_s, chain.catalogue.campaign_end_s
     if end_s is not None and chain.now_s < end_s:
@@ -172,9 +173,9 @@ def _get_horizon_s(chain: ChainDescription) -> float:
     return chain.now_s + max(DEFAULT_HORIZON_S, chain.now_s - start_s if start_s else 0)
 
 
-def _get_budget_pace(chain: ChainDescription, first_evidence_s: float) -> float:
+def _compute_budget_pace(chain: ChainDescription, first_evidence_s: float) -> float:
     """A period whose start is not set began with the first evidence."""
-    end_s = min(_get_horizon_s(chain), chain.budget_end_s or np.inf)
+    end_s = min(_compute_horizon_s(chain), chain.budget_end_s or np.inf)
     start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s) or first_evidence_s
     time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
     return float(np.clip(chain.budget_left_fraction / time_left_fraction, 0.01, 1))

@@ -16,8 +16,8 @@ from fedbandit.learning.outliers import estimate_outliers
 from fedbandit.learning.prior import Prior
 from fedbandit.learning.small_chain import bound_store_variance
 
-DOWNLOAD_INTERVAL_PER_AGE = 0.1
-STORE_DRIFT_SHARE = 0.14
+DOWNLOAD_INTERVAL_PER_AGE = 0.1  # The suggested interval, over the time since the newest offer's first outcomes.
+STORE_DRIFT_SHARE = 0.14  # The drift variance of a store-offer effect, relative to that of the segment mean.
 
 
 @dataclass(frozen=True, slots=True)

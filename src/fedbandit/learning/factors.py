@@ -4,25 +4,25 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
+from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.observations import Observations, sum_by_index
 from fedbandit.learning.prior import MAX_RANK
-from fedbandit.learning.spread import Spread
+from fedbandit.learning.spread import TYPICAL_STORE_VARIANCE, Spread
 
-MAX_FACTOR_OFFER_COUNT = 64
-MAX_FACTOR_STORE_COUNT = 20_000
-ITERATION_COUNT = 18
+MAX_FACTOR_OFFER_COUNT = 64  # Only the offers with the most evidence get loadings.
+MAX_FACTOR_STORE_COUNT = 20_000  # Bounds the size of the store-by-offer matrices.
+ITERATION_COUNT = 18  # Of the alternating least squares.
 FACTOR_SHARES = (0.3, 0.7)  # The hypotheses: the share of the store-offer variance that factors explain.
-TYPICAL_RANK = 3.0
-PRIOR_FACTOR_PROBABILITY = 0.2
-TYPICAL_STORE_VARIANCE = 0.055  # A wider spread makes factors more probable.
+TYPICAL_RANK = 3.0  # The number of factors that the priors and the demand assume.
+PRIOR_FACTOR_PROBABILITY = 0.2  # Enters as the prior odds of factors at `TYPICAL_STORE_VARIANCE`.
 MIN_FACTOR_PROBABILITY = 0.97  # Below it, the view has no factors.
-OFFER_SPREAD_ERROR = 0.15
-FACTOR_SPREAD_ERROR = 0.3
-LOADING_PRIOR_SCALE = 1.8
+OFFER_SPREAD_ERROR = 0.15  # The prior's relative standard deviation of one offer's store-offer variance.
+FACTOR_SPREAD_ERROR = 0.3  # The same, if there are factors.
+MIN_OFFER_SPREAD_RATIO = 0.4  # The smallest store-offer variance of one offer, over that of all offers.
+LOADING_PRIOR_SCALE = 1.8  # A loading's prior variance, over the variance that one factor is expected to explain.
 ASSUMED_SHARE = 2.5  # Times the unresolved variance, what is credited to the factors before the chain has resolved it.
-MIN_LOADING = 0.05
-MIN_OWN_SHARE = 0.16
+MIN_LOADING = 0.05  # A factor without a larger loading is dropped.
+MIN_OWN_SHARE = 0.16  # Of an offer's store-offer variance, the least that factors leave unexplained.
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,10 +58,10 @@ class _Covariances:
 
 
 def estimate_factors(
-    rows: Observations, residual: FloatArray, sampling_variance: FloatArray, trust: FloatArray, spread: Spread
+    rows: Observations, residual: FloatArray, sampling_variance: FloatArray, robust_weight: FloatArray, spread: Spread
 ) -> Factors:
     offer_count = len(rows.eligibility)
-    weight = trust / (sampling_variance + spread.total_variance * rows.spread_share) / rows.repeat_count
+    weight = robust_weight / (sampling_variance + spread.total_variance * rows.spread_share) / rows.repeat_count
     covariances = _measure_covariances(rows, residual, weight)
     probability, factor_variance = _weigh_factor_hypotheses(covariances, spread.store_variance)
     pair_precision = sum_by_index(covariances.offers, covariances.precision.sum(axis=1), offer_count)
@@ -81,7 +81,7 @@ def estimate_factors(
     relative_error = FACTOR_SPREAD_ERROR if len(loadings) else OFFER_SPREAD_ERROR
     shrinkage = precision / (precision + (relative_error * spread.store_variance) ** -2)
     deviation = expected + shrinkage * (squares / precision - share @ (squares / precision) - expected)
-    total = np.maximum(spread.store_variance + deviation, 0.4 * spread.store_variance)
+    total = np.maximum(spread.store_variance + deviation, MIN_OFFER_SPREAD_RATIO * spread.store_variance)
     assumed_variance = np.minimum(ASSUMED_SHARE * unresolved_variance, shared_variance)
     explained_share = np.minimum((shared_variance + assumed_variance) / total, 1 - MIN_OWN_SHARE)
     log_total = np.log1p(total)

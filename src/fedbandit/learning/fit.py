@@ -11,35 +11,36 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.components import MIN_LOG_RATE, Components, update_components, update_variance
 from fedbandit.learning.factors import Factors, estimate_factors
 from fedbandit.learning.jumps import compute_jump_factors, compute_jump_odds
-from fedbandit.learning.observations import IndexArray, Observations, find_indexes, sum_by_index
+from fedbandit.learning.observations import Observations, find_indexes, sum_by_index
 from fedbandit.learning.smoother import smooth_paths
 from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spread
 from fedbandit.protocol.clock import DAY_S
 
-COLD_PASS_COUNT = 10
-MAX_SINGLE_PASS_GROWTH = 1.2
-NEWTON_STEP_COUNT = 3
-MAX_NEWTON_STEP = 0.7
+COLD_PASS_COUNT = 10  # The passes of a fit that has no previous one to start from.
+MAX_SINGLE_PASS_GROWTH = 1.2  # If the row count has grown by a larger factor, the fit makes a second pass.
+NEWTON_STEP_COUNT = 3  # Per pass.
+MAX_NEWTON_STEP = 0.7  # In log rate.
 
-FIRST_KNOT_AGE_S = 900.0
-KNOT_AGE_RATIO = 1.7
+FIRST_KNOT_AGE_S = 900.0  # The scale of the newest interval's length.
+KNOT_AGE_RATIO = 1.7  # The length of an interval over that of the next newer one.
 MAX_KNOT_COUNT = 22
 
-OUTLIER_SD = 4.0
+OUTLIER_SD = 4.0  # A row with a larger standard score loses weight.
 NOISE_OUTLIER_SD = 7.0  # Laplace noise exceeds this as rarely as Gaussian noise exceeds 4.
 MIN_UPPER_QUARTILE = 0.8  # Of the squared standard scores. It is 1.3 for a Gaussian.
-MIN_QUANTILE_ROW_COUNT = 50
-PRIOR_SEGMENT_LEVEL_VARIANCE = 0.02
+MIN_QUANTILE_ROW_COUNT = 50  # With fewer rows, that quartile is not used.
+PRIOR_SEGMENT_LEVEL_VARIANCE = 0.02  # Of a segment's mean log rate over all offers.
+PRIOR_MEAN_LEVEL_PRECISION = 100.0  # Shrinks the mean of a segment's store levels towards 0.
 SEGMENT_DRIFT_SHARE = 0.05  # The drift of a segment effect, relative to that of the path.
 VOLATILITY_PRIOR_WEIGHT = 4.0  # In offers whose step in an interval is measured exactly.
-JUMP_VARIANCE = 1.0
+JUMP_VARIANCE = 1.0  # Added to the variance of a path's step that has a jump.
 MIN_JUMP = 0.25  # In log rate.
-PRIOR_JUMP_COUNT = 0.3
-PRIOR_JUMP_OFFER_DAYS = 600.0
+PRIOR_JUMP_COUNT = 0.3  # The prior on the jump rate: this many jumps,
+PRIOR_JUMP_OFFER_DAYS = 600.0  # in this many days of one offer.
 
 
 @dataclass(frozen=True, slots=True)
@@ -167,19 +168,19 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     residual = rows.rate / rate - 1
     sampling_variance = _compute_sampling_variance(rows, rate)
     between_variance = fit.spread.total_variance * rows.spread_share + fit_variance
-    trust = _compute_trust(residual, sampling_variance, rows.noise_variance / rate**2, between_variance)
+    robust_weight = _compute_robust_weight(residual, sampling_variance, rows.noise_variance / rate**2, between_variance)
 
     store_variance = fit.spread.store_variance * rows.spread_share * rows.repeat_count
     level, level_variance = estimate_other_level(
-        rows, residual, (sampling_variance + store_variance + fit_variance) / trust, fit.spread.level_variance
+        rows, residual, (sampling_variance + store_variance + fit_variance) / robust_weight, fit.spread.level_variance
     )
     is_repeated = rows.repeat_count > 1
     level[is_repeated], level_variance[is_repeated] = 0, fit.spread.level_variance * rows.repeat_count[is_repeated]
-    precision = trust / (sampling_variance + store_variance + level_variance * rows.spread_share)
+    precision = robust_weight / (sampling_variance + store_variance + level_variance * rows.spread_share)
     # Levels average to zero. Without this, they would absorb most of an error that is common to all offers.
     paired_precision = precision * (level != 0)
     mean_level = sum_by_index(rows.segment, paired_precision * level) / (
-        sum_by_index(rows.segment, paired_precision) + 100
+        sum_by_index(rows.segment, paired_precision) + PRIOR_MEAN_LEVEL_PRECISION
     )
     level -= mean_level[rows.segment] * (level != 0)
     cell_precision = sum_by_index(cell, precision, cell_rate.size).reshape(cell_rate.shape)
@@ -189,7 +190,7 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     leverage = np.minimum(precision * cell_variance, 0.5)
     other_rate = rate * np.exp(leverage / (leverage - 1) * np.clip(residual - level, -3, 3))
     other_residual = (rows.rate / other_rate - 1) * np.sqrt(1 - leverage)
-    moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), trust * (1 - 2 * leverage))
+    moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), robust_weight * (1 - 2 * leverage))
     spread = estimate_spread(*moments, fit.spread)
     fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread))
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
@@ -203,7 +204,7 @@ def _compute_sampling_variance(rows: Observations, rate: FloatArray) -> FloatArr
     return variance
 
 
-def _compute_trust(
+def _compute_robust_weight(
     residual: FloatArray, sampling_variance: FloatArray, noise_variance: FloatArray, between_variance: FloatArray
 ) -> FloatArray:
     """Return the factor of each row's weight: 1, or less for a residual beyond the outlier threshold."""
@@ -214,8 +215,8 @@ def _compute_trust(
     # Rates are skewed to the right, so the threshold grows faster than their standard deviation.
     limit = OUTLIER_SD**2 * (sampling_variance + between_variance * (1 + 4 * np.sqrt(between_variance)))
     limit += (NOISE_OUTLIER_SD**2 - OUTLIER_SD**2) * noise_variance
-    trust: FloatArray = np.minimum(1, limit / np.maximum(residual**2, 1e-12)) ** 2
-    return trust
+    robust_weight: FloatArray = np.minimum(1, limit / np.maximum(residual**2, 1e-12)) ** 2
+    return robust_weight
 
 
 def _detect_jumps(

@@ -1,10 +1,8 @@
 """The finite-horizon upper confidence bound that ranks a store's offers."""
 
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
-from fedbandit.learning.arrays import FloatArray
-
-Number = TypeVar("Number", float, FloatArray)
+from fedbandit.learning.arrays import Number
 
 
 class Tuning(NamedTuple):

@@ -6,19 +6,20 @@ new rows the odds grow with time, which makes the demand re-check offers that it
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
+from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.observations import Observations, sum_by_index
 
-MIN_RISE = 1.6
-FALL = 0.5
-MIN_SPREAD_VARIANCE = 0.1
-OUTLIER_DENSITY = 0.003
-MAX_ROW_LOG_RATIO = 2.5
+RISE_REVENUE_RATIO = 1.1  # An offer's revenue after a rise, over the best revenue.
+MIN_RISE = 1.6  # An offer that would rise by a smaller factor is tested for a fall instead.
+FALL = 0.5  # The factor of the rate in a fall.
+MIN_SPREAD_VARIANCE = 0.1  # The least relative variance assumed between single stores.
+OUTLIER_DENSITY = 0.003  # The weight of a flat density that is added under both hypotheses.
+MAX_ROW_LOG_RATIO = 2.5  # Bounds one row's evidence for a jump. Twice this bounds its evidence against one.
 
 
 def compute_jump_factors(revenue: FloatArray) -> FloatArray:
     """Return the factor by which each offer's rate changes under the alternative."""
-    rise = 1.1 * revenue.max(initial=0.0) / revenue
+    rise = RISE_REVENUE_RATIO * revenue.max(initial=0.0) / revenue
     return np.where(rise >= MIN_RISE, rise, FALL)
 
 

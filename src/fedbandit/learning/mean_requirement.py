@@ -9,24 +9,24 @@ from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, compute_decision_cost
 from fedbandit.protocol.clock import DAY_S
 
-PACE_RUN_EXPONENT = 0.8
-RUN_SCALE = 0.7
+PACE_RUN_EXPONENT = 0.8  # A run's length is inversely proportional to the pace to this power.
+RUN_SCALE = 0.7  # Multiplies the run length at which privacy noise equals the spread between stores.
 ROW_OVERHEAD_VARIANCE = 8.0  # A row's share of a budget lengthens its run as this much more noise would.
-SMALL_RUN_FACTOR = 0.42
+SMALL_RUN_FACTOR = 0.42  # Multiplies `RUN_SCALE` in a small chain.
 TRIGGER_STORE_COUNT = 1300.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
-MIN_RUN_LENGTH = 16.0
-VALUE_SCALE = 0.85
-OWN_VALUE_SCALE = 2.3
-DRIFT_VALUE_SCALE = 0.5
+MIN_RUN_LENGTH = 16.0  # In decisions. The trigger shortens no run below it.
+VALUE_SCALE = 0.85  # Multiplies the modelled regret of an error in a mean.
+OWN_VALUE_SCALE = 2.3  # A further factor, for a segment's own error.
+DRIFT_VALUE_SCALE = 0.5  # A further factor, for the error that drift adds.
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
-SMALL_LEARNED_EXPONENT = 2.0
-UNEXPLORED_HORIZON_EXPONENT = 0.6
-HORIZON_PER_AGE = 20.0
+SMALL_LEARNED_EXPONENT = 2.0  # How fast a small chain's horizon shrinks as its stores learn by themselves.
+UNEXPLORED_HORIZON_EXPONENT = 0.6  # How fast the horizon grows as an offer becomes less likely to be the best.
+HORIZON_PER_AGE = 20.0  # The longest horizon, in multiples of a typical store's checkouts so far.
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
 MAX_PRECISION_GROWTH = 24.0  # Per round, so that poor offers are dropped before the next one.
 
-SPARE_TARGET_SCALE = 0.35
-SPARE_PACE_EXPONENT = 0.7
+SPARE_TARGET_SCALE = 0.35  # The target precision for rows that cost no budget, over the regular one, at a pace of 1.
+SPARE_PACE_EXPONENT = 0.7  # That ratio is inversely proportional to the pace to this power.
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,7 +52,7 @@ class Targets:
 
 
 def compute_targets(inputs: DemandInputs, supply: Supply) -> Targets:
-    """An error variance v costs about `stake * v`, and a unit of precision `price`: a target is sqrt(stake / price)."""
+    """An error variance v costs about `loss * v`, and a unit of precision `price`: a target is sqrt(loss / price)."""
     spread = inputs.fit.spread
     # An increment's other rows cancel most of the store level.
     row_spread = spread.store_variance + spread.level_variance / 3
@@ -130,10 +130,10 @@ def _compute_target_precisions(
     # By now, a small chain's stores may have learned the same by themselves.
     learned_ratio = inputs.checkouts_per_s * inputs.age_s / local_horizon
     horizon /= (1 + learned_ratio) ** (SMALL_LEARNED_EXPONENT * inputs.small_chain_weight)
-    stake_per_checkout = VALUE_SCALE * inputs.store_count * comparison.best_revenue * comparison.density / 2
-    static_target = np.sqrt((stake_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
+    loss_per_checkout = VALUE_SCALE * inputs.store_count * comparison.best_revenue * comparison.density / 2
+    static_target = np.sqrt((loss_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.
     drift_per_checkout = inputs.fit.components.drift_variance_per_day / DAY_S / inputs.checkouts_per_s
-    drift_stake = DRIFT_VALUE_SCALE * stake_per_checkout.sum(axis=1, keepdims=True)
-    drift_target = np.cbrt(drift_stake / (2 * chain_price * drift_per_checkout))
-    return np.minimum(static_target, drift_target), np.sqrt(OWN_VALUE_SCALE * stake_per_checkout * horizon / price)
+    drift_loss = DRIFT_VALUE_SCALE * loss_per_checkout.sum(axis=1, keepdims=True)
+    drift_target = np.cbrt(drift_loss / (2 * chain_price * drift_per_checkout))
+    return np.minimum(static_target, drift_target), np.sqrt(OWN_VALUE_SCALE * loss_per_checkout * horizon / price)

@@ -11,9 +11,8 @@ from typing import Annotated, Literal, Self
 import msgspec
 import numpy as np
 from msgspec import Meta
-from numpy.typing import NDArray
 
-from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 from fedbandit.learning.observations import find_indexes
 from fedbandit.learning.prior import MAX_RANK, Prior
 from fedbandit.privacy.budget import compute_noise_variance
@@ -24,7 +23,7 @@ from fedbandit.protocol.view import Totals
 
 MIN_DOWNLOAD_INTERVAL_S = 5.0
 MAX_DOWNLOAD_INTERVAL_S = 600.0
-MAX_RECENT_SHIFT_SD = 2.0
+MAX_RECENT_SHIFT_SD = 2.0  # In standard deviations of the shift that honest totals would cause.
 
 OfferNumbers = Sequence[int] | IntArray
 
@@ -91,7 +90,7 @@ class SegmentModel:
         prior = self.prior
         rate, variance = prior.mean_rate.copy(), prior.mean_variance.copy()
         expected = count * rate[indexes]
-        # The count's share of the budget is small, so its noise is of the same order as that of the sum.
+        # The factor 2 allows for the noise of the count, which enters `expected` scaled by the rate.
         noise_variance = 2 * increment_count * compute_noise_variance(self.demand.increment_cost)
         spread = (prior.store_variance[indexes] + prior.level_variance) / increment_count
         gain = variance[indexes] / (variance[indexes] + (noise_variance + expected) / expected**2 + spread)
@@ -100,7 +99,7 @@ class SegmentModel:
         variance[indexes] *= np.maximum(1 - gain, 0.5)
         return replace(self, prior=replace(prior, mean_rate=np.minimum(rate, 1), mean_variance=variance))
 
-    def _find_offers(self, offer_numbers: OfferNumbers) -> NDArray[np.intp]:
+    def _find_offers(self, offer_numbers: OfferNumbers) -> IndexArray:
         return find_indexes(self.offer_numbers, np.asarray(offer_numbers, dtype=np.int64))
 
 

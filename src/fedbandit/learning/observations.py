@@ -3,17 +3,16 @@
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable
 from fedbandit.privacy.budget import compute_noise_bound, compute_noise_variance
 
-IndexArray = NDArray[np.intp]
-
 MIN_ELIGIBILITY = 0.01
-STORE_ELIGIBILITY_VARIANCE = 0.01
-PRIOR_OFFER_ELIGIBILITY_VARIANCE = 1e-3
+MAX_ELIGIBILITY = 1.05  # Above 1, so that clipping a noised estimate of 1 does not bias it.
+PRIOR_ELIGIBILITY_WEIGHT = 10.0  # The precision of the prior that every customer is eligible.
+STORE_ELIGIBILITY_VARIANCE = 0.01  # Between stores.
+PRIOR_OFFER_ELIGIBILITY_VARIANCE = 1e-3  # Between offers. It only weights the estimate of that variance.
 
 
 @dataclass(frozen=True, slots=True)
@@ -96,12 +95,12 @@ def _estimate_eligibility(offer: IndexArray, share: FloatArray, variance: FloatA
     """Shrink each offer's contributing share towards the mean of all offers (DerSimonian and Laird, 1986)."""
     precision = sum_by_index(offer, 1 / variance, offer_count) + 1e-9
     offer_mean = sum_by_index(offer, share / variance, offer_count) / precision
-    common_mean = (precision @ offer_mean + 10) / (precision.sum() + 10)
+    common_mean = (precision @ offer_mean + PRIOR_ELIGIBILITY_WEIGHT) / (precision.sum() + PRIOR_ELIGIBILITY_WEIGHT)
     weight = 1 / (1 / precision + PRIOR_OFFER_ELIGIBILITY_VARIANCE) ** 2
     excess = weight @ ((offer_mean - common_mean) ** 2 - 1 / precision)
     # Subtracting one standard error keeps noise out of the rates of a chain where every customer is eligible.
     between_variance = max(0.0, excess - np.sqrt(2 * weight.sum())) / (weight.sum() + 1)
     weight = 1 / (1 / precision + between_variance)
-    common_mean = (weight @ offer_mean + 10) / (weight.sum() + 10)
+    common_mean = (weight @ offer_mean + PRIOR_ELIGIBILITY_WEIGHT) / (weight.sum() + PRIOR_ELIGIBILITY_WEIGHT)
     estimate: FloatArray = common_mean + between_variance * weight * (offer_mean - common_mean)
-    return np.clip(estimate, MIN_ELIGIBILITY, 1.05)
+    return np.clip(estimate, MIN_ELIGIBILITY, MAX_ELIGIBILITY)

@@ -9,38 +9,37 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.components import Number
+from fedbandit.learning.arrays import FloatArray, IndexArray, Number
 from fedbandit.learning.fit import Fit, OfferColumns
-from fedbandit.learning.observations import IndexArray, Observations, sum_by_index
+from fedbandit.learning.observations import Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, UNINFORMED_OUTLIER_PROBABILITY
 from fedbandit.learning.small_chain import compute_small_chain_weight
+from fedbandit.learning.spread import TYPICAL_STORE_VARIANCE
 
 OUTLIER_REVENUE_RATIO = 2.4  # An outlier's median revenue, over the best of the segment's mean revenues.
-OUTLIER_REVENUE_VARIANCE = 0.15
+OUTLIER_REVENUE_VARIANCE = 0.15  # Of an outlier's log revenue.
 MAX_RELATIVE_RATE = 0.45  # Stores explore an offer anyway if its revenue exceeds this share of the best.
 CERTAIN_RATIO = 1e4  # Such an offer's row counts only above this likelihood ratio.
 
 # The first candidate stands for no outliers. It allows for a stray faulty store, which is not worth a search.
 CANDIDATE_PROBABILITIES = np.array([2e-5, 6e-4, 2e-3, 6e-3, 2e-2])
 CANDIDATE_PRIOR_ODDS = np.array([0.2, 0.12, 0.06, 0.02])  # Against the first, at `TYPICAL_STORE_VARIANCE`.
-TYPICAL_STORE_VARIANCE = 0.055
-MAX_PRIOR_SCALE = 3.0
-OFFER_CHANGE_PROBABILITY = 0.002
-HEDGE_MARGIN = 4.0
-SEARCH_MARGIN = 2.5
-MAX_SEARCH_PROBABILITY = 0.006  # A longer search finds hardly any more.
-CONFIDENCE_EXPONENT = 8.0
-SMALL_CONFIDENCE_SCALE = 15.0
-WIDE_STORE_VARIANCE = 0.22
-LINEAR_RATIO_LIMIT = 3.0
+MAX_PRIOR_SCALE = 3.0  # The largest factor by which a wider spread raises those odds.
+OFFER_CHANGE_PROBABILITY = 0.002  # That one offer's high rows are due to a chain-wide change instead.
+UPPER_BOUND_MARGIN = 4.0  # A small chain's upper bound, over the posterior mean of the probability.
+SEARCH_MARGIN = 2.5  # The probability that a search is sized for, over that mean.
+MAX_SEARCH_PROBABILITY = 0.006  # A longer search finds few further outliers.
+CONFIDENCE_EXPONENT = 8.0  # A large chain scales its search by `presence_probability` to this power.
+SMALL_CONFIDENCE_SCALE = 15.0  # A small chain divides that exponent by up to 1 plus this.
+WIDE_STORE_VARIANCE = 0.22  # Above it, a chain of any size gives the upper bound.
+LINEAR_RATIO_LIMIT = 3.0  # Up to this likelihood ratio, a row's log likelihood is linearized in the probability.
 
-SPREAD_MARGIN = 1.1
-MAX_ORDINARY_ROW_COUNT = 5_000
-ORDINARY_SD = 2.0
-MIN_DENSITY = 1e-30
-NODE_VARIANCE = 0.16
-NODES = np.arange(-3.0, 6.0)
+SPREAD_MARGIN = 1.1  # Multiplies the variance between stores under the hypothesis of no outlier.
+MAX_ORDINARY_ROW_COUNT = 5_000  # The size of the sample of rows that are not high.
+ORDINARY_SD = 2.0  # A row is high above this standard score.
+MIN_DENSITY = 1e-30  # Keeps the likelihood ratios finite.
+NODE_VARIANCE = 0.16  # The variance that widens a quadrature node, over that of the log rate.
+NODES = np.arange(-3.0, 6.0)  # In standard deviations of the log rate.
 NODE_WEIGHTS = np.exp(-0.5 * NODES**2) / np.sqrt(2 * np.pi)
 
 
@@ -109,9 +108,9 @@ def _choose_search_probability(presence_probability: float, mean: float, fit: Fi
     weight = compute_small_chain_weight(store_count)
     confidence = presence_probability ** (CONFIDENCE_EXPONENT / (1 + SMALL_CONFIDENCE_SCALE * weight))
     lowest_variance = fit.factors.own_variance - 2 * fit.spread.store_variance_error
-    hedge = min(HEDGE_MARGIN * mean, UNINFORMED_OUTLIER_PROBABILITY)
-    hedge *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else weight
-    return max(confidence * min(SEARCH_MARGIN * mean, MAX_SEARCH_PROBABILITY), hedge, DEFAULT_OUTLIER_PROBABILITY)
+    upper_bound = min(UPPER_BOUND_MARGIN * mean, UNINFORMED_OUTLIER_PROBABILITY)
+    upper_bound *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else weight
+    return max(confidence * min(SEARCH_MARGIN * mean, MAX_SEARCH_PROBABILITY), upper_bound, DEFAULT_OUTLIER_PROBABILITY)
 
 
 def _predict_rows(rows: Observations, fit: Fit, offers: OfferColumns) -> tuple[FloatArray, FloatArray, FloatArray]:

@@ -10,27 +10,26 @@ discarded. A busy store gets further down its list than a quiet one before the t
 
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, Demand
-from fedbandit.learning.observations import IndexArray
 from fedbandit.protocol.clock import DAY_S
 
 MAX_PLAN_OFFER_COUNT = 32
 NO_OFFER = -1
-MAX_SHARED_FRACTION = 0.1
-SHARED_DECISION_BURST = 3_000.0
-DEMAND_LIFETIME_S = 3 * MAX_DOWNLOAD_INTERVAL_S
+MAX_SHARED_FRACTION = 0.1  # Of a store's checkouts, in the long run.
+SHARED_DECISION_BURST = 3_000.0  # The capacity of the token bucket that enforces that fraction.
+DEMAND_LIFETIME_S = 3 * MAX_DOWNLOAD_INTERVAL_S  # An older view starts no plan.
 COUNT_COST_SHARE = 0.08  # Of an increment's cost.
 MIN_COST_FRACTION = 0.4  # A store takes part only if it has this fraction of the demanded cost left.
 MIN_PLAN_FILL = 0.6  # A plan with nothing left to serve is sealed from this fraction of the trigger's run count.
-HOLD_JITTER = 0.2
+HOLD_JITTER = 0.2  # The largest relative deviation from the demand's `hold_s`.
 RETENTION = 1.6  # The factor by which the demand may fall before plans in progress are thinned.
 RETAINED_MISSING_SHARE = 0.3  # A plan with less than this left to do is never thinned.
-TRAFFIC_MEMORY_COUNT = 100.0
-TRAFFIC_MEMORY_S = 1_800.0
-DOWNLOAD_JITTER = 0.3
-MAX_DOWNLOADS_PER_DAY = 230.0
-DOWNLOAD_BURST = 70.0
+TRAFFIC_MEMORY_COUNT = 100.0  # The checkout rate's history decays by a factor of e in this many checkouts,
+TRAFFIC_MEMORY_S = 1_800.0  # and by another in this time.
+DOWNLOAD_JITTER = 0.3  # The largest relative deviation from the suggested interval.
+MAX_DOWNLOADS_PER_DAY = 230.0  # The refill rate of the downloads' token bucket.
+DOWNLOAD_BURST = 70.0  # Its capacity.
 
 
 class Planner:
@@ -45,12 +44,12 @@ class Planner:
         self.is_maturing = np.zeros(store_count, dtype=np.bool_)
         self.shared_allowance = np.full(store_count, SHARED_DECISION_BURST)
         self._run_length = np.zeros(shape, dtype=np.int64)
-        self._offer_ticket = np.zeros(shape)
+        self._inclusion_key = np.zeros(shape)
         self._is_included = np.zeros(shape, dtype=np.bool_)
         self._deadline_s = np.zeros(shape)
         self._recent_checkout_count = np.zeros(store_count)
         self._recent_duration_s = np.zeros(store_count)
-        self._ticket = np.zeros(store_count)
+        self._retention_key = np.zeros(store_count)
         self._shared_fraction = np.zeros(store_count)
         self._min_run_count = np.ones(store_count)
         self._hold_s = np.zeros(store_count)
@@ -137,7 +136,7 @@ class Planner:
     def end_plans(self, stores: IndexArray) -> None:
         self.offers[stores] = NO_OFFER
         self.shared_counts[stores] = self._run_length[stores] = 0
-        self._offer_ticket[stores] = self._plan_age_s[stores] = 0
+        self._inclusion_key[stores] = self._plan_age_s[stores] = 0
         self.has_plan[stores] = self.is_maturing[stores] = False
 
     def draw_download_delays_s(self, stores: IndexArray) -> FloatArray:
@@ -158,7 +157,7 @@ class Planner:
     def _find_retained_plans(self, stores: IndexArray, progress: FloatArray) -> BoolArray:
         """When the demand falls, thin the plans in progress to match it. The furthest advanced ones stay."""
         excess = np.maximum(1 - progress / (1 - RETAINED_MISSING_SHARE), 0)
-        is_retained: BoolArray = self._ticket[stores] * excess**2 <= RETENTION * self._shared_fraction[stores]
+        is_retained: BoolArray = self._retention_key[stores] * excess**2 <= RETENTION * self._shared_fraction[stores]
         return is_retained
 
     def _find_servable_slots(self, stores: IndexArray, is_active: BoolArray) -> BoolArray:
@@ -179,20 +178,20 @@ class Planner:
         demand: Demand = self._demands[store]
         stores = np.array([store])
         candidates = np.flatnonzero(demand.weight * is_active)
-        tickets = self._random_source.random(len(candidates))
-        order = np.argsort(tickets / demand.weight[candidates])[:MAX_PLAN_OFFER_COUNT]
-        offers, tickets = candidates[order], tickets[order]
-        tickets[: int(demand.min_run_count)] = 0
+        random_keys = self._random_source.random(len(candidates))
+        order = np.argsort(random_keys / demand.weight[candidates])[:MAX_PLAN_OFFER_COUNT]
+        offers, random_keys = candidates[order], random_keys[order]
+        random_keys[: int(demand.min_run_count)] = 0
         is_in_time = demand.run_length[offers] <= self._get_checkouts_per_s(stores) * demand.deadline_s[offers]
-        is_kept = is_in_time & (tickets < demand.weight[offers])
+        is_kept = is_in_time & (random_keys < demand.weight[offers])
         offer_count = int(is_kept.sum())
         if offer_count >= MIN_PLAN_FILL * demand.min_run_count:
             self.offers[store, :offer_count] = offers[is_kept]
-            self._offer_ticket[store, :offer_count] = tickets[is_kept]
+            self._inclusion_key[store, :offer_count] = random_keys[is_kept]
             self.has_plan[store] = True
             # The jitter keeps plans that start together from uploading together.
             self._hold_s[store] = demand.hold_s * self._random_source.uniform(1 - HOLD_JITTER, 1 + HOLD_JITTER)
-            self._ticket[store] = self._random_source.random() * self._shared_fraction[store]
+            self._retention_key[store] = self._random_source.random() * self._shared_fraction[store]
             self._set_targets(stores, demand)
 
     def _set_targets(self, stores: IndexArray, demand: Demand) -> None:
@@ -200,4 +199,4 @@ class Planner:
         self._hold_s[stores] = np.minimum(self._hold_s[stores], (1 + HOLD_JITTER) * demand.hold_s)
         self._run_length[stores] = np.append(demand.run_length, 0)[offers]
         self._deadline_s[stores] = np.append(demand.deadline_s, 0)[offers]
-        self._is_included[stores] = self._offer_ticket[stores] <= np.append(demand.weight, 0)[offers]
+        self._is_included[stores] = self._inclusion_key[stores] <= np.append(demand.weight, 0)[offers]

@@ -4,14 +4,13 @@ import numpy as np
 
 from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT, STORE_NOISE_SHARE, CohortRule
 from fedbandit.learning.demand_inputs import DemandInputs
-from fedbandit.learning.requirements import Supply
-from fedbandit.learning.structure_requirement import compute_settled_share
+from fedbandit.learning.requirements import Supply, compute_settled_share
 from fedbandit.protocol.clock import HOUR_S
 
-COHORT_SIZE = 500
-MAX_POOLED_STORE_COUNT = 8.0
-MAX_POOLED_SETTLED_SHARE = 0.3
-MAX_SINGLE_NOISE_VARIANCE = 12.0
+COHORT_SIZE = 500  # The increments at which a pooled cohort closes before its deadline.
+MAX_POOLED_STORE_COUNT = 8.0  # The most stores that the demand assumes to share one row's noise.
+MAX_POOLED_SETTLED_SHARE = 0.3  # Up to this `compute_settled_share`, every segment pools its stores.
+MAX_SINGLE_NOISE_VARIANCE = 12.0  # After that, no segment does if a single store's row has less noise than this.
 SINGLE_SEGMENT_PERIOD = 4  # Above that noise, one segment in this many has cohorts of one store.
 SEGMENT_TURN_COUNT = 16  # The times that this role passes to the next segment, per budget.
 COHORT_DEADLINE_SHARE = 0.25  # Of the newest offer's age, or of the time for the checkouts below.

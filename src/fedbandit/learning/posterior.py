@@ -17,14 +17,14 @@ from fedbandit.learning.store_drift import (
 from fedbandit.learning.store_fit import MIN_DISPERSION, fit_log_rates
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
-REFRESH_GROWTH = 0.15
+REFRESH_GROWTH = 0.15  # The new decisions that make a refresh due, as a share of the earlier ones.
 MIN_REFRESH_DECISIONS = 8.0
-BUSY_DECISIONS = 250.0
+BUSY_DECISIONS = 250.0  # From this many new decisions, the shorter interval applies.
 BUSY_REFRESH_INTERVAL_S = 900.0
 MAX_REFRESH_INTERVAL_S = 7200.0
-CHECKOUT_RATE_MEMORY_S = 7 * DAY_S
+CHECKOUT_RATE_MEMORY_S = 7 * DAY_S  # The time constant of the checkout rate's moving average.
 MAX_HORIZON_S = 28 * DAY_S
-PENDING_LIFETIME_S = HOUR_S
+PENDING_LIFETIME_S = HOUR_S  # The time constant with which a view's pending variance decays.
 # An outlier's rate has a Gamma prior with this shape, whose mean is this multiple of the predicted rate.
 OUTLIER_SHAPE = 0.4
 OUTLIER_RATIO = 3.0

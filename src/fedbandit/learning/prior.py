@@ -11,9 +11,8 @@ from dataclasses import dataclass, replace
 from typing import Self
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.arrays import FloatArray, IndexArray
 
 MAX_RANK = 4
 
@@ -60,7 +59,7 @@ class Prior:
     misfit_probability: float = DEFAULT_MISFIT_PROBABILITY
     pending_variance: FloatArray | None = None
 
-    def select_offers(self, offer_indexes: NDArray[np.intp]) -> Self:
+    def select_offers(self, offer_indexes: IndexArray) -> Self:
         """Return the prior of the offers at `offer_indexes`, in that order."""
         return replace(
             self,

@@ -3,16 +3,19 @@
 Each reason weighs its gain against the regret of the shared decisions that it takes. Arrays are as in `demand_inputs`.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.demand_inputs import DemandInputs
 
 MIN_GAP = 0.12  # Added to every gap, for the budget that a decision uses.
-PACE_PRICE_EXPONENT = 1.2
+PACE_PRICE_EXPONENT = 1.2  # A decision's cost is inversely proportional to the pace to this power.
 LOCAL_LEARNING_COUNT = 1500.0  # The decisions in which a store alone gains half of what it can.
-EXPLORATION_DISCOUNT = 0.8
+EXPLORATION_DISCOUNT = 0.8  # The part of `final_gap - gap` that is not charged before a store has explored.
 KEEP_FACTOR = 1.15  # A row in progress is finished until the precision is this many times its target.
+SETTLED_VARIANCE = 0.06  # The contenders' mean error variance at which the settled share is 1 / e.
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,3 +64,31 @@ def compute_decision_cost(inputs: DemandInputs) -> FloatArray:
     gap = comparison.final_gap - EXPLORATION_DISCOUNT * unexplored * (comparison.final_gap - comparison.gap)
     cost: FloatArray = (gap + MIN_GAP) * comparison.best_revenue / inputs.pace**PACE_PRICE_EXPONENT
     return cost
+
+
+def add_dense_rows(
+    requirement: Requirement,
+    row_count: FloatArray,
+    is_useful: BoolArray,
+    relative_loss: FloatArray | float,
+    run_length: FloatArray,
+    offer_count: float,
+) -> Requirement:
+    """Add a need for runs of `run_length` in plans of `offer_count` offers. Such rows serve the other needs too."""
+    total_count = np.maximum(requirement.row_count, row_count) + 1e-12
+    dense_share = row_count.sum(axis=0) / total_count.sum(axis=0)
+    return replace(
+        requirement,
+        row_count=total_count,
+        is_useful=requirement.is_useful | is_useful,
+        relative_loss=requirement.relative_loss + relative_loss,
+        run_length=requirement.run_length + row_count / total_count * (run_length - requirement.run_length),
+        min_offer_count=np.maximum(requirement.min_offer_count, 1 + (offer_count - 1) * dense_share),
+    )
+
+
+def compute_settled_share(inputs: DemandInputs) -> float:
+    """Return about 1 once the contenders' means are known. Dense plans are slow, and would delay that."""
+    comparison = inputs.comparison
+    mean_variance = (comparison.density * comparison.chain_variance).sum() / comparison.density.sum()
+    return float(np.exp(-mean_variance / SETTLED_VARIANCE))

@@ -10,8 +10,8 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.fit import Fit
 from fedbandit.learning.prior import DEFAULT_MEAN_VARIANCE, DEFAULT_STORE_VARIANCE
 
-SMALL_STORE_COUNT = 1000.0
-STORE_VARIANCE_MARGIN_SD = 6.0
+SMALL_STORE_COUNT = 1000.0  # The chain size at which the small-chain weight is 0.5.
+STORE_VARIANCE_MARGIN_SD = 6.0  # The most that is added to the store-offer variance, in its standard errors.
 
 
 def compute_small_chain_weight(store_count: float) -> float:

@@ -8,12 +8,13 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.observations import Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_MISFIT_PROBABILITY, DEFAULT_STORE_VARIANCE
 
+TYPICAL_STORE_VARIANCE = 0.055  # A wider spread raises the prior odds of factors and of outliers.
 PRIOR_LEVEL_VARIANCE = 0.05
-PRIOR_STANDARD_ERROR = 0.04
+PRIOR_STANDARD_ERROR = 0.04  # Of the store-offer variance, before any fit.
 PRIOR_LOG_SD = 1.0  # Of the sum of both variances.
 PRIOR_SHARE_SHAPES = (0.8, 1.2)  # Of the Beta distribution of the store-offer variance's share in that sum.
-MISFIT_VARIANCE = 0.18
-MISFIT_PER_ERROR = 3.0
+MISFIT_VARIANCE = 0.18  # The store-offer variance at which its term of the misfit probability is 1.
+MISFIT_PER_ERROR = 3.0  # The misfit probability added per unit of that variance's standard error.
 MAX_MISFIT_PROBABILITY = 0.45
 
 _TOTAL_NODES = np.geomspace(2e-3, 3.0, 120)[:, None]
@@ -54,10 +55,15 @@ class _Moment:
 
 
 def _average_squares(
-    value: FloatArray, noise: FloatArray, cumulant: FloatArray, share: FloatArray, trust: FloatArray, variance: float
+    value: FloatArray,
+    noise: FloatArray,
+    cumulant: FloatArray,
+    share: FloatArray,
+    robust_weight: FloatArray,
+    variance: float,
 ) -> _Moment:
     """Each `value` has the variance `noise + share * variance`, and the fourth cumulant `cumulant`."""
-    weight = trust * share / ((noise + share * variance) ** 2 + cumulant / 2)
+    weight = robust_weight * share / ((noise + share * variance) ** 2 + cumulant / 2)
     precision = float(weight @ share) + 1e-9
     mean_noise = float(weight @ noise) / precision
     return _Moment(float(weight @ value**2) / precision, mean_noise, precision * (mean_noise + variance) ** 2)
@@ -83,15 +89,17 @@ def estimate_other_level(
 
 
 def estimate_spread(
-    rows: Observations, residual: FloatArray, sampling_variance: FloatArray, trust: FloatArray, previous: Spread
+    rows: Observations, residual: FloatArray, sampling_variance: FloatArray, robust_weight: FloatArray, previous: Spread
 ) -> Spread:
     """Squares of residuals measure the sum of both variances, and contrasts within a store the store-offer variance.
 
-    `sampling_variance` is the variance that a residual would have if all stores were equal. `trust` weighs the rows.
+    `sampling_variance` is the variance that a residual would have if all stores were equal.
     """
     cumulant = _compute_fourth_cumulant(rows, sampling_variance, previous.total_variance * rows.spread_share)
-    total = _average_squares(residual, sampling_variance, cumulant, rows.spread_share, trust, previous.total_variance)
-    weight = trust / (sampling_variance + previous.store_variance) / rows.repeat_count
+    total = _average_squares(
+        residual, sampling_variance, cumulant, rows.spread_share, robust_weight, previous.total_variance
+    )
+    weight = robust_weight / (sampling_variance + previous.store_variance) / rows.repeat_count
     other_weight = sum_by_index(rows.group, weight)[rows.group] - weight
     # A store's repeated rows for one offer share its store-offer effect, so their contrast would hide it.
     paired = np.flatnonzero((other_weight > 1e-3) & (rows.repeat_count == 1))
@@ -106,7 +114,12 @@ def estimate_spread(
     contrast_cumulant = cumulant[paired] + sum_other_rows((weight**2) ** 2 * cumulant) / (other_weight**2) ** 2
     # The n contrasts of a store have n - 1 degrees of freedom.
     store = _average_squares(
-        contrast, contrast_noise, contrast_cumulant, multiple, trust[paired] / multiple**2, previous.store_variance
+        contrast,
+        contrast_noise,
+        contrast_cumulant,
+        multiple,
+        robust_weight[paired] / multiple**2,
+        previous.store_variance,
     )
     return _compute_posterior(total, store)
 

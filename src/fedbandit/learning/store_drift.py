@@ -7,20 +7,20 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import Tuning
 from fedbandit.protocol.clock import DAY_S
 
-BLOCK_S = 0.5 * DAY_S
-REFERENCE_BLOCK_VARIANCE = 0.005
-MAX_BLOCK_VARIANCE = 0.1
-BLOCK_RETENTION = 0.95
-PRIOR_BLOCK_WEIGHT = 1.0
-REPORTED_DRIFT_MARGIN = 1.5
-NOISE_DRIFT_PER_S = 5e-4 / DAY_S
+BLOCK_S = 0.5 * DAY_S  # Drift is measured between consecutive blocks of this length.
+REFERENCE_BLOCK_VARIANCE = 0.005  # The drift variance per block for which the offers' weights are optimal.
+MAX_BLOCK_VARIANCE = 0.1  # Bounds one offer's measured drift variance per block, beyond sampling noise.
+BLOCK_RETENTION = 0.95  # The weight that earlier measurements keep, per block.
+PRIOR_BLOCK_WEIGHT = 1.0  # The weight of the prior of no drift, in exactly measured offers.
+REPORTED_DRIFT_MARGIN = 1.5  # Measured drift counts only beyond this multiple of the view's,
+NOISE_DRIFT_PER_S = 5e-4 / DAY_S  # plus this allowance for sampling noise.
 
-CUSUM_LOG_RATIO = 0.4
-ALARM_PSEUDO_COUNT = 3.0
-OWN_ALARM_VARIANCE = 0.2
-SHARED_ALARM_VARIANCE_SCALE = 0.3
-SHARED_ALARM_LOSS = 4.0
-LARGE_JUMP = 0.5
+CUSUM_LOG_RATIO = 0.4  # The change in log rate that the test is designed for.
+ALARM_PSEUDO_COUNT = 3.0  # Redemptions added to the observed and the expected count when a change is sized.
+OWN_ALARM_VARIANCE = 0.2  # The variance that an alarm adds to its offer's evidence.
+SHARED_ALARM_VARIANCE_SCALE = 0.3  # The variance that it adds to every offer's, per squared change in log rate.
+SHARED_ALARM_LOSS = 4.0  # Added to the divisor of every offer's counts, per squared change in log rate.
+LARGE_JUMP = 0.5  # In log rate.
 
 
 def estimate_store_drift_per_s(store: FloatArray, prior: FloatArray, tuning: Tuning) -> FloatArray:

@@ -7,14 +7,14 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import Tuning
 
 MAX_NEWTON_STEPS = 4  # A store runs all of them. The next refresh continues an unfinished fit.
-NEWTON_TOLERANCE = 0.05
-MIN_DISPERSION = 0.1
+NEWTON_TOLERANCE = 0.05  # In log rate.
+MIN_DISPERSION = 0.1  # A lower bound on the binomial variance's factor 1 - rate.
 MAX_FITTED_RATE = 2.0  # Above 1, so that a true rate of 1 is not at the boundary.
-OUTLIER_VARIANCE = 1.0
+OUTLIER_VARIANCE = 1.0  # The prior variance added to an offer that is an outlier.
 MIN_OUTLIER_PROBABILITY = 0.003  # For discounting an outlier that was seen; it causes no search.
-LOOSE_VARIANCE = 0.12
-UNRELATED_VARIANCE = 0.35
-MISFIT_LEVEL_VARIANCE = 0.2
+LOOSE_VARIANCE = 0.12  # The prior variance added to every offer if the store is further from the view than it says.
+UNRELATED_VARIANCE = 0.35  # The same, around a flat mean, if the store is unrelated to the view.
+MISFIT_LEVEL_VARIANCE = 0.2  # Added to the store level's variance under both hypotheses.
 
 
 def fit_log_rates(table: FloatArray, prior: FloatArray, tuning: Tuning) -> tuple[FloatArray, FloatArray]:

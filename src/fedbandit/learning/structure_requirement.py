@@ -1,30 +1,27 @@
 """The rows required to learn how stores differ: by how much, and along which factors. Both need dense plans."""
 
-from dataclasses import replace
-
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.factors import TYPICAL_RANK
 from fedbandit.learning.mean_requirement import Targets
-from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply
+from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, add_dense_rows, compute_settled_share
 
 MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
-SPREAD_ERROR_SCALE = 1.3
+SPREAD_ERROR_SCALE = 1.3  # Proportional to the relative error that is accepted in the store-offer variance.
 EXPLORATION_COUNT = 5000.0  # The decisions in which a store does most of its exploration.
-SMALL_LATENESS_EXPONENT = 4.0
-SPREAD_ROW_SHARE = 0.3
-SPREAD_OFFER_COUNT = 5.0
-SPREAD_RUN_SCALE = 0.4
-SPREAD_LOSS = 0.1
+SMALL_LATENESS_EXPONENT = 4.0  # How fast a small chain's target falls after `EXPLORATION_COUNT` checkouts.
+SPREAD_ROW_SHARE = 0.3  # The most rows for the spread, per increment that the round's budget allows.
+SPREAD_OFFER_COUNT = 5.0  # The offers per plan for measuring the spread.
+SPREAD_RUN_SCALE = 0.4  # The redemptions that such a run expects, times the store-offer variance.
+SPREAD_LOSS = 0.1  # The relative regret of an unknown spread, per unit of store-offer variance.
 CONTENDER_DENSITY = 0.1  # Relative to the highest density.
-SETTLED_VARIANCE = 0.06
 
-FACTOR_VALUE_SCALE = 0.9
-FACTOR_LOSS_SCALE = 6.0
-FACTOR_OFFER_COUNT = 16.0
-MAX_FACTOR_GROWTH = 4.0
+FACTOR_VALUE_SCALE = 0.9  # The value of resolving factor variance, relative to the same error variance of a mean.
+FACTOR_PROBABILITY_EXPONENT = 1.5  # That value is proportional to the probability of factors to this power.
+FACTOR_LOSS_SCALE = 6.0  # Multiplies the modelled regret of unresolved factors, which sets the shared fraction.
+FACTOR_OFFER_COUNT = 16.0  # The offers per plan for measuring the loadings.
+MAX_FACTOR_GROWTH = 4.0  # The most precision that one round adds, over the present precision.
 
 
 def add_spread_requirement(
@@ -37,7 +34,7 @@ def add_spread_requirement(
         supply.spread_weight > 0
     )
     row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
-    is_useful = is_contender & (KEEP_FACTOR * _get_spread_ratio(inputs) > 1)
+    is_useful = is_contender & (KEEP_FACTOR * _compute_spread_ratio(inputs) > 1)
     # A run measures a variance best where its sampling variance is about as large.
     spread = inputs.fit.spread
     redemptions = SPREAD_RUN_SCALE / (spread.store_variance + MIN_RELEVANT_VARIANCE)
@@ -49,7 +46,7 @@ def add_spread_requirement(
 
 def _compute_spread_growth(inputs: DemandInputs) -> float:
     """Return how far the spread's precision is below its target, from 0 to 1."""
-    return float(np.clip(_get_spread_ratio(inputs) - 1, 0, 1)) * compute_settled_share(inputs)
+    return float(np.clip(_compute_spread_ratio(inputs) - 1, 0, 1)) * compute_settled_share(inputs)
 
 
 def add_factor_requirement(
@@ -61,7 +58,8 @@ def add_factor_requirement(
     # A row measures a loading only as well as the increment's other rows measure the store's factors.
     signal = factors.factor_variance / TYPICAL_RANK * FACTOR_OFFER_COUNT * targets.run_precision.min()
     efficiency = signal / (1 + signal) / TYPICAL_RANK
-    ratio = targets.chain_precision * variance * np.sqrt(FACTOR_VALUE_SCALE * factors.probability**1.5 * efficiency)
+    confidence = factors.probability**FACTOR_PROBABILITY_EXPONENT
+    ratio = targets.chain_precision * variance * np.sqrt(FACTOR_VALUE_SCALE * confidence * efficiency)
     growth = np.clip(ratio - 1, 0, MAX_FACTOR_GROWTH) * compute_settled_share(inputs)
     share = supply.spread_weight / (supply.spread_weight.sum() + 1e-12)
     row_count = growth / variance / efficiency / targets.run_precision.min() * share
@@ -72,35 +70,7 @@ def add_factor_requirement(
     )
 
 
-def add_dense_rows(
-    requirement: Requirement,
-    row_count: FloatArray,
-    is_useful: BoolArray,
-    relative_loss: FloatArray | float,
-    run_length: FloatArray,
-    offer_count: float,
-) -> Requirement:
-    """Add a need for runs of `run_length` in plans of `offer_count` offers. Such rows serve the other needs too."""
-    total_count = np.maximum(requirement.row_count, row_count) + 1e-12
-    dense_share = row_count.sum(axis=0) / total_count.sum(axis=0)
-    return replace(
-        requirement,
-        row_count=total_count,
-        is_useful=requirement.is_useful | is_useful,
-        relative_loss=requirement.relative_loss + relative_loss,
-        run_length=requirement.run_length + row_count / total_count * (run_length - requirement.run_length),
-        min_offer_count=np.maximum(requirement.min_offer_count, 1 + (offer_count - 1) * dense_share),
-    )
-
-
-def compute_settled_share(inputs: DemandInputs) -> float:
-    """Return about 1 once the contenders' means are known. Dense plans are slow, and would delay that."""
-    comparison = inputs.comparison
-    mean_variance = (comparison.density * comparison.chain_variance).sum() / comparison.density.sum()
-    return float(np.exp(-mean_variance / SETTLED_VARIANCE))
-
-
-def _get_spread_ratio(inputs: DemandInputs) -> float:
+def _compute_spread_ratio(inputs: DemandInputs) -> float:
     """Return the target precision of the store-offer variance over its present one."""
     spread = inputs.fit.spread
     relative_error = spread.store_variance_error / (spread.store_variance + MIN_RELEVANT_VARIANCE)

@@ -4,18 +4,17 @@ import numpy as np
 
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.outliers import CANDIDATE_PROBABILITIES, MAX_RELATIVE_RATE, compute_decisive_count
-from fedbandit.learning.requirements import Requirement, Supply
+from fedbandit.learning.requirements import Requirement, Supply, add_dense_rows, compute_settled_share
 from fedbandit.learning.small_chain import SMALL_STORE_COUNT
-from fedbandit.learning.structure_requirement import add_dense_rows, compute_settled_share
 
-STOP_PROBABILITIES = (0.015, 0.98)  # The survey goes on while the presence of outliers lies between these.
-ROUND_ROW_COUNT = 700.0
-MAX_ROW_COUNT = 12_000.0
-MAX_ROWS_PER_STORE = 2.0
+STOP_PROBABILITIES = (0.015, 0.98)  # The survey runs while `presence_probability` is between these.
+ROUND_ROW_COUNT = 700.0  # The most rows that one round requires.
+MAX_ROW_COUNT = 12_000.0  # The survey ends at this many decisive rows.
+MAX_ROWS_PER_STORE = 2.0  # It also ends at this many per store.
 FULL_HORIZON = 100_000.0  # In a store's checkouts. A missed outlier costs in proportion to the horizon.
 SURVEY_LOSS = 0.005  # The regret of unnoticed outliers, as a fraction of the best revenue.
-SURVEY_OFFER_COUNT = 10.0
-MIN_SETTLED_SHARE = 0.6
+SURVEY_OFFER_COUNT = 10.0  # The offers per plan.
+MIN_SETTLED_SHARE = 0.6  # The survey waits until `compute_settled_share` reaches this.
 
 
 def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
@@ -23,8 +22,8 @@ def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, suppl
     comparison, outliers = inputs.comparison, inputs.outliers
     if inputs.store_count.sum() < SMALL_STORE_COUNT or outliers.presence_probability > STOP_PROBABILITIES[1]:
         return requirement
-    stake = min(inputs.checkouts_per_s * inputs.remaining_s.max() / FULL_HORIZON, 1)
-    risk = outliers.presence_probability * stake
+    horizon_share = min(inputs.checkouts_per_s * inputs.remaining_s.max() / FULL_HORIZON, 1)
+    risk = outliers.presence_probability * horizon_share
     missing_count = min(
         np.log(risk / STOP_PROBABILITIES[0] + 1e-12) / CANDIDATE_PROBABILITIES[1],
         min(MAX_ROW_COUNT, MAX_ROWS_PER_STORE * inputs.store_count.sum()) - outliers.decisive_row_count,

@@ -15,7 +15,8 @@ from fedbandit.learning.model import SegmentModel, decode_model
 from fedbandit.privacy.budget import compute_share_cost, convert_to_epsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.simulation.engine import Campaign, Settings
+from fedbandit.simulation.engine import Settings
+from fedbandit.simulation.workload import Campaign
 
 MAX_ROW_COUNT = 200_000
 VIEW_OVERHEAD_BYTES = 200

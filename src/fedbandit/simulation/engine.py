@@ -11,12 +11,11 @@ from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.protocol.clock import HOUR_S
 from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
-from fedbandit.simulation.workload import Workload
+from fedbandit.simulation.workload import Campaign, Workload
 
 CUSTOMER_CLASS_COUNT = 8
 MIN_STEP_DECISIONS = 12.5
@@ -43,29 +42,6 @@ class Settings:
     max_step_s: float = 1200.0
     renew_every_days: float | None = None
     min_download_interval_s: float = 0.0
-
-
-@dataclass(frozen=True)
-class Campaign:
-    """The part of a workload that a learner may read. `offer_end_s` is at most `duration_s`."""
-
-    duration_s: float
-    offer_value: FloatArray
-    offer_start_s: FloatArray
-    offer_end_s: FloatArray
-    segment: IntArray
-
-    @property
-    def store_count(self) -> int:
-        return len(self.segment)
-
-    @property
-    def offer_count(self) -> int:
-        return len(self.offer_value)
-
-    @property
-    def segment_count(self) -> int:
-        return int(self.segment.max()) + 1
 
 
 class Customers:
@@ -170,7 +146,7 @@ class Result:
 def summarize_regret(regret: FloatArray, best_value: FloatArray) -> dict[str, float]:
     """Return the figures of one entry of `learners`, from each store's regret and best attainable value."""
 
-    def compute_percent(stores: NDArray[np.intp]) -> float:
+    def compute_percent(stores: IndexArray) -> float:
         total = best_value[stores].sum()
         return float(100 * regret[stores].sum() / total) if total > 0 else 0.0
 
@@ -186,6 +162,7 @@ def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Se
     """Run one learner. Equal `settings` give every learner the same checkouts and the same outcome streams."""
     traffic_rng, customer_rng, step_rng = np.random.default_rng(settings.seed).spawn(3)
     offer_end_s = np.minimum(workload.offer_end_s, workload.duration_s)
+    # A copy of the public fields, because `workload` itself would give the learner the hidden rates.
     campaign = Campaign(
         workload.duration_s, workload.offer_value, workload.offer_start_s, offer_end_s, workload.segment
     )

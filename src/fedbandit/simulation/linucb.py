@@ -11,11 +11,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.compilation import compile_kernel
-from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.simulation.engine import Learner, Settings, Step
 from fedbandit.simulation.outcomes import draw_redemptions
+from fedbandit.simulation.workload import Campaign
 
 REGULARIZER = 1.0
 CHUNK_FRACTION = 0.02
@@ -117,7 +118,7 @@ class LinUcbLearner(Learner):
         self._statistics = _Statistics(
             server, np.zeros(shape), np.zeros(shape), np.zeros(shape), np.zeros(campaign.store_count, np.int64)
         )
-        self._delayed: deque[tuple[float, NDArray[np.intp], FloatArray]] = deque()
+        self._delayed: deque[tuple[float, IndexArray, FloatArray]] = deque()
 
     def run_step(self, step: Step) -> None:
         statistics, customers = self._statistics, step.customers

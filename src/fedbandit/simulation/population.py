@@ -10,7 +10,7 @@ from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.index import DEFAULT_TUNING
 from fedbandit.learning.prior import MAX_RANK, Prior, create_default_prior
 from fedbandit.simulation import simd
-from fedbandit.simulation.engine import Campaign, Settings, Step
+from fedbandit.simulation.engine import Settings, Step
 from fedbandit.simulation.parallel import run_store_ranges
 from fedbandit.simulation.store_kernels import (
     StepArrays,
@@ -19,6 +19,7 @@ from fedbandit.simulation.store_kernels import (
     move_columns,
     shift_tables,
 )
+from fedbandit.simulation.workload import Campaign
 
 BATCH_GROWTH = 0.02
 PRIOR_ROW_COUNT = layout.PRIOR_LOADINGS + 1 + MAX_RANK

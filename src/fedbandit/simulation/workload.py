@@ -23,24 +23,14 @@ MAX_DURATION_S = 3660 * DAY_S
 
 
 @dataclass(frozen=True, eq=False)
-class Workload:
-    """S stores, K offers and P phases. A learner may read only the first five fields."""
+class Campaign:
+    """The part of a workload that a learner may read. In a learner's copy, `offer_end_s` is at most `duration_s`."""
 
     duration_s: float
     offer_value: FloatArray
     offer_start_s: FloatArray
     offer_end_s: FloatArray
     segment: IntArray
-    phase_start_s: FloatArray
-    redemption_rate: NDArray[np.float32]
-    peak_decisions_per_s: FloatArray
-    traffic_profile: FloatArray
-    time_zone: IntArray
-    outages: FloatArray
-    coordinator_outages: FloatArray
-    round_trip_ms: FloatArray
-    bandwidth_kbit_s: FloatArray
-    reply_loss: FloatArray
 
     @property
     def store_count(self) -> int:
@@ -53,6 +43,22 @@ class Workload:
     @property
     def segment_count(self) -> int:
         return int(self.segment.max()) + 1
+
+
+@dataclass(frozen=True, eq=False)
+class Workload(Campaign):
+    """S stores, K offers and P phases. The fields added here are hidden from learners."""
+
+    phase_start_s: FloatArray
+    redemption_rate: NDArray[np.float32]
+    peak_decisions_per_s: FloatArray
+    traffic_profile: FloatArray
+    time_zone: IntArray
+    outages: FloatArray
+    coordinator_outages: FloatArray
+    round_trip_ms: FloatArray
+    bandwidth_kbit_s: FloatArray
+    reply_loss: FloatArray
 
     def select_first_stores(self, store_count: int) -> "Workload":
         if not 1 <= store_count <= self.store_count:

@@ -14,8 +14,9 @@ from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
-from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.simulation.engine import Learner, Settings, Step
 from fedbandit.simulation.population import StorePopulation
+from fedbandit.simulation.workload import Campaign
 
 REQUEST_BYTES = 4_000
 """A request and its reply on a new TLS connection, without the view."""

@@ -1,7 +1,8 @@
 """`local-only`: the real store learner, never given a view."""
 
-from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.simulation.engine import Learner, Settings, Step
 from fedbandit.simulation.population import StorePopulation
+from fedbandit.simulation.workload import Campaign
 
 
 class LocalOnlyLearner(Learner):

@@ -14,11 +14,12 @@ from fedbandit.learning.prior import DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, Prior
 from fedbandit.learning.store_fit import linearize_likelihood
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.compilation import compile_kernel
-from fedbandit.simulation.engine import Campaign, Learner, Settings, Step
+from fedbandit.simulation.engine import Learner, Settings, Step
 from fedbandit.simulation.learners.centralized.drift import DriftFilter
 from fedbandit.simulation.learners.centralized.hierarchy import Evidence, Hierarchy
 from fedbandit.simulation.parallel import run_store_ranges
 from fedbandit.simulation.population import Outcomes, StorePopulation
+from fedbandit.simulation.workload import Campaign
 
 REFIT_GROWTH = 0.15
 MAX_REFIT_INTERVAL_S = 4 * HOUR_S
