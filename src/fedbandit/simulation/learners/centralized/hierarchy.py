@@ -7,35 +7,33 @@ rates, that is unbiased although each store prefers the offers that do well ther
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedbandit.learning.arrays import BoolArray, FloatArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
+from fedbandit.learning.components import update_variance
 from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_OUTLIER_PROBABILITY, MAX_RANK
-
-Columns = NDArray[np.intp]
 
 INITIAL_OFFER_VARIANCE = 0.3
 INITIAL_SEGMENT_VARIANCE = 0.03
 INITIAL_STORE_VARIANCE = 0.05
 INITIAL_LEVEL_VARIANCE = 0.05
 MIN_COMPONENT_VARIANCE = 1e-4
-PRIOR_DEGREES_OF_FREEDOM = 3.0
-OFFER_SPREAD_PRECISION = 20.0
+PRIOR_DEGREES_OF_FREEDOM = 3.0  # The weight of each initial variance.
+OFFER_SPREAD_PRECISION = 20.0  # Of one offer's store-offer variance, relative to the common one.
 MIN_LOADING_PRECISION = 20.0
 MAX_LOADING_PRECISION = 1000.0
-RELEVANCE_PENALTY = 2.0
-MAX_LEVEL_PER_MEDIAN = 7.0
-MIN_OUTLIER_REDEMPTIONS = 10.0
-OUTLIER_TEST_VARIANCE_MARGIN = 0.005
+RELEVANCE_PENALTY = 2.0  # Multiplies the estimated prior precision of a factor's loadings.
+MAX_LEVEL_PER_MEDIAN = 7.0  # A store whose level has a larger z-score, over the median one, is implausible.
+MIN_OUTLIER_REDEMPTIONS = 10.0  # A cell with fewer is not tested.
+OUTLIER_TEST_VARIANCE_MARGIN = 0.005  # Added to the variance of a cell's predicted log rate.
 OUTLIER_Z_SCORE = 4.5
 MIN_OUTLIER_LOG_RATIO = 0.7
-MIN_OUTLIER_COUNT = 1.5
+MIN_OUTLIER_COUNT = 1.5  # The count is significant from this, plus `FALSE_OUTLIER_SHARE` of the tested cells.
 FALSE_OUTLIER_SHARE = 2e-5
-OUTLIER_SCALE = 1.5
+OUTLIER_SCALE = 1.5  # The published probability, over the counted share of the cells.
 MIN_OUTLIER_PROBABILITY = 2e-3
-FREEZING_DRIFT_SHARE = 0.25
-MIN_FREEZING_VARIANCE = 0.01
-LOADING_STEP = 0.7
+FREEZING_DRIFT_SHARE = 0.25  # The drift, over the store-offer variance, that damps its update by a factor of e.
+MIN_FREEZING_VARIANCE = 0.01  # A lower bound on the variance in that ratio.
+LOADING_STEP = 0.7  # The damping factor of a scoring step.
 MAX_NEGLIGIBLE_SQUARED_STEP = 0.005
 """A step of the means below this share of the residuals' variance leaves the residuals as they are."""
 LOADING_PERTURBATION = 0.003
@@ -91,7 +89,7 @@ class Hierarchy:
         self._segment_variance = INITIAL_SEGMENT_VARIANCE
         self._common_store_variance = INITIAL_STORE_VARIANCE
 
-    def refit(self, evidence: Evidence, offers: Columns) -> None:
+    def refit(self, evidence: Evidence, offers: IndexArray) -> None:
         """Take one step for every parameter. `evidence` has one column for each of `offers`."""
         residuals, previous_log_mean = self._compute_residuals(evidence, offers), self.log_mean[:, offers]
         self._fit_means(residuals, offers)
@@ -104,7 +102,7 @@ class Hierarchy:
         self._fit_store_variance(residuals, is_typical & ~evidence.had_alarm, evidence.drift_variance, offers)
         self._fit_loadings(residuals, is_typical, offers)
 
-    def _compute_residuals(self, evidence: Evidence, offers: Columns) -> _Residuals:
+    def _compute_residuals(self, evidence: Evidence, offers: IndexArray) -> _Residuals:
         loadings, dtype = self.loadings[:, offers], evidence.information.dtype
         rank, store_counts = len(loadings), [stores.stop - stores.start for stores in self._members]
         log_mean = np.repeat(self.log_mean[:, offers].astype(dtype), store_counts, axis=0)
@@ -124,7 +122,7 @@ class Hierarchy:
         curvature = precision - np.einsum("isk,isk->sk", whitened, whitened)
         return _Residuals(precision, score - precision * (factors @ loadings), curvature, factors, covariance, whitened)
 
-    def _fit_means(self, residuals: _Residuals, offers: Columns) -> None:
+    def _fit_means(self, residuals: _Residuals, offers: IndexArray) -> None:
         """One Newton step for all segment means, which are shrunk to a chain mean that regresses on log value."""
         identity, between = np.eye(len(offers)), self._segment_variance
         information = np.empty((len(self._members), len(offers), len(offers)))
@@ -163,7 +161,7 @@ class Hierarchy:
             self._offer_variance**2 * pull @ pull, self._offer_variance * offer_degrees, INITIAL_OFFER_VARIANCE
         )
 
-    def _fit_outlier_probability(self, evidence: Evidence, residuals: _Residuals, offers: Columns) -> None:
+    def _fit_outlier_probability(self, evidence: Evidence, residuals: _Residuals, offers: IndexArray) -> None:
         """Count the cells that are far above the rate that the store's other offers predict.
 
         Before the stores search, only the offers that they show anyway can be counted, hence the lower bound.
@@ -185,7 +183,7 @@ class Hierarchy:
         self.outlier_probability = float(probability) if is_significant else DEFAULT_OUTLIER_PROBABILITY
 
     def _fit_store_variance(
-        self, residuals: _Residuals, is_used: BoolArray, drift_variance: FloatArray, offers: Columns
+        self, residuals: _Residuals, is_used: BoolArray, drift_variance: FloatArray, offers: IndexArray
     ) -> None:
         """Fisher scoring for each offer's variance, shrunk to the offers' common variance.
 
@@ -211,7 +209,7 @@ class Hierarchy:
         )
         self.store_variance[offers] = previous + freshness * (own - previous)
 
-    def _fit_loadings(self, residuals: _Residuals, is_used: BoolArray, offers: Columns) -> None:
+    def _fit_loadings(self, residuals: _Residuals, is_used: BoolArray, offers: IndexArray) -> None:
         """A damped scoring step. Zero loadings are a saddle point, so each step adds a small perturbation."""
         factors, loadings = residuals.factors * is_used[:, None], self.loadings[:, offers]
         store_count, rank = factors.shape
@@ -237,9 +235,8 @@ class Hierarchy:
 
 
 def _update_variance(sum_of_squares: float, degrees_of_freedom: float, initial_variance: float) -> float:
-    """MacKay's fixed-point update of a variance component, shrunk to `initial_variance`."""
-    total = sum_of_squares + PRIOR_DEGREES_OF_FREEDOM * initial_variance
-    return max(float(total / (degrees_of_freedom + PRIOR_DEGREES_OF_FREEDOM)), MIN_COMPONENT_VARIANCE)
+    variance = update_variance(sum_of_squares, degrees_of_freedom, initial_variance, PRIOR_DEGREES_OF_FREEDOM)
+    return max(float(variance), MIN_COMPONENT_VARIANCE)
 
 
 def _invert_cholesky(matrices: FloatArray) -> FloatArray:

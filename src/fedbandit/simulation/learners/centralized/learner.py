@@ -21,16 +21,18 @@ from fedbandit.simulation.parallel import run_store_ranges
 from fedbandit.simulation.population import Outcomes, StorePopulation
 from fedbandit.simulation.workload import Campaign
 
-REFIT_GROWTH = 0.15
+REFIT_GROWTH = 0.15  # The new outcomes that make a refit due, as a share of those since the newest offer started.
 MAX_REFIT_INTERVAL_S = 4 * HOUR_S
-CONTENDER_REACH = 0.5
-TARGET_ERROR_SHARE = 0.5
+CONTENDER_REACH = 0.5  # In standard deviations between stores, added to an offer's upper bound.
+TARGET_ERROR_SHARE = 0.5  # The target error variance of a segment mean, over the variance between stores.
 MIN_TARGET_VARIANCE = 0.01
-PROBE_INFORMATION_GROWTH = 0.5
-MODEL_ERROR_VARIANCE = 2e-4
-COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01
-SETTLING_S = 1800.0
-MONITORING_SCALE = 0.02
+PROBE_INFORMATION_GROWTH = 0.5  # The probes of one step, over the posterior's size.
+MAX_TRIALS_PER_HORIZON = 0.01  # No offer is probed whose posterior's size exceeds this share of the decisions left.
+MODEL_ERROR_VARIANCE = 2e-4  # Added to the error variance of a segment mean when drift is measured.
+COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01  # Bounds one offer's weight in the change that is common to all.
+SETTLING_S = 1800.0  # An offer's outcomes measure drift only this long after its first ones.
+MONITORING_SCALE = 0.02  # Each offer's share of the checkouts, times the square root of the chain's checkouts per day.
+MAX_MONITORING_SHARE = 0.001
 EVIDENCE_ROWS = (
     layout.REDEEMED,
     layout.EXPOSURE,
@@ -121,7 +123,7 @@ class CentralizedLearner(Learner):
         is_contender = campaign.offer_value * bound * np.exp(CONTENDER_REACH * np.sqrt(spread)) > best_value
         target_variance = np.maximum(TARGET_ERROR_SHARE * spread, MIN_TARGET_VARIANCE)
         is_imprecise = (trials + self._pending_probes) * rate * target_variance < 1
-        is_affordable = trials < 0.01 * horizon
+        is_affordable = trials < MAX_TRIALS_PER_HORIZON * horizon
         return np.where(is_contender & is_imprecise & is_affordable & step.active, PROBE_INFORMATION_GROWTH * trials, 0)
 
     def _publish_priors(self, now_s: float, is_probed: BoolArray) -> None:
@@ -144,9 +146,9 @@ class CentralizedLearner(Learner):
             self._population.set_prior(stores, prior)
 
     def _run_probes(self, step: Step, demand: FloatArray) -> None:
-        """Spread `demand` over random checkouts, and add a trickle on every offer to detect sudden change."""
+        """Spread `demand` over random checkouts, and add a few probes of every offer to detect sudden change."""
         decisions_per_day = self._decision_count.sum() * DAY_S / step.end_s
-        monitoring_share = min(MONITORING_SCALE / np.sqrt(decisions_per_day), 0.001)
+        monitoring_share = min(MONITORING_SCALE / np.sqrt(decisions_per_day), MAX_MONITORING_SHARE)
         probes = []
         for segment, stores in enumerate(self._members):
             cumulative = np.cumsum(step.decision_count[stores])
