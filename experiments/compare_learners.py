@@ -3,7 +3,8 @@
     python -m experiments.compare_learners --workloads week drift --variants oracle-prior oracle-prior:skew=0
 
 A variant is a learner's name, then optional overrides. A lower-case name is a field of `Tuning` or `Settings`.
-An upper-case name is a module constant of the centralized learner, `requirements` or `outliers`.
+An upper-case name is a module constant of the centralized learner or of `population`. `sharing_variants.py` overrides
+those of the federated learner.
 """
 
 import argparse
@@ -17,7 +18,6 @@ import time
 import numpy as np
 
 from experiments.oracle_prior import OraclePriorLearner
-from fedbandit.learning import outliers, requirements
 from fedbandit.learning.index import Tuning
 from fedbandit.simulation import population
 from fedbandit.simulation.engine import Settings, run_learner, summarize_regret
@@ -34,9 +34,7 @@ def run_variant(job):
     settings = Settings(seed, **{key: overrides.pop(key) for key in settings_fields & set(overrides)})
     population.DEFAULT_TUNING = Tuning(**{key: overrides.pop(key) for key in set(Tuning._fields) & set(overrides)})
     for key, value in overrides.items():
-        (module,) = [
-            each for each in (drift, hierarchy, learner, requirements, outliers, population) if hasattr(each, key)
-        ]
+        (module,) = [each for each in (drift, hierarchy, learner, population) if hasattr(each, key)]
         setattr(module, key, value)
     workload = generate_workload(workload_name, 12_000, seed).select_first_stores(store_count)
     factory = functools.partial(OraclePriorLearner, workload) if name == "oracle-prior" else load_learner_factory(name)

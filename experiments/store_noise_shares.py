@@ -1,5 +1,7 @@
 """The rejected design: stores alone add the noise, each a share, and a sum needs a minimum number of stores.
 
+    python -m experiments.store_noise_shares
+
 Prints the exact zCDP cost of a sum of discrete Gaussian shares, for the stores that do not collude. For its regret:
 
     python experiments/sharing_variants.py --variants privacy=distributed \

@@ -35,7 +35,40 @@ client's engine and the demand in full, and the rest only through those searches
 One change failed: the shared `DAY_S` is a float, and two test modules compute integer milliseconds from theirs. They
 keep their own constant.
 
-## Left
+## Second review: the changes after commit f6e1b03
+
+Those changes replaced the noise mechanism, and rewrote the demand and the simulator's kernels. Another model that wrote
+none of them read `learning/`, the kernels, the centralized learner, `privacy/noise.py`, `privacy/budget.py` and most of
+the changes to the servers. It covered `client/`, the tests and the benchmarks only with `vulture`, a search for repeated
+blocks, and a script that looks up the constants, identifiers and paths that the docs name.
+
+The final figures were being measured, so no edit could change a result. Twelve runs of `experiments/sharing_variants.py`
+(five workloads, 100 to 1,500 stores, both privacy modes and `centralized`) printed identical figures before and after.
+
+| Finding | Change |
+|---|---|
+| `Campaign` repeated five fields and three properties of `Workload` | `Workload` extends it. A learner still gets a copy without the hidden fields |
+| Two definitions each of `Number`, `IndexArray`, `TYPICAL_STORE_VARIANCE` and MacKay's update | One each |
+| The survey and the pooling imported their helpers from `structure_requirement` | Moved to `requirements` |
+| `PRICE_STORE_EXPONENT` was 1; tuned numbers such as 12000 and 1.5 stood in formulas | Removed; named |
+| Most tuned constants had no comment. That of `TAIL_WIDTH` said "widens", but tuning had taken it below 1 | One line each |
+| `MAX_SHARED_FRACTION` was 0.98 in `demand` and 0.1 in `planner` | The first is `MAX_DEMANDED_FRACTION` |
+| `trust`, `stake`, `hedge`, `ticket` | `robust_weight`, `loss`, `upper_bound`, `key` |
+| docs/architecture.md gave only a rule for the format versions, and omitted two formats. docs/learning.md gave 2.5 for a factor of 2 | A table of versions; corrected |
+| `compare_learners` offered to override constants that had left `requirements` | Only `sharing_variants` overrides the federated learner's |
+
+Not changed:
+
+- The requirements and the demand now hold about 75 tuned constants. Six are exponents or scales of the budget's pace, and
+  could probably be fewer. That needs new measurements.
+- `sharing_variants` sets a constant in one module, so an override misses the modules that import it by name. It does not
+  reach the compiled kernels either; `Tuning` does.
+- `fit._run_pass` and `demand._compute_plans` each do several steps, and some numeric guards and clipping bounds have no name.
+- `simulation/simd.py` emits LLVM IR, and `compilation.py` calls numba's private `_getvalue`. A numba upgrade can break them.
+- The publisher and the aggregation driver each define `FOLLOWER_POLL_INTERVAL_S` and poll for leadership.
+  `privacy.budget.FloatOrArray` equals `learning.arrays.Number`, which the layers do not let it import.
+
+## Left by the first review
 
 - Four modules open an HTTPS connection and four open SQLite. They look alike, but differ in pooling, locking and what
   a fault means, so a shared helper would need a flag for each caller.

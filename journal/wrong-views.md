@@ -6,7 +6,8 @@ A tight prior is the whole gain from federating, and also the way to be worse th
 learner, at 12,000 stores on seed 0 (regret per store, federated against local-only): heavy-tails 1,109 against 438,
 local-favourites 2,297 against 328, faulty-stores 934 against 352, unrelated-stores 524 against 374.
 
-Figures are from `python -m experiments.compare_learners`.
+Figures are from `python -m experiments.compare_learners`, or from `experiments/sharing_variants.py` where a module's
+constant is overridden.
 
 ## Errors that a store can see
 
