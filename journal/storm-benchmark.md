@@ -13,7 +13,8 @@ processes that each run for a few ticks.
 That generator was a bottleneck after all, although its start lag looked small. OpenSSL 3.0 cost it 2.0 ms an exchange,
 so 20 cores managed 10,000 a second, and the empty handler's p99 at 12,000 stores was 420 ms. Turning off certificate
 verification saved 3%. `benchmarks/storm/tls.py` now replays the real client's ClientHello and runs the key schedule itself,
-without authenticating the server: 0.8 to 1.1 ms an exchange, and that p99 is below 100 ms. All targets get this client,
+without authenticating the server: 0.8 to 1.1 ms an exchange, and that p99 is below 100 ms. Most of the
+old miss at 12,000 stores was this: with the new generator, the `baseline` tag has a p99 of 345 ms (193-785). All targets get this client,
 and the server's work is unchanged. It still saturates near 25,000 exchanges a second on 20 cores.
 
 ## The PostgreSQL peer
