@@ -118,3 +118,22 @@ Bug 8 was reproduced with `strace --inject` delaying each fsync. Of 5 calls of `
 missing in 0 at 0.5 s and 2.5 s, in 1 at 4 s and in 3 at 6 s, each time because the probe timed out. After the fix it was
 missing in none. The original failure's output was not kept, so a stalled shared disk is its likely cause, not a proven
 one. The fix covers every other failure of that probe too.
+
+### Runs before the final commit
+
+The commit path changed during the review: shared writes through the leader, grpclib instead of grpcio, a filter that
+drops connection attempts, and a longer hold of masked uploads. Nine runs followed those changes, with 3 and 5 replicas,
+both privacy modes and restores (seeds 9101 to 9701): 841 faults and 101,981 increments, with no violation. The first
+used the old checkers. The runs with real processes found no bug that the state machines and reading had not.
+
+The check on separate machines ran both deployments on the same six machines, so that one schedule of power losses and
+partitions served both. A rehearsal on loopback addresses found the only mistake, a missing file in the copied packages,
+before any machine was started.
+
+## Earlier published runs
+
+| Commit | Runs | Result |
+|---|---|---|
+| `45308d7`, discrete Gaussian noise and one etcd write per replica | 12 on one machine | 2,224 faults, 566,421 increments, no violation |
+| `45308d7` and `76e6de7` | Separate machines, local privacy | 638 faults, 98,742 increments, no violation |
+| `4bf636b` | 4,000 `StoreClient` processes on eight machines, all uploading within a second | p99 1.0 s after an outage of the links, and 12.3 s at the instant at which every replica was started again |
