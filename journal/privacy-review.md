@@ -128,8 +128,10 @@ Options for finding 6:
 | Sensitivity, ledger, renewal | Read again. A ledger only raises charges, and a clone's grant shows the sum of both copies' charges before its bytes leave |
 | Old costs | The version rose in the store's database and configuration, increments, models, envelopes, memos, log records, snapshots, backups, enrolment files and paths. An old state directory releases nothing |
 | The planner and the synchronizer | Hold time, tickets and early evaluations read only views, times and counts of checkouts. No client test varied the demand or the catalogue's values and windows; `test_extreme_views.py` now does |
-| Errors for some outcomes only | The expected finding again. 286 pairs of runs of 150 extreme views, with recent totals, offer values from 5e-324 to 1e12 and time jumps of 1e10 s, raised none and saved only finite state. This is a search, not a proof |
+| Errors for some outcomes only | The expected finding again. 2,286 pairs of runs of 150 extreme views, with recent totals, offer values from 5e-324 to 1e12 and time jumps of 1e10 s, raised none and saved only finite state. This is a search, not a proof |
 | Whether the audit can fail | Each kind of case has a planted one that must be caught. `sampler-time` can fail only if drawing moves back into the seal. No case would have found 6, 7 or 8: the histories are short, the replies small, and there is one process |
+
+The whole audit passed after the fixes. So had two runs before them, one with 128 processes on four cores.
 
 ### What remains
 
