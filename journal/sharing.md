@@ -110,6 +110,26 @@ store. `similar-stores` varies by 25% between runs of one setting, and the other
 Seven searches of 150 to 1,400 runs each set 18 to 35 constants high or low at random and followed the regression. Runs cut
 at 12 hours take 6 s, which made that affordable. The best search gained 3 to 6% per workload. Most gradients were noise.
 
+### The final learner with one choice undone
+
+Seeds 0 to 3, private decisions at every third store, at commit `43ccaa6`:
+
+    python experiments/sharing_variants.py --seeds 0 1 2 3 --variants sample=3 sample=3,OVERRIDE learner=centralized
+
+| Variant | Override | launch-day | similar-stores | store-types |
+|---|---|---|---|---|
+| Default | | 1.13 | 2.05 | 1.21 |
+| Clock in place of the trigger | `clock_s=600` | 1.63 | 8.57 | 1.62 |
+| Always one run per increment | `planner.MAX_PLAN_OFFER_COUNT=1,demand.MAX_PLAN_OFFER_COUNT=1,demand.PLAN_EXTENSION=1` | 1.17 | 6.55 | 1.98 |
+| Dense from the start | `demand.INCREMENT_PRICE=1e9,demand.PLAN_LENGTH_PER_AGE=1e3` | 1.27 | 4.25 | 1.29 |
+| 2 uploads per budget | `demand.MAX_INCREMENT_COST=6e8` | 1.17 | 2.77 | 1.33 |
+| 4 uploads per budget | `demand.MAX_INCREMENT_COST=2.6e8` | 1.28 | 3.69 | 1.50 |
+| No demand for factors | `structure_requirement.FACTOR_VALUE_SCALE=0` | 1.10 | 2.03 | 1.49 |
+| No hold time | `demand.HOLD_SCALE=0` | 1.13 | 1.73 | 1.27 |
+| No survey | `survey_requirement.MAX_ROW_COUNT=0` | 1.16 | 1.84 | 1.22 |
+
+We expected the hold time to be the large gain. After tuning it is within the noise; the demand for factors is what pays.
+
 ### Where the rest is
 
 | Replaced by the truth, on `drift` seed 0 | Regret (`centralized` then had 247) |
