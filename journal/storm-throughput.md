@@ -169,7 +169,10 @@ check; it now waits for the last store.
 
 ## What is left
 
-At 4,000 stores an exchange costs about 420 µs more than the empty handler, and 70% allows 230. In a tight loop, parsing,
+The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different sessions, so that target has no margin. The distributed
+storm of 12,000 has not been profiled.
+
+At 4,000 stores an exchange costs about 430 µs more than the empty handler, and 70% allows 230. In a tight loop, parsing,
 checking, three applications and the replies take 48 µs together; in a storm, with cold caches, they take more than three times
 that. One write a round costs etcd 70 µs and its client about 60. Reaching the target needs a compiled state machine and a
 cheaper log than etcd, or rounds so long that the p99 target fails.
