@@ -141,7 +141,7 @@ in the same change.
 | The same with limits of 500 connections and a backlog of 256 | 13,221 (11,809-14,428) | 7,000-17,000 |
 | **With the filter** | 12,808 (12,601-13,152) | 56-1,400 |
 
-The rows are from two sessions, and the 8,664 from a run in which the host stole 70 s. The filter does not raise the median.
+The rows are from two series, and the 8,664 from a run in which the host stole 70 s. The filter does not raise the median.
 It was kept because it wastes fewer handshakes; with admission checks only in batches, three more runs had 0 to 7,800
 refusals. The filter cannot replace the short queue:
 many open connections on slow links are no overload, and dropping their SYNs would cost each store a second.
@@ -169,7 +169,7 @@ check; it now waits for the last store.
 
 ## What is left
 
-The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different sessions, so that target has no margin. The distributed
+The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different series, so that target has no margin. The distributed
 storm of 12,000 has not been profiled.
 
 At 4,000 stores an exchange costs about 430 µs more than the empty handler, and 70% allows 230. In a tight loop, parsing,
