@@ -150,7 +150,7 @@ class Planner:
 
     def _count_runs(self, stores: IndexArray, is_active: BoolArray) -> FloatArray:
         """Return the runs of demanded offers that each plan holds. An incomplete run counts as a fraction."""
-        run_length = self._run_length[stores] * np.append(is_active, False)[self.offers[stores]]
+        run_length = self._run_length[stores] * self._find_active_slots(stores, is_active)
         runs: FloatArray = np.minimum(self.shared_counts[stores], run_length) / np.maximum(run_length, 1)
         return np.asarray(runs.sum(axis=1))
 
@@ -160,10 +160,15 @@ class Planner:
         is_retained: BoolArray = self._retention_key[stores] * excess**2 <= RETENTION * self._shared_fraction[stores]
         return is_retained
 
+    def _find_active_slots(self, stores: IndexArray, is_active: BoolArray) -> BoolArray:
+        """An empty slot holds `NO_OFFER`, which indexes the appended entry."""
+        is_active_slot: BoolArray = np.append(is_active, False)[self.offers[stores]]
+        return is_active_slot
+
     def _find_servable_slots(self, stores: IndexArray, is_active: BoolArray) -> BoolArray:
         missing_count = self._run_length[stores] - self.shared_counts[stores]
         is_in_time = missing_count <= self._get_checkouts_per_s(stores)[:, None] * self._deadline_s[stores]
-        is_servable: BoolArray = (missing_count > 0) & is_in_time & np.append(is_active, False)[self.offers[stores]]
+        is_servable: BoolArray = (missing_count > 0) & is_in_time & self._find_active_slots(stores, is_active)
         is_servable &= self._is_included[stores] | (self.shared_counts[stores] > 0)
         return is_servable
 

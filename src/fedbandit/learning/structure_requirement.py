@@ -28,13 +28,14 @@ def add_spread_requirement(
     requirement: Requirement, inputs: DemandInputs, supply: Supply, targets: Targets
 ) -> Requirement:
     """Stores explore in proportion to the spread, so it must be known before they have done so."""
-    comparison, growth = inputs.comparison, _compute_spread_growth(inputs)
+    comparison, ratio = inputs.comparison, _compute_spread_ratio(inputs)
+    growth = float(np.clip(ratio - 1, 0, 1)) * compute_settled_share(inputs)
     share = comparison.density * supply.spread_weight
     is_contender = (comparison.density > CONTENDER_DENSITY * comparison.density.max(axis=0)) & (
         supply.spread_weight > 0
     )
     row_count = SPREAD_ROW_SHARE * growth * supply.increment_count.sum() * is_contender * share / (share.sum() + 1e-12)
-    is_useful = is_contender & (KEEP_FACTOR * _compute_spread_ratio(inputs) > 1)
+    is_useful = is_contender & (KEEP_FACTOR * ratio > 1)
     # A run measures a variance best where its sampling variance is about as large.
     spread = inputs.fit.spread
     redemptions = SPREAD_RUN_SCALE / (spread.store_variance + MIN_RELEVANT_VARIANCE)
@@ -42,11 +43,6 @@ def add_spread_requirement(
     loss = SPREAD_LOSS * spread.store_variance * growth
     length = stretch * targets.run_length
     return add_dense_rows(requirement, row_count / stretch, is_useful, loss, length, SPREAD_OFFER_COUNT)
-
-
-def _compute_spread_growth(inputs: DemandInputs) -> float:
-    """Return how far the spread's precision is below its target, from 0 to 1."""
-    return float(np.clip(_compute_spread_ratio(inputs) - 1, 0, 1)) * compute_settled_share(inputs)
 
 
 def add_factor_requirement(
