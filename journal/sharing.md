@@ -107,7 +107,7 @@ store. `similar-stores` varies by 25% between runs of one setting, and the other
 | Shorter hold time, firmer pacing | drift | 1.39 | 1.36 |
 | A fixed overhead per row in the run length | launch-day at ε = 0.25, first 12 hours | 1.31 | 1.28 |
 
-Seven searches of 150 to 1,400 runs each set 18 to 35 constants high or low at random and followed the regression. Runs cut
+Six searches of about 140 to 1,400 runs each set 18 to 35 constants high or low at random and followed the regression. Runs cut
 at 12 hours take 6 s, which made that affordable. The best search gained 3 to 6% per workload. Most gradients were noise.
 
 ### The final learner with one choice undone
