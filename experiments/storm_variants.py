@@ -100,7 +100,7 @@ async def run_worker(connection: socket.socket, settings: ingress.IngressSetting
     coordinator.group_commit._replica_name += f"/{os.getpid()}"
     worker = StatefulIngress(coordinator)
     await worker.channel.connect(connection)
-    server = https.serve_https(worker.handle_request, settings.listener, worker.is_core_overloaded)
+    server = https.serve_https(worker.handle_request, settings.listener, worker)
     await asyncio.gather(coordinator.group_commit.run(), coordinator.run(), server)
 
 

@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from types import SimpleNamespace
 
 import uvloop
 
@@ -70,9 +71,8 @@ def start_empty_handler(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
     def handle_request(protocol, scope, body) -> None:
         protocol.write_bytes(200, headers, replies[scope.path])
 
-    with _run_workers(
-        chain, cpu_sets, lambda listener: uvloop.run(serve_https(handle_request, listener, lambda: False))
-    ):
+    no_load = SimpleNamespace(is_core_overloaded=lambda: False, get_held_count=lambda: 0)
+    with _run_workers(chain, cpu_sets, lambda listener: uvloop.run(serve_https(handle_request, listener, no_load))):
         yield Target(None)
 
 

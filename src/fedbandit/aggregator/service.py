@@ -14,7 +14,8 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from fedbandit.aggregator.machine import AggregatorMachine, StoreBatch
 from fedbandit.aggregator.status import create_status_routes
 from fedbandit.privacy.masking import CohortLayout, expand_mask, open_envelope
-from fedbandit.privacy.noise import SERVER_BLOCK_SIZE, NoisePool, Sampler
+from fedbandit.privacy.noise import Sampler
+from fedbandit.privacy.server_noise import ServerNoisePool
 from fedbandit.protocol.aggregation import BATCH_PATH, BatchReply, BatchRequest
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
@@ -106,8 +107,6 @@ async def _handle_batch_request(aggregator: Aggregator, request: HttpRequest) ->
 
 
 def create_aggregator(config: ReplicaConfig, log: Log) -> Aggregator:
-    aggregator = Aggregator(
-        config.create_group_commit(log, AggregatorMachine()), NoisePool(SERVER_BLOCK_SIZE).add_noise
-    )
+    aggregator = Aggregator(config.create_group_commit(log, AggregatorMachine()), ServerNoisePool().add_noise)
     aggregator.routes = {**aggregator.routes, **create_status_routes(config)}
     return aggregator

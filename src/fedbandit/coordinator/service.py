@@ -6,7 +6,6 @@ request that is authenticated and would change the state is written to the log; 
 
 import asyncio
 import functools
-import time
 from collections import Counter
 from typing import Any
 
@@ -15,6 +14,7 @@ import msgspec
 from fedbandit.coordinator import store_api
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.aggregation.driver import CohortDriver
+from fedbandit.coordinator.aggregation.holding import HeldUploads
 from fedbandit.coordinator.changes import Change, ChangeSummary
 from fedbandit.coordinator.clock_reporter import ClockReporter
 from fedbandit.coordinator.commands import ApplyChange, Merge
@@ -29,15 +29,11 @@ from fedbandit.protocol.messages import PENDING_HOLD_S
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.config import ReplicaConfig
-from fedbandit.server.http import UNAVAILABLE, Respond, encode_refusal
-from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
+from fedbandit.server.http import HELD_RESPONSE, UNAVAILABLE, Respond, encode_refusal
 from fedbandit.server.replica_status import ReplicaStatus, StatusReporter
 from fedbandit.server.routes import Routes
 
 UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
-MAX_HELD_COUNT = MAX_CORE_QUEUE_LENGTH * 2 // 3
-"""Workers count a held request as queued, and must not mistake these for an overload."""
-PENDING_POLL_INTERVAL_S = 0.1
 
 
 class Coordinator:
@@ -54,9 +50,7 @@ class Coordinator:
         self.response_counts: Counter[int] = Counter()
         self._status_reporter = StatusReporter(config)
         self._machine = group_commit.replicated.machine
-        self._held: list[tuple[float, bytes, StoreRequest, Respond]] = []
-        """The end of each hold, and the digest of its increment."""
-        self._has_held = asyncio.Event()
+        self._held_uploads = HeldUploads(group_commit, clock.to_real_s(PENDING_HOLD_S))
         self._clock_reporter = ClockReporter(group_commit, clock, config.name, len(config.replication.members))
 
     @property
@@ -77,7 +71,7 @@ class Coordinator:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._clock_reporter.run())
-            tasks.create_task(self._answer_held_requests())
+            tasks.create_task(self._held_uploads.run())
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
@@ -108,28 +102,12 @@ class Coordinator:
 
     def _finish_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
         command = request.command
-        can_hold = is_confirmed and len(self._held) < MAX_HELD_COUNT
-        if can_hold and isinstance(command, Merge) and command.digest in self.state.aggregation.pending:
-            self._held.append(
-                (time.monotonic() + self.clock.to_real_s(PENDING_HOLD_S), command.digest, request, respond)
-            )
-            self._has_held.set()
+        if is_confirmed and isinstance(command, Merge) and self._held_uploads.can_hold(command.digest):
+            respond(HELD_RESPONSE)
+            answer = functools.partial(self._answer_request, request, respond, is_confirmed)
+            self._held_uploads.hold_upload(command.digest, answer)
         else:
             self._answer_request(request, respond, is_confirmed)
-
-    async def _answer_held_requests(self) -> None:
-        while True:
-            await self._has_held.wait()
-            await asyncio.sleep(min(PENDING_POLL_INTERVAL_S, self.clock.to_real_s(PENDING_HOLD_S)))
-            held, self._held, now_s = self._held, [], time.monotonic()
-            for item in held:
-                end_s, digest, request, respond = item
-                if end_s > now_s and digest in self.state.aggregation.pending:
-                    self._held.append(item)
-                else:
-                    self._answer_request(request, respond, is_confirmed=True)
-            if not self._held:
-                self._has_held.clear()
 
     def _answer_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
         response = answer_request(self._machine.state, request) if is_confirmed else UNAVAILABLE_RESPONSE

@@ -30,7 +30,6 @@ Sampler = Callable[[Sequence[int], int], list[int]]
 
 STORE_BLOCK_SIZE = 512
 """An increment of 32 offers takes 128 draws. A block takes about 5 ms."""
-SERVER_BLOCK_SIZE = 16_384
 
 enable_features("contrib")  # OpenDP puts make_laplace behind this flag.
 
@@ -42,22 +41,28 @@ def create_unit_measurement() -> Any:
 
 
 def draw_unit_noise(count: int) -> Draws:
-    return np.array(create_unit_measurement()([0] * count), dtype=np.int64)
+    return np.array(create_unit_measurement()(np.zeros(count, np.int64)), dtype=np.int64)
+
+
+def fold_draws(draws: Draws, factor: int) -> Draws:
+    """Turn discrete Laplace draws with the ratio q into geometric variables with the ratio q ** factor, exactly.
+
+    Mapping a negative draw x to -x - 1 gives a geometric variable with the ratio q. Its integer quotient by `factor` is
+    geometric with the ratio q ** factor.
+    """
+    return np.maximum(draws, ~draws) // factor
 
 
 def rescale_noise(first_draws: Draws, second_draws: Draws, factor: int) -> Draws:
-    """Turn two independent discrete Laplace draws with the ratio q into one with the ratio q ** factor, exactly.
-
-    Mapping a negative draw x to -x - 1 gives a geometric variable with the ratio q. Its integer quotient by `factor` is
-    geometric with the ratio q ** factor, and the difference of two of those is discrete Laplace.
-    """
-    first, second = (np.maximum(draws, ~draws) // factor for draws in (first_draws, second_draws))
-    noise: Draws = first - second
-    return noise
+    """Return discrete Laplace noise with the ratio q ** factor, as a difference of independent geometric variables."""
+    return fold_draws(first_draws, factor) - fold_draws(second_draws, factor)
 
 
 class NoisePool:
-    """Thread-safe. It draws one block when it is created, and the next in another thread when half a block is left."""
+    """Thread-safe. It draws one block when it is created, and the next in another thread before it runs out."""
+
+    prefetch_fraction = 0.5
+    """The next block starts when this fraction of a block is left."""
 
     def __init__(
         self, block_size: int = STORE_BLOCK_SIZE, draw_block: Callable[[int], Draws] = draw_unit_noise
@@ -75,11 +80,12 @@ class NoisePool:
             raise ValueError(f"cost must be at least 1 nanoepsilon, not {cost}")
         if os.getpid() != self._process_id:
             raise RuntimeError(f"process {os.getpid()} cannot use the noise that process {self._process_id} drew")
-        first_draws, second_draws = np.split(self._take_draws(2 * len(values)), 2)
-        noised_values: list[int] = (
-            np.array(values, np.int64) + rescale_noise(first_draws, second_draws, cost)
-        ).tolist()
+        noised_values: list[int] = (np.array(values, np.int64) + self._draw_noise(len(values), cost)).tolist()
         return noised_values
+
+    def _draw_noise(self, count: int, cost: int) -> Draws:
+        first_draws, second_draws = np.split(self._take_draws(2 * count), 2)
+        return rescale_noise(first_draws, second_draws, cost)
 
     def _take_draws(self, count: int) -> Draws:
         with self._lock:
@@ -90,7 +96,7 @@ class NoisePool:
             # Chosen with fresh entropy, so that two copies of a virtual machine's memory do not add equal noise.
             indexes = np.random.default_rng().choice(len(self._draws), count, replace=False)
             draws, self._draws = self._draws[indexes], np.delete(self._draws, indexes)
-            if self._next_block is None and len(self._draws) <= self._block_size // 2:
+            if self._next_block is None and len(self._draws) <= self.prefetch_fraction * self._block_size:
                 self._next_block = self._start_block()
             return draws
 

@@ -13,7 +13,7 @@ VIEW_PATH = "/v2/view"
 RESERVE_PATH = "/v2/reserve"
 UPLOAD_PATH = "/v2/upload"
 
-PENDING_HOLD_S = 2.0
+PENDING_HOLD_S = 4.0
 """A replica may hold a masked upload this long for its cohort, which saves the store a second connection."""
 
 

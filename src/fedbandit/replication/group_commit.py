@@ -102,6 +102,9 @@ class GroupCommit(Generic[MachineT]):
         """Wait until the machine has loaded its first snapshot."""
         await self._wait_for_position(0)
 
+    async def wait_for_next_entry(self) -> None:
+        await self._wait_for_position(self.replicated.position + 1)
+
     async def encode_snapshot(self) -> Snapshot:
         """Encode the current state, while requests go on."""
         position, chunks = self.replicated.position, []
@@ -189,7 +192,7 @@ class GroupCommit(Generic[MachineT]):
         try:
             async with asyncio.timeout(PROPOSAL_TIMEOUT_S):
                 while self._proposed_record is not None:
-                    await self._wait_for_position(self.replicated.position + 1)
+                    await self.wait_for_next_entry()
         except TimeoutError:
             self._next_proposal_s = time.monotonic() + PROPOSAL_PAUSE_S
 

@@ -44,7 +44,7 @@ class Service(RouteContext, Protocol):
     def routes(self) -> Routes[Any]: ...
 
     def handle_request(self, request: Any, respond: Respond) -> None:
-        """Call `respond` once, now or later, for a parsed request."""
+        """Call `respond` once, now or later, for a parsed request. `HELD_RESPONSE` may come before that."""
 
     async def run(self) -> None:
         """Run the service's background tasks until cancelled."""

@@ -35,6 +35,10 @@ class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """None stands for the content type of MessagePack."""
 
 
+HELD_RESPONSE = Response(102)
+"""Precedes the response to a request that the core holds on purpose. The worker stops counting it as load."""
+
+
 class ErrorBody(msgspec.Struct, frozen=True):
     """A refusal as JSON."""
 

@@ -25,7 +25,7 @@ from granian.rsgi import HTTPProtocol, Scope
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
-from fedbandit.server.overload import BACKLOG, AdmissionControl, reduce_garbage_collection
+from fedbandit.server.overload import BACKLOG, AdmissionControl, CoreLoad, reduce_garbage_collection
 
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
@@ -169,17 +169,15 @@ class _RequestQueue:
             self._handle_request(*self._requests.popleft())
 
 
-async def serve_https(
-    handle_request: RequestHandler, listener: Listener, is_core_overloaded: Callable[[], bool]
-) -> None:
-    """Serve until the process exits. No connection is accepted while `is_core_overloaded` returns True."""
+async def serve_https(handle_request: RequestHandler, listener: Listener, core_load: CoreLoad) -> None:
+    """Serve until the process exits. No connection is accepted while the core is overloaded."""
     file_limit = raise_file_limit()
     if sys.platform == "linux":  # A woken thread then does not preempt the one that feeds it, so work is batched.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     reduce_garbage_collection()
     socket_holder = _granian.ListenerSpec(listener.address, listener.port, BACKLOG).build()
     listening_socket = socket.socket(fileno=os.dup(socket_holder.get_fd()))
-    queue = _RequestQueue(handle_request, AdmissionControl(listening_socket, is_core_overloaded))
+    queue = _RequestQueue(handle_request, AdmissionControl(listening_socket, core_load))
     # granian's public servers create a task for each request. These are the arguments that they pass to a worker in
     # granian/server/mp.py, whose version pyproject.toml pins.
     create_worker: Any = _granian.RSGIWorker  # Its type stub is out of date.

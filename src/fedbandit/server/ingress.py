@@ -24,6 +24,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.channel import Channel
 from fedbandit.server.http import (
     CONTINUE_STATUS,
+    HELD_RESPONSE,
     HttpRequest,
     RequestParser,
     Response,
@@ -67,17 +68,24 @@ class Ingress:
         self._request_ids = itertools.count()
         self._forwarded: dict[int, tuple[HTTPProtocol, bytes | HttpRequest]] = {}
         """For each request, its protocol, and either the token hash of a parsed request or the `HttpRequest`."""
+        self._held_ids: set[int] = set()
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
 
     def is_core_overloaded(self) -> bool:
-        return len(self._forwarded) > self._max_queue_length
+        return self._get_queue_length() > self._max_queue_length
+
+    def get_held_count(self) -> int:
+        return len(self._held_ids)
+
+    def _get_queue_length(self) -> int:
+        return len(self._forwarded) - len(self._held_ids)
 
     def handle_request(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
         parser = self._parsers.get(scope.path)
         encode = encode_refusal if parser else encode_json_refusal
         try:
-            if len(self._forwarded) >= MAX_FORWARDED_COUNT:
+            if self._get_queue_length() >= MAX_FORWARDED_COUNT:
                 raise RefusedError(_QUEUE_FULL)
             if parser is None:
                 self._forward_unparsed(protocol, scope, body)
@@ -120,6 +128,10 @@ class Ingress:
 
     def _receive_response(self, message: tuple[int, Response]) -> None:
         request_id, response = message
+        if response.status == HELD_RESPONSE.status:
+            self._held_ids.add(request_id)
+            return
+        self._held_ids.discard(request_id)
         protocol, context = self._forwarded.pop(request_id)
         if isinstance(context, bytes):
             if count := self._request_counts.pop(context) - 1:
@@ -168,7 +180,7 @@ async def run_worker(connection: socket.socket, settings: IngressSettings) -> No
     os.nice(NICENESS)
     ingress = Ingress(pkgutil.resolve_name(settings.parsers_name), settings.worker_count)
     await ingress.channel.connect(connection)
-    server = asyncio.create_task(serve_https(ingress.handle_request, settings.listener, ingress.is_core_overloaded))
+    server = asyncio.create_task(serve_https(ingress.handle_request, settings.listener, ingress))
     done, _ = await asyncio.wait(
         [server, asyncio.create_task(ingress.channel.closed.wait())], return_when=asyncio.FIRST_COMPLETED
     )

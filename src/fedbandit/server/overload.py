@@ -7,7 +7,7 @@ import socket
 import struct
 import sys
 import time
-from collections.abc import Callable
+from typing import Protocol
 
 BACKLOG = 1_024
 OVERLOAD_BACKLOG = 2
@@ -17,7 +17,7 @@ BUSY_CPU_FRACTION = 0.3
 """Low, because a saturated worker shares its cores with the other workers, the core and etcd."""
 MAX_CORE_QUEUE_LENGTH = 2_400
 """For all workers of a replica together: about 0.2 s of the core's time."""
-SAMPLED_DESCRIPTORS = range(16, 4_096, 32)
+SAMPLED_DESCRIPTORS = range(16, 8_192, 32)
 YOUNG_GENERATION_THRESHOLD = 50_000
 
 _SO_ATTACH_FILTER = 26
@@ -58,6 +58,13 @@ def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> Non
     listening_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, descriptor)
 
 
+class CoreLoad(Protocol):
+    def is_core_overloaded(self) -> bool: ...
+
+    def get_held_count(self) -> int:
+        """Return how many requests the core holds on purpose. Their connections cause no work meanwhile."""
+
+
 class AdmissionControl:
     """Makes the kernel drop the excess connections of an overload before they cost a handshake.
 
@@ -65,9 +72,9 @@ class AdmissionControl:
     short accept queue overflows exactly while granian lags. When the core lags, granian is idle and needs the filter.
     """
 
-    def __init__(self, listening_socket: socket.socket, is_core_overloaded: Callable[[], bool]) -> None:
+    def __init__(self, listening_socket: socket.socket, core_load: CoreLoad) -> None:
         self._socket = listening_socket
-        self._is_core_overloaded = is_core_overloaded
+        self._core_load = core_load
         self._backlog, self._is_dropping = BACKLOG, False
         self._update_s, self._cpu_s = time.monotonic(), time.process_time()
 
@@ -80,10 +87,11 @@ class AdmissionControl:
         now_s, cpu_s = time.monotonic(), time.process_time()
         cpu_fraction = (cpu_s - self._cpu_s) / (now_s - self._update_s)
         self._update_s, self._cpu_s = now_s, cpu_s
-        backlog = choose_backlog(cpu_fraction, estimate_descriptor_count() if cpu_fraction > BUSY_CPU_FRACTION else 0)
+        connection_count = estimate_descriptor_count() if cpu_fraction > BUSY_CPU_FRACTION else 0
+        backlog = choose_backlog(cpu_fraction, connection_count - self._core_load.get_held_count())
         if backlog != self._backlog:
             self._backlog = backlog
             self._socket.listen(backlog)
-        if self._is_core_overloaded() != self._is_dropping and sys.platform == "linux":
+        if self._core_load.is_core_overloaded() != self._is_dropping and sys.platform == "linux":
             self._is_dropping = not self._is_dropping
             set_syn_filter(self._socket, is_dropping=self._is_dropping)

@@ -5,6 +5,7 @@ aggregator stores with the batch. Whichever leader or epoch merges a batch there
 decision about a cohort reads only noised sums.
 """
 
+import io
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -26,7 +27,6 @@ from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.increment import unpack_values
 
 NONCE_BYTES = 12
 MAX_COHORT_DECISION_COUNT = 2**30
@@ -80,7 +80,7 @@ def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> Mer
         nonce, ciphertext = reply.memo[:NONCE_BYTES], reply.memo[NONCE_BYTES:]
         plaintext = AESGCM(bytes.fromhex(memo_key)).decrypt(nonce, ciphertext, _build_memo_label(batch.number))
         memo = decode_message(plaintext, _Memo)
-        cohorts = tuple(_unmask_cohort(*pair) for pair in zip(memo.cohorts, reply.mask_sums, strict=True))
+        cohorts = _unmask_cohorts(memo.cohorts, reply.mask_sums)
         return MergeCohorts(batch.number, cohorts, memo_id=nonce, previous_memo_id=memo.previous_id)
     except InvalidTag:
         raise ProtocolError(f"the memo of batch {batch.number} was not encrypted with this memo_key") from None
@@ -141,14 +141,26 @@ def _describe_rows(members: Sequence[tuple[Account, PendingIncrement]], layout: 
     )
 
 
-def _unmask_cohort(cohort: Cohort, mask_sum: bytes) -> Cohort:
-    if len(mask_sum) != len(cohort.values):
-        raise ValueError(f"a sum of masks has {len(mask_sum)} bytes; expected {len(cohort.values)}")
-    values = subtract_values(cohort.values, mask_sum)
-    is_plausible = all(
-        -margin <= value <= row.decision_count + margin < MAX_COHORT_DECISION_COUNT
-        for row, pair in zip(cohort.rows, unpack_values(values), strict=True)
-        for value, cost in zip(pair, (cohort.count_cost, cohort.sum_cost), strict=True)
-        for margin in [compute_noise_bound(cost, row.noise_variance_factor)]
+def _unmask_cohorts(cohorts: Sequence[Cohort], mask_sums: Sequence[bytes]) -> tuple[Cohort, ...]:
+    """Most cohorts of a storm have one member, so the arithmetic runs once for the whole batch."""
+    for cohort, mask_sum in zip(cohorts, mask_sums, strict=True):
+        if len(mask_sum) != len(cohort.values):
+            raise ValueError(f"a sum of masks has {len(mask_sum)} bytes; expected {len(cohort.values)}")
+    values = subtract_values(b"".join(cohort.values for cohort in cohorts), b"".join(mask_sums))
+    spoiled_indexes, reader = _find_spoiled_cohorts(cohorts, values), io.BytesIO(values)
+    return tuple(
+        replace(cohort, values=reader.read(len(cohort.values)), is_spoiled=index in spoiled_indexes)
+        for index, cohort in enumerate(cohorts)
     )
-    return replace(cohort, values=values, is_spoiled=not is_plausible)
+
+
+def _find_spoiled_cohorts(cohorts: Sequence[Cohort], values: bytes) -> set[int]:
+    """Return the index of each cohort with a value that honest increments and noise cannot explain."""
+    rows = [row for cohort in cohorts for row in cohort.rows]
+    cohort_indexes = np.repeat(np.arange(len(cohorts)), [len(cohort.rows) for cohort in cohorts])
+    costs = np.array([(cohort.count_cost, cohort.sum_cost) for cohort in cohorts], np.float64)[cohort_indexes]
+    margins = compute_noise_bound(costs, np.array([row.noise_variance_factor for row in rows])[:, None])
+    maxima = np.array([row.decision_count for row in rows], np.float64)[:, None] + margins
+    pairs = np.frombuffer(values, "<i4").reshape(-1, 2)
+    is_plausible = (-margins <= pairs) & (pairs <= maxima) & (maxima < MAX_COHORT_DECISION_COUNT)
+    return set(cohort_indexes[~is_plausible.all(axis=1)].tolist())

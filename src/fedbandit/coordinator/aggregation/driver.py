@@ -16,7 +16,7 @@ from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.commands import CloseCohorts, DropIncrements, MergeCohorts
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.privacy.noise import SERVER_BLOCK_SIZE, NoisePool
+from fedbandit.privacy.server_noise import ServerNoisePool
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -39,7 +39,7 @@ class CohortDriver:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._memo_key = connection.memo_key
-        self._sampler = NoisePool(SERVER_BLOCK_SIZE).add_noise
+        self._sampler = ServerNoisePool().add_noise
         self._transport = HttpsTransport(connection.link)
         self._failover = Failover(connection.link.replica_urls, random.Random(), clock_scale=1.0)
         self._is_stopped = threading.Event()

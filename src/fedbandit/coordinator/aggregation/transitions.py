@@ -42,16 +42,18 @@ def apply_cohort_command(state: CoordinatorState, command: CloseCohorts | MergeC
 
 def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
     """After a restore, the cohort may name a segment or an offer that the backup lacked."""
-    segment = state.segments.setdefault(cohort.segment, Segment(len(state.segments)))
+    if cohort.segment not in state.segments:
+        state.segments[cohort.segment] = Segment(len(state.segments))
+    segment, offer_numbers, evidence = state.segments[cohort.segment], state.offer_numbers, state.evidence
     state.aggregation.spoiled_cohort_count += cohort.is_spoiled
-    for row, values in zip(cohort.rows, unpack_values(cohort.values), strict=True):
-        number = state.offer_numbers.setdefault(row.offer_id, len(state.offer_numbers))
+    for row, (noised_count, noised_sum) in zip(cohort.rows, unpack_values(cohort.values), strict=True):
+        number = offer_numbers.setdefault(row.offer_id, len(offer_numbers))
         if cohort.is_spoiled:
             segment.recent.add_row(number, row.increment_count, 0, 0, 0)
             continue
-        segment.recent.add_row(number, row.increment_count, row.decision_count, *values)
+        segment.recent.add_row(number, row.increment_count, row.decision_count, noised_count, noised_sum)
         if not cohort.is_excluded:
-            state.evidence += EVIDENCE_ROW.pack(
+            evidence += EVIDENCE_ROW.pack(
                 row.store_index,
                 row.sequence,
                 segment.index,
@@ -63,7 +65,8 @@ def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
                 row.noise_variance_factor,
                 number,
                 row.decision_count,
-                *values,
+                noised_count,
+                noised_sum,
             )
             state.merged_row_count += 1
 

@@ -1,0 +1,56 @@
+"""Holds the request of a masked upload until its cohort is merged, which saves the store a second request.
+
+Invariant: a held request was confirmed by a quorum, and is answered once, from a state that is at least as new.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.replication.group_commit import GroupCommit
+
+MAX_HELD_COUNT = 6_000
+"""For each replica: half of a storm of 12,000 stores, so that one of three replicas can be down."""
+EXPIRY_CHECK_INTERVAL_S = 0.1
+
+
+class HeldUploads:
+    def __init__(self, group_commit: GroupCommit[CoordinatorMachine], hold_s: float) -> None:
+        self._group_commit = group_commit
+        self._machine = group_commit.replicated.machine
+        self._hold_s = hold_s
+        self._held: list[tuple[float, bytes, Callable[[], None]]] = []
+        """The end of each hold, the digest of its increment, and the function that answers it."""
+        self._has_held = asyncio.Event()
+
+    def can_hold(self, digest: bytes) -> bool:
+        return digest in self._machine.state.aggregation.pending and len(self._held) < MAX_HELD_COUNT
+
+    def hold_upload(self, digest: bytes, answer: Callable[[], None]) -> None:
+        """Call `answer` when the increment is no longer pending, or after `hold_s`."""
+        self._held.append((time.monotonic() + self._hold_s, digest, answer))
+        self._has_held.set()
+
+    async def run(self) -> None:
+        while True:
+            await self._has_held.wait()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(min(EXPIRY_CHECK_INTERVAL_S, self._hold_s)):
+                    await self._wait_for_merged_batch()
+            held, self._held = self._held, []
+            pending, now_s = self._machine.state.aggregation.pending, time.monotonic()
+            for item in held:
+                end_s, digest, answer = item
+                if end_s > now_s and digest in pending:
+                    self._held.append(item)
+                else:
+                    answer()
+            if not self._held:
+                self._has_held.clear()
+
+    async def _wait_for_merged_batch(self) -> None:
+        batch_count = self._machine.state.aggregation.batch_count
+        while self._machine.state.aggregation.batch_count == batch_count:
+            await self._group_commit.wait_for_next_entry()

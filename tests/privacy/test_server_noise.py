@@ -1,0 +1,34 @@
+import math
+
+import numpy as np
+import pytest
+from scipy.stats import chisquare, dlaplace
+
+from fedbandit.privacy.noise import fold_draws
+from fedbandit.privacy.server_noise import SERVER_BLOCK_SIZE, ServerNoisePool, sign_magnitudes
+
+
+@pytest.mark.parametrize("factor", [1, 2, 7, 40])
+def test_signed_magnitudes_are_exactly_discrete_laplace(factor):
+    """Sums the probabilities of all pairs of a draw and a sign, at a unit of 0.1 epsilon."""
+    probabilities = dict.fromkeys(range(-600, 601), 0.0)
+    for draw, probability in zip(probabilities.copy(), dlaplace.pmf(np.arange(-600, 601), 0.1), strict=True):
+        for noise in sign_magnitudes(fold_draws(np.array([draw, draw]), factor), np.array([False, True])):
+            probabilities[noise] += probability / 2
+    kept_probability = sum(probabilities.values())
+    for value in range(-5, 6):
+        expected_probability = dlaplace.pmf(value, 0.1 * factor)
+        assert probabilities[value] / kept_probability == pytest.approx(expected_probability, rel=1e-9, abs=0)
+
+
+@pytest.mark.parametrize("epsilon", [0.08, 0.92])
+def test_pool_adds_discrete_laplace_noise_across_blocks(epsilon):
+    """The sampler cannot be seeded, so the test fails wrongly with a probability of about 1e-8."""
+    noise = np.array(ServerNoisePool().add_noise([5] * (SERVER_BLOCK_SIZE + 1), round(epsilon * 1e9))) - 5
+    edges = np.concatenate([[-np.inf], np.arange(-4, 5) * math.ceil(0.9 / epsilon) + 0.5, [np.inf]])
+    expected_counts = len(noise) * np.diff(dlaplace.cdf(edges, epsilon))
+    assert chisquare(np.histogram(noise, edges)[0], expected_counts).pvalue > 1e-8
+
+
+def test_largest_cost_adds_no_noise_although_half_of_the_draws_are_dropped():
+    assert ServerNoisePool().add_noise(range(100), 2**53) == list(range(100))
