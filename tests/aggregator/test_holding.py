@@ -34,7 +34,7 @@ def test_upload_is_answered_when_its_cohort_is_merged_and_not_before():
         held_uploads.hold_upload(b"not pending", other_answered.set)
         await asyncio.wait_for(other_answered.wait(), TIMEOUT_S)
         assert not pending_answered.is_set()
-        merge_pending(coordinator, InMemoryAggregator())
+        await asyncio.to_thread(merge_pending, coordinator, InMemoryAggregator())
         await asyncio.wait_for(pending_answered.wait(), TIMEOUT_S)
         assert not held_uploads.can_hold(digest)
         task.cancel()
