@@ -121,6 +121,7 @@ def _create_context(configuration: ReplicationConfiguration, protocol: ssl._SSLM
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
+    context.set_ecdh_curve("prime256v1")  # The certificates' curve. A host's default can be ten times slower.
     try:
         context.load_verify_locations(configuration.ca_path)
         context.load_cert_chain(configuration.certificate_path, configuration.key_path)
