@@ -160,6 +160,50 @@ waiting: a few stores wait 7 s for a cohort's deadline, and the idle CPU time of
 | No idle timers; the leader scans the pending increments only after a change, in linear time; one timer for all held uploads | 392-474 |
 | An upload is held for 2 s instead of 0.6 s, so most stores need no second request and no quorum read | 499-509 |
 
+### 12,000 stores
+
+That storm kept only 37% of local privacy's rate. The estimator asks for cohorts of one store here, with 4.5 offers each, which
+is the worst case. `py-spy` on all six cores and a timeline of the batches found, in CPU µs for one exchange:
+
+| Cost | µs | Cause |
+|---|---|---|
+| OpenDP | 2 x 180 | Two draws for each of nine values, on each server |
+| Idle time | about 45 for each second that the storm lasts | Heartbeats, ticks and polls of six replicas, for 10 to 15 s |
+| Repeated requests and handshakes | 200-300 | A worker counted held uploads as load. A replica therefore held only 1,600, and 900 open connections shortened the accept queue, so 800 to 1,800 stores timed out |
+| HPKE | 60 | X25519 is 36 of the 49 µs that it takes alone |
+| Building, summing and unmasking batches | 75 | |
+| Applying cohorts | 17 on each coordinator replica | About what a local merge costs |
+| The aggregator's followers | Under 10 beyond their idle time | They repeat no cryptography: they append the reply and the seed hashes |
+
+The guesses had been per-cohort Python and repeated work on the aggregator's replicas. Both were small. The floor is local
+privacy's 780 µs, plus 19 draws of 7 µs and one HPKE opening: about 960 µs, or 81% of the local rate.
+
+Single runs on a busy machine, where local privacy had 1,249 to 1,279. Each row adds to the row above.
+
+| Change | Rate | p50, s | p99, s |
+|---|---|---|---|
+| Start | 465 | 5.8 | 9.6 |
+| Held uploads are no load, up to 6,000; one draw for each value; one unmasking for each batch | 573-602 | 6.0-6.4 | 6.8-7.0 |
+| Each server draws the next block while it waits for the other | 673 | 1.8 | 6.0 |
+| A hold of 4 s instead of 2 s | 832 | 1.6 | 2.6 |
+
+Of the second row's changes, the first took the workers from 750-850 µs to 625-655, and the second took the threads beside
+the two busy event loops from 250 and 265 µs to 150 and 175. The median did not move, because batches are serial and each
+server still waited 170 ms a batch for its draws. The last row removes a cliff: an upload that missed its hold by 0.3 s was told
+to wait 3.5 s more. Its price is that a masked upload notices a frozen replica after 5 s instead of 3 s.
+
+A store keeps the difference of two draws, because a seal must take a fixed number of them.
+
+A full batch now takes 0.45 s: 40 ms to close, 80 to build, 215 at the aggregator, of which 125 open envelopes, and 120 to merge.
+Not built:
+
+| Idea | Why not |
+|---|---|
+| Opening envelopes in several threads | `cryptography` holds the GIL: three threads took three times as long |
+| Building the next batch while one is in flight | It would save 120 ms a batch and 2% of the CPU time, but needs a speculative memo chain |
+| A stock of draws for a whole storm | It would only move the CPU time out of the measurement. The present stock, of at most two blocks, moves up to 25 µs at 12,000 stores and 70 µs at 4,000 |
+| A vectorized sampler of our own | It could save 130 µs, but the noise would no longer be OpenDP's |
+
 ## Separate machines
 
 Eight cores gave no more than four, again. This time the replicas were watched: workers used 2.5 of their 7 cores and the
@@ -169,8 +213,9 @@ check; it now waits for the last store.
 
 ## What is left
 
-The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different series, so that target has no margin. The distributed
-storm of 12,000 has not been profiled.
+The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different series, so that target had no margin. The last profile found
+one avoidable cost: the supervisors' polls used the host's default TLS group, P-384. With P-256, their handshakes take 19 ms of a
+storm instead of 78, which is 15 µs an exchange. The rest of the core's profile is flat: no line has more than 7% of it.
 
 At 4,000 stores an exchange costs about 430 µs more than the empty handler, and 70% allows 230. In a tight loop, parsing,
 checking, three applications and the replies take 48 µs together; in a storm, with cold caches, they take more than three times
