@@ -15,6 +15,7 @@ BUDGET = convert_to_nanoepsilon(1.0)
 COUNT_COST = BUDGET * 8 // 100
 SUM_COST = BUDGET - COUNT_COST
 SEGMENT_COUNT = 4
+TYPICAL_CHECKOUTS_PER_DAY = 20_000
 
 
 def create_catalogue(offer_count, end_s=14 * DAY_S):
@@ -46,6 +47,7 @@ class SampleChain:
     level_sd: float = 0.2
     loadings: np.ndarray | None = None
     eligibility: np.ndarray | float = 1.0
+    traffic_slope: np.ndarray | None = None
     next_store: int = 0
 
     @classmethod
@@ -55,7 +57,15 @@ class SampleChain:
         log_rates = log_rates + random_source.normal(0, segment_sd, (SEGMENT_COUNT, offer_count))
         return cls(np.exp(log_rates), random_source, **options)
 
-    def draw_rows(self, store_count, start_s=0.0, end_s=3600.0, offers_per_store=4, decision_count=600):
+    def draw_rows(
+        self,
+        store_count,
+        start_s=0.0,
+        end_s=3600.0,
+        offers_per_store=4,
+        decision_count=600,
+        checkouts_per_day=TYPICAL_CHECKOUTS_PER_DAY,
+    ):
         normal, offer_count = self.random_source.normal, self.rates.shape[1]
         store = np.repeat(np.arange(store_count), offers_per_store)
         offer = self.random_source.random((store_count, offer_count)).argsort(axis=1)[:, :offers_per_store].ravel()
@@ -63,6 +73,9 @@ class SampleChain:
         effect += normal(-(self.level_sd**2) / 2, self.level_sd, store_count)[store]
         if self.loadings is not None:
             effect += normal(size=store_count)[store] * self.loadings[offer] - self.loadings[offer] ** 2 / 2
+        checkouts_per_day = np.broadcast_to(checkouts_per_day, store_count)[store]
+        if self.traffic_slope is not None:
+            effect += self.traffic_slope[offer] * np.log(checkouts_per_day / TYPICAL_CHECKOUTS_PER_DAY)
         count = self.random_source.binomial(decision_count, np.broadcast_to(self.eligibility, offer_count)[offer])
         total = self.random_source.binomial(
             count, np.minimum(self.rates[store % SEGMENT_COUNT, offer] * np.exp(effect), 1)
@@ -79,7 +92,7 @@ class SampleChain:
             noised_sum=np.rint(normal(total, compute_noise_variance(SUM_COST) ** 0.5)),
             count_cost=COUNT_COST,
             sum_cost=SUM_COST,
-            checkouts_per_day=20_000,
+            checkouts_per_day=checkouts_per_day,
         )
 
     def compute_log_errors(self, model):

@@ -202,7 +202,8 @@ class Decider:
             )
             catalogue = msgspec.structs.replace(catalogue, offers=offers)
         model = None if self.view is None else self.view.model
-        prior = None if model is None else model.get_prior([offer.number for offer in catalogue.offers])
+        numbers, checkouts_per_day = [offer.number for offer in catalogue.offers], self.traffic.checkouts_per_day
+        prior = None if model is None else model.get_prior(numbers).adjust_to_traffic(checkouts_per_day)
         campaign_s = self._timeline.get_campaign_s()
         self._offers = {offer.offer_id: offer for offer in catalogue.offers}
         learner_offers = [_convert_offer(offer) for offer in catalogue.offers]

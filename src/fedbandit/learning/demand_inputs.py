@@ -19,6 +19,7 @@ DEFAULT_HORIZON_S = 28 * DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000  # The newest rows, from which the checkout rate is estimated.
 TRAFFIC_QUANTILE = 0.35  # The quantile of their reported rates that approximates the mean over all stores.
+LOG_TRAFFIC_VARIANCE = 0.6  # Between the stores of a typical chain.
 TAIL_WIDTH = 0.9  # Multiplies the standard deviation of the density of ties.
 LOOKAHEAD_DAYS = 3.0  # An offer that drift could make the best within this time is a contender.
 TAIL_SHRINKAGE = 0.45  # The fall in the log of a measured offer's error variance, per unit of its log gap.
@@ -127,7 +128,8 @@ def _compare_offers(fit: Fit, value: FloatArray, is_open: BoolArray) -> OfferCom
     # Noise is additive, so the data rule out a high rate more firmly than the log-scale variance at a low rate says.
     measured_share = np.maximum(1 - cell_variance / fit.components.offer_variance, 0)
     shrinkage = np.exp(-TAIL_SHRINKAGE * measured_share * np.minimum(log_gap, 2))
-    store_variance = fit.factors.total_variance[is_open, None]
+    traffic_variance = LOG_TRAFFIC_VARIANCE * (fit.traffic_effect.slope**2 + fit.traffic_effect.slope_variance)
+    store_variance = (fit.factors.total_variance + traffic_variance)[is_open, None]
     drift_variance = LOOKAHEAD_DAYS * fit.components.drift_variance_per_day
     sd = np.sqrt(store_variance + cell_variance * shrinkage + drift_variance)
     threshold = _find_threshold(log_revenue, sd)

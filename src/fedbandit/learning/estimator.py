@@ -15,6 +15,7 @@ from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.outliers import estimate_outliers
 from fedbandit.learning.prior import Prior
 from fedbandit.learning.small_chain import bound_store_variance
+from fedbandit.learning.traffic_effect import remove_traffic_effect
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1  # The suggested interval, over the time since the newest offer's first outcomes.
 STORE_DRIFT_SHARE = 0.14  # The drift variance of a store-offer effect, relative to that of the segment mean.
@@ -35,7 +36,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     store_count = chain.get_store_counts()
     rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
     fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
-    outliers = estimate_outliers(rows, fit, offers, store_count.sum())
+    outliers = estimate_outliers(remove_traffic_effect(rows, fit.traffic_effect), fit, offers, store_count.sum())
     interval_s = _suggest_download_interval_s(offers, chain.now_s)
     if inputs := build_demand_inputs(chain, fit, outliers, offers, rows.eligibility, table, interval_s):
         demand = compute_demand(inputs)
@@ -69,11 +70,11 @@ def _list_offers(chain: ChainDescription) -> OfferColumns:
 def _build_priors(
     fit: Fit, pending_variance: FloatArray, outlier_probability: float, store_count: float
 ) -> list[Prior]:
-    components, spread, factors = fit.components, fit.spread, fit.factors
+    components, spread, factors, traffic_effect = fit.components, fit.spread, fit.factors, fit.traffic_effect
     log_rate = np.vstack([fit.compute_log_rates()[:, :, -1], components.intercept + fit.segment_level])
     new_offer_variance = np.full_like(fit.segment_level, components.offer_variance + components.segment_variance)
     variance = np.vstack([fit.cell_variance, new_offer_variance])
-    store_variance = bound_store_variance(fit, store_count)
+    store_variance = bound_store_variance(fit, store_count) + np.append(traffic_effect.slope_variance, 0)
     return [
         Prior(
             time_s=fit.knot_s[-1],
@@ -87,6 +88,8 @@ def _build_priors(
             outlier_probability=outlier_probability,
             misfit_probability=spread.misfit_probability,
             pending_variance=np.append(segment_pending, 0),
+            traffic_slope=np.append(traffic_effect.slope, 0),
+            reference_checkouts_per_day=traffic_effect.reference_checkouts_per_day,
         )
         for segment_log_rate, segment_variance, segment_pending in zip(
             log_rate.T, variance.T, pending_variance.T, strict=True

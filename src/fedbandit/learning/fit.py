@@ -18,6 +18,12 @@ from fedbandit.learning.jumps import compute_jump_factors, compute_jump_odds
 from fedbandit.learning.observations import Observations, find_indexes, sum_by_index
 from fedbandit.learning.smoother import smooth_paths
 from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spread
+from fedbandit.learning.traffic_effect import (
+    TrafficEffect,
+    compute_reference_traffic,
+    remove_traffic_effect,
+    update_traffic_effect,
+)
 from fedbandit.protocol.clock import DAY_S
 
 COLD_PASS_COUNT = 10  # The passes of a fit that has no previous one to start from.
@@ -81,6 +87,7 @@ class Fit:
     components: Components
     spread: Spread
     factors: Factors
+    traffic_effect: TrafficEffect
     row_count: int = 0
 
     def compute_log_rates(self) -> FloatArray:
@@ -107,7 +114,7 @@ def fit_rates(
     knot, knot_s = _assign_knots(rows.time_s, now_s)
     if previous and len(previous.segment_level) != len(segment_share):
         previous = None
-    fit = _create_start(offers, len(segment_share), knot_s, previous)
+    fit = _create_start(offers, len(segment_share), knot_s, compute_reference_traffic(rows), previous)
     cell = (rows.offer * len(segment_share) + rows.segment) * len(knot_s) + knot
     elapsed_days = np.diff(np.maximum(knot_s, offers.start_s[:, None]), axis=1) / DAY_S
     problem = _Problem(rows, offers, segment_share, knot, cell, elapsed_days)
@@ -129,7 +136,13 @@ def _assign_knots(time_s: FloatArray, now_s: float) -> tuple[IndexArray, FloatAr
     return (np.cumsum(is_used) - 1)[interval], np.append(np.minimum(knot_s, now_s), now_s)
 
 
-def _create_start(offers: OfferColumns, segment_count: int, knot_s: FloatArray, previous: Fit | None) -> Fit:
+def _create_start(
+    offers: OfferColumns,
+    segment_count: int,
+    knot_s: FloatArray,
+    reference_checkouts_per_day: float,
+    previous: Fit | None,
+) -> Fit:
     """Return the prior, overwritten by `previous` for the offers that it has."""
     components = previous.components if previous else Components()
     offer_count = len(offers.number)
@@ -148,6 +161,7 @@ def _create_start(offers: OfferColumns, segment_count: int, knot_s: FloatArray, 
         components=components,
         spread=previous.spread if previous else Spread(),
         factors=Factors(np.zeros((0, offer_count)), np.zeros(offer_count), 0.0, 0.0, np.zeros(offer_count)),
+        traffic_effect=TrafficEffect(np.zeros(offer_count), np.zeros(offer_count), reference_checkouts_per_day),
     )
     if previous:
         source = find_indexes(previous.offer_numbers, offers.number)
@@ -156,10 +170,12 @@ def _create_start(offers: OfferColumns, segment_count: int, knot_s: FloatArray, 
         fit.log_path[is_known] = previous.log_path[source[is_known]] @ interpolation
         fit.segment_effect[is_known] = previous.segment_effect[source[is_known]]
         fit.cell_variance[is_known] = previous.cell_variance[source[is_known]]
+        fit.traffic_effect.slope[is_known] = previous.traffic_effect.slope[source[is_known]]
     return fit
 
 
 def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
+    problem = replace(problem, rows=remove_traffic_effect(problem.rows, fit.traffic_effect))
     rows, cell = problem.rows, problem.cell
     cell_rate = np.exp(fit.compute_log_rates())
     rate = cell_rate.ravel()[cell]
@@ -192,7 +208,8 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     other_residual = (rows.rate / other_rate - 1) * np.sqrt(1 - leverage)
     moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), robust_weight * (1 - 2 * leverage))
     spread = estimate_spread(*moments, fit.spread)
-    fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread))
+    traffic_effect = update_traffic_effect(fit.traffic_effect, rows, problem.knot, residual - level, precision)
+    fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread), traffic_effect=traffic_effect)
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)

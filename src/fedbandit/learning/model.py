@@ -15,6 +15,7 @@ from msgspec import Meta
 from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 from fedbandit.learning.observations import find_indexes
 from fedbandit.learning.prior import MAX_RANK, Prior
+from fedbandit.learning.traffic_effect import MAX_REFERENCE_CHECKOUTS_PER_DAY
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -127,21 +128,22 @@ _VARIANCE = _LogScale(1e-5, 10)
 _WEIGHT = _LogScale(1e-4, 100, has_zero=True)
 _COUNT = _LogScale(4, 1e5, has_zero=True)
 _AGE = _LogScale(1, 1e9)
-_LOADING_STEP = 1 / 64
+_COEFFICIENT_STEP = 1 / 64
 _SHARE_LEVEL_COUNT = 256
 _NUMBER_BYTES = 6
-_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 10
+_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 11
 
 _Variance = Annotated[float, Meta(ge=1e-9, le=10)]
 
 
 class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
-    format_version: Literal[2]
+    format_version: Literal[3]
     time_s: Seconds
     level_variance: _Variance
     store_drift_variance_per_day: _Variance
     outlier_probability: Annotated[float, Meta(ge=0, le=1)]
     misfit_probability: Annotated[float, Meta(ge=0, le=1)]
+    reference_checkouts_per_day: Annotated[float, Meta(ge=1, le=MAX_REFERENCE_CHECKOUTS_PER_DAY)]
     download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
     start_probability: Annotated[float, Meta(ge=0, le=1)]
     increment_cost: Cost
@@ -168,20 +170,22 @@ def encode_model(model: SegmentModel) -> bytes:
         _VARIANCE.encode_values(prior.store_variance),
         _VARIANCE.encode_values(prior.drift_variance_per_day),
         np.floor(pending_share * _SHARE_LEVEL_COUNT).astype(np.int64),
+        _encode_coefficients(np.zeros(len(rate_levels)) if prior.traffic_slope is None else prior.traffic_slope),
         _WEIGHT.encode_values(np.append(demand.weight, 0)),
         _COUNT.encode_values(np.append(demand.run_length, 0)),
         _AGE.encode_values(np.append(demand.deadline_s, 0)),
         _AGE.encode_values(np.append(model.evidence_age_s, np.inf)),
-        *np.rint(np.clip(prior.loadings / _LOADING_STEP, -127, 127)).astype(np.int64) + 128,
+        *_encode_coefficients(prior.loadings),
     ]
     return encode_message(
         _EncodedModel(
-            format_version=2,
+            format_version=3,
             time_s=float(prior.time_s),
             level_variance=float(prior.level_variance),
             store_drift_variance_per_day=float(prior.store_drift_variance_per_day),
             outlier_probability=float(prior.outlier_probability),
             misfit_probability=float(prior.misfit_probability),
+            reference_checkouts_per_day=float(prior.reference_checkouts_per_day),
             download_interval_s=float(model.download_interval_s),
             start_probability=float(demand.start_probability),
             increment_cost=demand.increment_cost,
@@ -205,7 +209,8 @@ def decode_model(data: bytes) -> SegmentModel:
         raise ProtocolError(f"invalid model: its columns do not describe {encoded.offer_count} offers") from error
     number_gaps = 256 ** np.arange(_NUMBER_BYTES) @ columns[:_NUMBER_BYTES, :-1]
     rate_high, rate_low, mean_variance, store_variance, drift_variance, pending_share = columns[_NUMBER_BYTES:][:6]
-    weight, run_length, deadline, age = columns[_NUMBER_BYTES + 6 : _FIXED_COLUMN_COUNT, :-1]
+    traffic_slope = _decode_coefficients(columns[_NUMBER_BYTES + 6])
+    weight, run_length, deadline, age = columns[_NUMBER_BYTES + 7 : _FIXED_COLUMN_COUNT, :-1]
     return SegmentModel(
         offer_numbers=np.cumsum(number_gaps + 1) - 1,
         prior=Prior(
@@ -214,12 +219,14 @@ def decode_model(data: bytes) -> SegmentModel:
             mean_variance=_VARIANCE.decode_levels(mean_variance),
             store_variance=_VARIANCE.decode_levels(store_variance),
             drift_variance_per_day=_VARIANCE.decode_levels(drift_variance),
-            loadings=(columns[_FIXED_COLUMN_COUNT:].astype(np.float64) - 128) * _LOADING_STEP,
+            loadings=_decode_coefficients(columns[_FIXED_COLUMN_COUNT:]),
             level_variance=encoded.level_variance,
             store_drift_variance_per_day=encoded.store_drift_variance_per_day,
             outlier_probability=encoded.outlier_probability,
             misfit_probability=encoded.misfit_probability,
             pending_variance=_VARIANCE.decode_levels(mean_variance) * pending_share / _SHARE_LEVEL_COUNT,
+            traffic_slope=traffic_slope if traffic_slope.any() else None,
+            reference_checkouts_per_day=encoded.reference_checkouts_per_day,
         ),
         demand=Demand(
             start_probability=encoded.start_probability,
@@ -234,3 +241,12 @@ def decode_model(data: bytes) -> SegmentModel:
         evidence_age_s=np.where(age < _AGE.level_count - 1, _AGE.decode_levels(age), np.inf),
         download_interval_s=encoded.download_interval_s,
     )
+
+
+def _encode_coefficients(values: FloatArray) -> IntArray:
+    levels: IntArray = np.rint(np.clip(values / _COEFFICIENT_STEP, -127, 127)).astype(np.int64) + 128
+    return levels
+
+
+def _decode_coefficients(levels: IntArray) -> FloatArray:
+    return (levels.astype(np.float64) - 128) * _COEFFICIENT_STEP

@@ -26,6 +26,7 @@ class Observations:
         noise_variance: The variance of `rate` that is due to privacy noise.
         spread_share: The factor of a between-store variance in this row: 1 / stores for a cohort.
         repeat_count: The number of rows with this row's store and offer, which share one store-offer effect.
+        checkouts_per_day: The store's traffic as it reported it, or 0 if it did not.
         eligibility: The probability that a shared decision contributes.
     """
 
@@ -38,6 +39,7 @@ class Observations:
     noise_variance: FloatArray
     spread_share: FloatArray
     repeat_count: FloatArray
+    checkouts_per_day: FloatArray
     eligibility: FloatArray
 
 
@@ -87,6 +89,7 @@ def extract_observations(
         noise_variance=sum_variance[rows] / exposure**2,
         spread_share=spread_share,
         repeat_count=pair_row_count[pair].astype(np.float64),
+        checkouts_per_day=table["checkouts_per_day"][rows].astype(np.float64),
         eligibility=eligibility,
     )
 

@@ -13,6 +13,7 @@ from typing import Self
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.traffic_effect import compute_traffic_offset
 
 MAX_RANK = 4
 
@@ -45,6 +46,8 @@ class Prior:
         misfit_probability: Probability that a store is much further from `mean_rate` than the variances say.
         pending_variance: The part of `mean_variance` that the chain is about to resolve, so that the store need not
             explore on account of it. None means 0.
+        traffic_slope: The slope of the log rate in the log of a store's traffic. None means 0.
+        reference_checkouts_per_day: The traffic at which `mean_rate` holds.
     """
 
     time_s: float
@@ -58,6 +61,8 @@ class Prior:
     outlier_probability: float = DEFAULT_OUTLIER_PROBABILITY
     misfit_probability: float = DEFAULT_MISFIT_PROBABILITY
     pending_variance: FloatArray | None = None
+    traffic_slope: FloatArray | None = None
+    reference_checkouts_per_day: float = 1.0
 
     def select_offers(self, offer_indexes: IndexArray) -> Self:
         """Return the prior of the offers at `offer_indexes`, in that order."""
@@ -69,7 +74,16 @@ class Prior:
             drift_variance_per_day=self.drift_variance_per_day[offer_indexes],
             loadings=self.loadings[:, offer_indexes],
             pending_variance=None if self.pending_variance is None else self.pending_variance[offer_indexes],
+            traffic_slope=None if self.traffic_slope is None else self.traffic_slope[offer_indexes],
         )
+
+    def adjust_to_traffic(self, checkouts_per_day: float) -> Self:
+        """Return the prior of a store with `checkouts_per_day`, where 0 means unknown."""
+        if self.traffic_slope is None:
+            return self
+        offset = compute_traffic_offset(checkouts_per_day, self.reference_checkouts_per_day)
+        mean_rate = np.minimum(self.mean_rate * np.exp(self.traffic_slope * offset), 1)
+        return replace(self, mean_rate=mean_rate, traffic_slope=None)
 
 
 def create_default_prior(offer_value: FloatArray, time_s: float) -> Prior:
