@@ -9,7 +9,14 @@ from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.model import decode_model
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.learning.evidence_samples import BUDGET, SampleChain, create_catalogue, describe_chain, estimate_first_model
+from tests.learning.evidence_samples import (
+    BUDGET,
+    SEGMENT_COUNT,
+    SampleChain,
+    create_catalogue,
+    describe_chain,
+    estimate_first_model,
+)
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -139,6 +146,18 @@ def test_runs_stay_in_demand_however_high_the_rates():
     table = chain.draw_rows(5, end_s=10.0, decision_count=20)
     demand = estimate_first_model(table, describe_chain(OFFER_COUNT, 10.0)).demand
     assert (demand.run_length[demand.weight > 0] > 0).all() and demand.weight.any()
+
+
+def test_runs_are_short_while_a_segments_own_effects_are_unknown():
+    def compute_run_redemptions(segment_sd):
+        chain = SampleChain.create(OFFER_COUNT, segment_sd=segment_sd)
+        description = describe_chain(OFFER_COUNT, HOUR_S, segment_store_counts=[2400] * (SEGMENT_COUNT + 1))
+        model = decode_model(estimate_models(chain.draw_rows(600), description).models[SEGMENT_COUNT])
+        best = model.prior.mean_rate[:-1].argmax()
+        return model.demand.run_length[best] * model.prior.mean_rate[best]
+
+    # The last segment has no rows.
+    assert 0 < compute_run_redemptions(0.5) < 0.5 * compute_run_redemptions(0.1)
 
 
 def test_plans_are_short_at_launch_and_dense_once_the_budget_runs_ahead():

@@ -14,6 +14,7 @@ RUN_SCALE = 0.7  # Multiplies the run length at which privacy noise equals the s
 ROW_OVERHEAD_VARIANCE = 8.0  # A row's share of a budget lengthens its run as this much more noise would.
 SMALL_RUN_FACTOR = 0.42  # Multiplies `RUN_SCALE` in a small chain.
 TRIGGER_STORE_COUNT = 1300.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
+MAX_OWN_TRIGGER_SHARE = 0.4  # The trigger's largest precision, relative to that of a segment's own effect.
 MIN_RUN_LENGTH = 16.0  # In decisions. The trigger shortens no run below it.
 VALUE_SCALE = 0.85  # Multiplies the modelled regret of an error in a mean.
 OWN_VALUE_SCALE = 2.3  # A further factor, for a segment's own error.
@@ -86,6 +87,8 @@ def compute_mean_requirement(inputs: DemandInputs, supply: Supply, targets: Targ
         TRIGGER_STORE_COUNT / inputs.store_count.sum() / chain_variance,
         precision.sum(axis=0) / supply.increment_count,
     )
+    # Few rows cover one segment and offer. Short runs let a poor offer be dropped before it has cost a long one.
+    trigger_precision = np.minimum(trigger_precision, MAX_OWN_TRIGGER_SHARE / own_variance)
     noise_share = np.maximum(1 - trigger_precision * targets.row_spread, 0.01)
     redemptions = np.minimum(np.sqrt(supply.noise_variance * trigger_precision / noise_share), targets.run_redemptions)
     shortest_share = np.minimum(MIN_RUN_LENGTH / targets.run_length, 1)
