@@ -126,7 +126,7 @@ Seeds 0 to 3, private decisions at every third store, at commit `43ccaa6`:
 | 4 uploads per budget | `demand.MAX_INCREMENT_COST=2.6e8` | 1.28 | 3.69 | 1.50 |
 | No demand for factors | `structure_requirement.FACTOR_VALUE_SCALE=0` | 1.10 | 2.03 | 1.49 |
 | No hold time | `demand.HOLD_SCALE=0` | 1.13 | 1.73 | 1.27 |
-| No survey | `survey_requirement.MAX_ROW_COUNT=0` | 1.16 | 1.84 | 1.22 |
+| No survey | `outliers.MAX_SURVEY_ROW_COUNT=0` | 1.16 | 1.84 | 1.22 |
 
 We expected the hold time to be the large gain. After tuning it is within the noise; the demand for factors is what pays.
 

@@ -52,7 +52,7 @@ through that workload's zero rates, which it took as a sign of outliers. With La
 
 The sequential survey's cost when it stopped at 3%, in regret per store at 12,000 stores on seeds 0 to 2:
 
-| Workload | Without (`survey_requirement.MAX_ROW_COUNT=0`) | With |
+| Workload | Without (`outliers.MAX_SURVEY_ROW_COUNT=0`) | With |
 |---|---|---|
 | launch-day | 47.4, 92.7, 77.7 | 47.4, 100.8, 79.7 |
 | store-types | 105.8, 117.5, 111.4 | 112.5, 121.5, 106.9 |

@@ -119,7 +119,7 @@ def test_a_few_rows_reveal_that_the_worst_offer_has_become_the_best():
 def test_a_dropped_offer_is_checked_again():
     chain = SampleChain.create(OFFER_COUNT)
     chain.rates[:, 0] = 0.005
-    table = chain.draw_rows(3000)
+    table = chain.draw_rows(4500)  # Enough rows to end the survey, which also requires poor offers.
     assert estimate_first_model(table, describe_chain(OFFER_COUNT, HOUR_S)).demand.run_length[0] == 0
     later = estimate_first_model(table, describe_chain(OFFER_COUNT, 2 * DAY_S)).demand
     assert later.start_probability * later.weight[0] > 0

@@ -55,6 +55,17 @@ def test_only_a_small_chain_searches_without_evidence():
     assert large < NEGLIGIBLE_PROBABILITY
 
 
+def test_chain_searches_on_an_upper_bound_once_its_survey_ends_undecided():
+    sample = SampleChain.create(OFFER_COUNT)
+    sample.rates[:] = np.where(np.arange(OFFER_COUNT) < 3, 0.1, 0.02)
+    table = sample.draw_rows(2400, decision_count=RUN_LENGTH)
+    for offer_number in (4, 5):
+        table["noised_sum"][np.flatnonzero(table["offer_number"] == offer_number)[0]] = 0.3 * RUN_LENGTH
+    # The table holds more than `MAX_SURVEY_ROWS_PER_STORE` decisive rows per store only for the smaller chain.
+    assert estimate_probability(table, 2000) > 1e-3
+    assert estimate_probability(table, 12_000) < 1e-4
+
+
 def test_survey_asks_for_long_runs_of_poor_offers_until_outliers_are_ruled_out():
     sample = SampleChain.create(OFFER_COUNT)
     sample.rates[:] = np.where(np.arange(OFFER_COUNT) < 3, 0.1, 0.02)

@@ -8,7 +8,8 @@ from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.requirements import Requirement, Supply, compute_decision_cost
 from fedbandit.protocol.clock import DAY_S
 
-JUMP_LOSS = 0.007  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
+JUMP_LOSS = 0.008  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
+VIEW_SHARE_EXPONENT = 3.0  # A jump matters less, and a check costs more, where stores' own best offers beat the view's.
 SMALL_LOSS_FACTOR = 0.1  # Multiplies `JUMP_LOSS` in a small chain.
 CHECK_SCALE = 2.6  # The redemptions that a check expects from a contender, in standard deviations of noise.
 CHECK_ALARM_RANGE = (-3.0, 6.0)  # Of the log of a jump's odds over their threshold. Below it, no row is required.
@@ -19,7 +20,7 @@ def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply
     comparison, fit = inputs.comparison, inputs.fit
     length = CHECK_SCALE * np.sqrt(supply.single_noise_variance) / comparison.contender_rate / inputs.eligibility
     cost = (compute_decision_cost(inputs) * length).mean(axis=1, keepdims=True)
-    jump_loss = JUMP_LOSS * SMALL_LOSS_FACTOR**inputs.small_chain_weight
+    jump_loss = JUMP_LOSS * SMALL_LOSS_FACTOR**inputs.small_chain_weight * comparison.view_share**VIEW_SHARE_EXPONENT
     loss_per_s = jump_loss * inputs.checkouts_per_s * inputs.store_count @ comparison.best_revenue
     threshold = np.sqrt(2 * cost * fit.jumps_per_day / DAY_S / loss_per_s) + cost / (loss_per_s * inputs.remaining_s)
     odds = fit.jump_odds[inputs.is_open, None]

@@ -51,6 +51,11 @@ class OfferComparison:
     chain_variance: FloatArray
     own_variance: FloatArray
 
+    @property
+    def view_share(self) -> float:
+        """The revenue of the view's best offer over that of a store's own best, averaged over the segments."""
+        return float(1 - self.final_gap.min(axis=0).mean())
+
 
 @dataclass(frozen=True, slots=True)
 class DemandInputs:

@@ -2,7 +2,8 @@
 
 A store cannot notice such an outlier without showing the offer, and searches in proportion to the probability that
 the view gives. A large chain waits until the presence of outliers is nearly certain, because the survey
-(`survey_requirement`) settles that far more cheaply than a search. A small chain gives an upper bound.
+(`survey_requirement`) settles that far more cheaply than a search. A small chain gives an upper bound, and so does one
+whose survey has ended undecided.
 """
 
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray, IndexArray, Number
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.observations import Observations, sum_by_index
-from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY, UNINFORMED_OUTLIER_PROBABILITY
+from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
 from fedbandit.learning.small_chain import compute_small_chain_weight
 from fedbandit.learning.spread import TYPICAL_STORE_VARIANCE
 
@@ -24,9 +25,13 @@ CERTAIN_RATIO = 1e4  # Such an offer's row counts only above this likelihood rat
 # The first candidate stands for no outliers. It allows for a stray faulty store, which is not worth a search.
 CANDIDATE_PROBABILITIES = np.array([2e-5, 6e-4, 2e-3, 6e-3, 2e-2])
 CANDIDATE_PRIOR_ODDS = np.array([0.2, 0.12, 0.06, 0.02])  # Against the first, at `TYPICAL_STORE_VARIANCE`.
-MAX_PRIOR_SCALE = 3.0  # The largest factor by which a wider spread raises those odds.
+PRIOR_SPREAD_EXPONENT = 1.5  # Those odds are proportional to the store-offer variance to this power.
+MAX_PRIOR_SCALE = 3.0  # The largest factor by which a wider spread raises them.
 OFFER_CHANGE_PROBABILITY = 0.002  # That one offer's high rows are due to a chain-wide change instead.
-UPPER_BOUND_MARGIN = 4.0  # A small chain's upper bound, over the posterior mean of the probability.
+MAX_SURVEY_ROW_COUNT = 14_000.0  # The survey ends at this many decisive rows.
+MAX_SURVEY_ROWS_PER_STORE = 4.0  # It also ends at this many per store.
+UPPER_BOUND_MARGIN = 4.0  # The upper bound, over the posterior mean of the probability.
+MAX_UPPER_BOUND = 0.003  # Above a lone store's probability, because a narrow prior finds fewer outliers by chance.
 SEARCH_MARGIN = 2.5  # The probability that a search is sized for, over that mean.
 MAX_SEARCH_PROBABILITY = 0.006  # A longer search finds few further outliers.
 CONFIDENCE_EXPONENT = 8.0  # A large chain scales its search by `presence_probability` to this power.
@@ -50,12 +55,13 @@ class OutlierEstimate:
     Attributes:
         probability: That one offer is an outlier in one store, for the stores' prior.
         presence_probability: That the chain has outliers at all.
-        decisive_row_count: The rows that would have shown an outlier beyond doubt.
+        remaining_row_count: The decisive rows that the survey may still require. Such a row would show an outlier
+            beyond doubt.
     """
 
     probability: float
     presence_probability: float
-    decisive_row_count: float
+    remaining_row_count: float
 
 
 def compute_decisive_count(noise_variance: Number) -> Number:
@@ -86,30 +92,33 @@ def estimate_outliers(rows: Observations, fit: Fit, offers: OfferColumns, store_
     )
     weight = is_counted * np.where(is_high[kept], 1, stride) / rows.repeat_count[kept]
     # The more stores differ, the more likely some differ by far.
-    prior_odds = CANDIDATE_PRIOR_ODDS * min(fit.spread.store_variance / TYPICAL_STORE_VARIANCE, MAX_PRIOR_SCALE)
+    prior_scale = (fit.spread.store_variance / TYPICAL_STORE_VARIANCE) ** PRIOR_SPREAD_EXPONENT
+    prior_odds = CANDIDATE_PRIOR_ODDS * min(prior_scale, MAX_PRIOR_SCALE)
     posterior = np.append(1, prior_odds) * _compute_likelihoods(rows.offer[kept], ratio, weight)
     posterior /= posterior.sum()
     presence_probability, mean = 1 - float(posterior[0]), float(posterior[1:] @ CANDIDATE_PROBABILITIES[1:])
-    probability = _choose_search_probability(presence_probability, mean, fit, store_count)
     power = np.minimum(rows.exposure * contender_rate / compute_decisive_count(count_noise), 1) ** 3
+    max_row_count = min(MAX_SURVEY_ROW_COUNT, MAX_SURVEY_ROWS_PER_STORE * store_count)
+    remaining_row_count = max_row_count - float(power[is_single & is_poor].sum())
+    bound_weight = compute_small_chain_weight(store_count) if remaining_row_count >= 1 else 1.0
     return OutlierEstimate(
-        probability=probability,
+        probability=_choose_search_probability(presence_probability, mean, fit, bound_weight),
         presence_probability=presence_probability,
-        decisive_row_count=float(power[is_single & is_poor].sum()),
+        remaining_row_count=remaining_row_count,
     )
 
 
-def _choose_search_probability(presence_probability: float, mean: float, fit: Fit, store_count: float) -> float:
+def _choose_search_probability(presence_probability: float, mean: float, fit: Fit, bound_weight: float) -> float:
     """Return the probability for the view, given the posterior `mean`.
 
-    A search's cost grows with the logarithm of the probability, so one that takes place is sized above the mean. The
-    larger the chain, the more nearly certain it waits to be. It does not wait if stores try most offers anyway.
+    A search's cost grows with the logarithm of the probability, so one that takes place is sized above the mean.
+    `bound_weight` is 0 if the chain can wait for near certainty, and 1 if no further rows will come. The chain does not
+    wait if stores try most offers anyway.
     """
-    weight = compute_small_chain_weight(store_count)
-    confidence = presence_probability ** (CONFIDENCE_EXPONENT / (1 + SMALL_CONFIDENCE_SCALE * weight))
+    confidence = presence_probability ** (CONFIDENCE_EXPONENT / (1 + SMALL_CONFIDENCE_SCALE * bound_weight))
     lowest_variance = fit.factors.own_variance - 2 * fit.spread.store_variance_error
-    upper_bound = min(UPPER_BOUND_MARGIN * mean, UNINFORMED_OUTLIER_PROBABILITY)
-    upper_bound *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else weight
+    upper_bound = min(UPPER_BOUND_MARGIN * mean, MAX_UPPER_BOUND)
+    upper_bound *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else bound_weight
     return max(confidence * min(SEARCH_MARGIN * mean, MAX_SEARCH_PROBABILITY), upper_bound, DEFAULT_OUTLIER_PROBABILITY)
 
 

@@ -7,11 +7,9 @@ from fedbandit.learning.outliers import CANDIDATE_PROBABILITIES, MAX_RELATIVE_RA
 from fedbandit.learning.requirements import Requirement, Supply, add_dense_rows, compute_settled_share
 from fedbandit.learning.small_chain import SMALL_STORE_COUNT
 
-STOP_PROBABILITIES = (0.015, 0.98)  # The survey runs while `presence_probability` is between these.
+STOP_PROBABILITIES = (0.004, 0.98)  # The survey runs while `presence_probability` is between these.
 ROUND_ROW_COUNT = 700.0  # The most rows that one round requires.
-MAX_ROW_COUNT = 12_000.0  # The survey ends at this many decisive rows.
-MAX_ROWS_PER_STORE = 2.0  # It also ends at this many per store.
-FULL_HORIZON = 100_000.0  # In a store's checkouts. A missed outlier costs in proportion to the horizon.
+FULL_HORIZON = 100_000.0  # In a store's checkouts. Below it, a missed outlier costs less and a search gains less.
 SURVEY_LOSS = 0.005  # The regret of unnoticed outliers, as a fraction of the best revenue.
 SURVEY_OFFER_COUNT = 10.0  # The offers per plan.
 MIN_SETTLED_SHARE = 0.6  # The survey waits until `compute_settled_share` reaches this.
@@ -23,10 +21,10 @@ def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, suppl
     if inputs.store_count.sum() < SMALL_STORE_COUNT or outliers.presence_probability > STOP_PROBABILITIES[1]:
         return requirement
     horizon_share = min(inputs.checkouts_per_s * inputs.remaining_s.max() / FULL_HORIZON, 1)
-    risk = outliers.presence_probability * horizon_share
+    risk = outliers.presence_probability * horizon_share**2
     missing_count = min(
         np.log(risk / STOP_PROBABILITIES[0] + 1e-12) / CANDIDATE_PROBABILITIES[1],
-        min(MAX_ROW_COUNT, MAX_ROWS_PER_STORE * inputs.store_count.sum()) - outliers.decisive_row_count,
+        outliers.remaining_row_count,
         ROUND_ROW_COUNT,
     )
     settled_share = compute_settled_share(inputs)
