@@ -62,6 +62,7 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "sampler-time-unpadded": Case(partial(run_sampler_trial, UnpaddedClient, create_pooled_sampler), 400),
         "learner-time": Case(partial(real_time.run_learner_trial, StoreClient), 600),
         "learner-time-unpadded": Case(partial(real_time.run_learner_trial, UnpaddedClient), 1_200),
+        "window-time-unpadded": Case(partial(real_time.run_window_trial, UnpaddedClient), 1_200),
         "block-time": Case(partial(real_time.run_block_trial, STORE_BLOCK_SIZE), 4_000),
         "planted-private-upload": create_case(ONE_CHECKOUT, planted_clients.PrivateUploadClient, 400),
         "planted-low-noise": create_case(ONE_CHECKOUT, planted_clients.LowNoiseClient, 4_000),

@@ -1,4 +1,4 @@
-"""Runs the real client with its own thread on the real clock, and observes when its requests arrive."""
+"""Runs the real client on the real clock, and observes when its requests arrive."""
 
 import random
 import tempfile
@@ -11,10 +11,23 @@ import numpy as np
 
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
+from fedbandit.client.open_decisions import BLOCK_DECISION_COUNT
 from fedbandit.privacy.noise import Draws, NoisePool, Sampler, draw_unit_noise
-from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.messages import RESERVE_PATH
-from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, FakeLink, add_no_noise, create_config
+from tests.client.harness import (
+    BUDGET,
+    OFFER_IDS,
+    START_S,
+    Coordinator,
+    FakeLink,
+    FixedPlanner,
+    ManualClock,
+    Store,
+    add_no_noise,
+    create_config,
+)
 from tests.waiting import wait_until
 
 SAMPLER_CLOCK_SCALE = 1_000.0
@@ -26,12 +39,40 @@ GAP_COUNT = 4
 SMALL_DRAW, LARGE_DRAW = 18_500_000, 4_000_000_000
 """The magnitude of 1.8% of the draws is below the first, and that of 1.8% is above the second."""
 MAX_MATCH_COUNT = 30
+SHORT_WINDOW_S = 100.0
+WINDOW_CATALOGUE = Catalogue(
+    tuple(
+        Offer(offer_id, number, outcome_window_s=SHORT_WINDOW_S if offer_id == "apple" else DAY_S)
+        for number, offer_id in enumerate(OFFER_IDS)
+    )
+)
+WINDOW_BLOCK_COUNT = 16
+"""As many as one snapshot closes."""
 
 
 class RealClock(Clock):
     @property
     def true_s(self) -> float:
         return self.get_time_s()
+
+
+class SkippingClock(ManualClock):
+    """Runs in real time, and `advance_time` skips ahead."""
+
+    def __init__(self) -> None:
+        self.wall_error_s = 0.0
+        self._offset_s = -time.monotonic()
+
+    @property
+    def monotonic_s(self) -> float:
+        return time.monotonic() + self._offset_s
+
+    @property
+    def true_s(self) -> float:
+        return START_S + self.monotonic_s
+
+    def advance_time(self, duration_s: float) -> None:
+        self._offset_s += duration_s
 
 
 @contextmanager
@@ -127,3 +168,40 @@ def run_learner_trial(client_class: type[StoreClient], redeemed: bool) -> Featur
         "shortest gap": gaps_s.min(),
         "relative shortest gap": gaps_s.min() / reference_gaps_s.min(),  # Cancels the machine's speed.
     }
+
+
+def run_window_trial(client_class: type[StoreClient], redeemed: bool) -> Features:
+    """The secret is one outcome. It decides whether the later, unanswered decisions have a short or a long window."""
+    clock = SkippingClock()
+    coordinator = Coordinator(clock, catalogue=WINDOW_CATALOGUE)
+    prior_fields = {
+        "mean_rate": np.array([0.001, 0.02, 0.001, 0.001]),
+        "store_variance": np.array([4.0, 1e-6, 1e-6, 1e-6]),
+    }
+    coordinator.publish_demand(cost=2**53, download_interval_s=600.0, **prior_fields)
+    with tempfile.TemporaryDirectory() as directory:
+        store = Store(coordinator, Path(directory), client_class=client_class, create_planner=lambda: FixedPlanner(0))
+        with store.client as client:
+            store.serve_customers(1, eligible_offer_ids=["apple"], redeemed=redeemed)
+            short_window_count = 0
+            for _ in range(WINDOW_BLOCK_COUNT):
+                store.run_for(1)
+                short_window_count += sum(
+                    client.select_offer().offer_id == "apple" for _ in range(BLOCK_DECISION_COUNT)
+                )
+            assert (short_window_count > WINDOW_BLOCK_COUNT * BLOCK_DECISION_COUNT / 2) == redeemed, short_window_count
+            store.run_for(1)
+            reference_gap_s = measure_request_gap_s(store, SHORT_WINDOW_S / 2)
+            gap_s = measure_request_gap_s(store, SHORT_WINDOW_S)
+    return {"time to the next request": gap_s, "relative time to the next request": gap_s / reference_gap_s}
+
+
+def measure_request_gap_s(store: Store, skipped_s: float) -> float:
+    """Skip `skipped_s`, and return the time between the next two requests."""
+    store.clock.advance_time(skipped_s)
+    exchanges = store.link.exchanges
+    first_index = len(exchanges)
+    while len(exchanges) < first_index + 2:
+        store.client.request_sync()
+        store.client.run_step()
+    return exchanges[first_index + 1].time_s - exchanges[first_index].time_s
