@@ -70,6 +70,7 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "planted-collusion": create_case(virtual_time.COLLUDING_SERVERS, StoreClient, 400),
         "planted-sampler-time": Case(partial(run_sampler_trial, UnpaddedClient, create_late_sampler), 400),
         "planted-learner-time": Case(partial(real_time.run_learner_trial, EarlyExitClient), 1_200),
+        "planted-window-time": Case(partial(real_time.run_window_trial, planted_clients.OutcomeLoopClient), 400),
         "planted-block-time": Case(partial(real_time.run_block_trial, 1), 4_000),
     }
 

@@ -95,3 +95,17 @@ class EarlyExitClient(UnpaddedClient):
     def run_step(self):
         with mock.patch.object(store_learner, "_TUNING", DEFAULT_TUNING):
             return super().run_step()
+
+
+class OutcomeLoopClient(UnpaddedClient):
+    """Its learner takes the windows that close one at a time."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self._decider._learner.add_outcome_counts = self._add_outcomes
+
+    def _add_outcomes(self, outcome_counts, redeemed_counts):
+        learner = self._decider._learner
+        for offer_id, count, redeemed_count in zip(learner._counters, outcome_counts, redeemed_counts, strict=True):
+            for index in range(int(count)):
+                learner.add_outcome(offer_id, index < int(redeemed_count))

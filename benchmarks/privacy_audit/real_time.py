@@ -11,15 +11,16 @@ import numpy as np
 
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
-from fedbandit.client.open_decisions import BLOCK_DECISION_COUNT
+from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_SCANNED_BLOCK_COUNT
 from fedbandit.privacy.noise import Draws, NoisePool, Sampler, draw_unit_noise
-from fedbandit.protocol.catalogue import Catalogue, Offer
-from fedbandit.protocol.clock import DAY_S, Clock
+from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import RESERVE_PATH
 from tests.client.harness import (
     BUDGET,
     OFFER_IDS,
+    SHORT_WINDOW_S,
     START_S,
+    WINDOW_CATALOGUE,
     Coordinator,
     FakeLink,
     FixedPlanner,
@@ -39,15 +40,6 @@ GAP_COUNT = 4
 SMALL_DRAW, LARGE_DRAW = 18_500_000, 4_000_000_000
 """The magnitude of 1.8% of the draws is below the first, and that of 1.8% is above the second."""
 MAX_MATCH_COUNT = 30
-SHORT_WINDOW_S = 100.0
-WINDOW_CATALOGUE = Catalogue(
-    tuple(
-        Offer(offer_id, number, outcome_window_s=SHORT_WINDOW_S if offer_id == "apple" else DAY_S)
-        for number, offer_id in enumerate(OFFER_IDS)
-    )
-)
-WINDOW_BLOCK_COUNT = 16
-"""As many as one snapshot closes."""
 
 
 class RealClock(Clock):
@@ -183,13 +175,11 @@ def run_window_trial(client_class: type[StoreClient], redeemed: bool) -> Feature
         store = Store(coordinator, Path(directory), client_class=client_class, create_planner=lambda: FixedPlanner(0))
         with store.client as client:
             store.serve_customers(1, eligible_offer_ids=["apple"], redeemed=redeemed)
-            short_window_count = 0
-            for _ in range(WINDOW_BLOCK_COUNT):
+            offer_ids = []
+            for _ in range(MAX_SCANNED_BLOCK_COUNT):
                 store.run_for(1)
-                short_window_count += sum(
-                    client.select_offer().offer_id == "apple" for _ in range(BLOCK_DECISION_COUNT)
-                )
-            assert (short_window_count > WINDOW_BLOCK_COUNT * BLOCK_DECISION_COUNT / 2) == redeemed, short_window_count
+                offer_ids += [client.select_offer().offer_id for _ in range(BLOCK_ENTRY_COUNT)]
+            assert (offer_ids.count("apple") > len(offer_ids) / 2) == redeemed, "the outcome must change the offers"
             store.run_for(1)
             reference_gap_s = measure_request_gap_s(store, SHORT_WINDOW_S / 2)
             gap_s = measure_request_gap_s(store, SHORT_WINDOW_S)

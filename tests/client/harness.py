@@ -19,6 +19,7 @@ from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_planner import Seal
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import UPLOAD_PATH, UploadRequest
@@ -31,6 +32,13 @@ STORE_ID = "store-1"
 TOKEN = "0123456789abcdef"
 OFFER_IDS = ("apple", "bread", "cheese")
 CATALOGUE = Catalogue(tuple(Offer(offer_id, number) for number, offer_id in enumerate(OFFER_IDS)))
+SHORT_WINDOW_S = 100.0
+WINDOW_CATALOGUE = Catalogue(
+    tuple(
+        Offer(offer_id, number, outcome_window_s=SHORT_WINDOW_S if offer_id == "apple" else DAY_S)
+        for number, offer_id in enumerate(OFFER_IDS)
+    )
+)
 PRIVACY = PrivacyConfig(epsilon=1.0)
 BUDGET = convert_to_nanoepsilon(1.0)
 INCREMENT_COST = BUDGET // 5

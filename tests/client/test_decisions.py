@@ -10,6 +10,7 @@ import pytest
 from fedbandit import Decision, OutcomeResult, StoreClient
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.database import FILE_NAME, read_records
+from fedbandit.client.decider import LEARNER_SAVE_INTERVAL_REAL_S
 from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
 from fedbandit.client.open_decisions import MAX_BLOCK_COUNT
 from fedbandit.client.records import Section, Table
@@ -110,7 +111,7 @@ def test_oldest_block_is_evicted_at_the_limit(store):
     newer_ids = [
         store.client.import_decision(OfflineDecision(f"t{index:016x}", 0, "apple")) for index in range(MAX_BLOCK_COUNT)
     ]
-    store.run_for(1)
+    store.skip_time(LEARNER_SAVE_INTERVAL_REAL_S)
     assert store.client.record_outcome(oldest_id, True) is OutcomeResult.UNKNOWN
     assert store.client.record_outcome(newer_ids[0], True) is OutcomeResult.RECORDED
     assert store.client.record_outcome(store.client.select_offer().decision_id, True) is OutcomeResult.RECORDED

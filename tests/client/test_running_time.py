@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import itertools
 import sys
 import time
 from collections import Counter
@@ -13,19 +14,29 @@ import numpy as np
 import pytest
 
 from fedbandit import StoreClient
-from fedbandit.client.database import Database
+from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.engine import KEEP_ALIVE_REAL_S, STEP_PADDING_REAL_S
-from fedbandit.client.open_decisions import BLOCK_DECISION_COUNT, MAX_DUE_BLOCK_COUNT, OpenDecisions
-from fedbandit.client.records import Records, Table
+from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_SCANNED_BLOCK_COUNT
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
 from fedbandit.learning.store_planner import StorePlanner
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import ViewReply
 from fedbandit.protocol.view import Totals
-from tests.client.harness import OFFER_IDS, START_S, Coordinator, FakeLink, ManualClock, Store
+from tests.client.harness import (
+    OFFER_IDS,
+    START_S,
+    WINDOW_CATALOGUE,
+    Coordinator,
+    FakeLink,
+    FixedPlanner,
+    ManualClock,
+    Store,
+)
 
 REFRESH_CALL, SAVE_CALL = ("posterior", "refresh_posterior"), ("store_learner", "dump")
+SCAN_CALL = ("store_learner", "add_outcome_counts")
 
 
 def run_store(directory, slow_part, running_time_s, download_interval_s=30.0):
@@ -217,36 +228,55 @@ def test_late_outcome_adds_no_commit_before_a_request(tmp_path):
     assert record_commits(True) == record_commits(False)
 
 
-def open_blocks(block_count, deadline_s):
-    """Return decisions without outcomes, whose windows all close at `deadline_s`, as a coordinator can arrange."""
-    learner = StoreLearner(0.0)
-    learner.set_offers([Offer(offer_id) for offer_id in OFFER_IDS], 0.0)
-    decisions, decision_ids = OpenDecisions(learner, Records()), []
-    for start_s in range(block_count):
-        for index in range(BLOCK_DECISION_COUNT):
-            decision_ids.append(decisions.add_decision(OFFER_IDS[index % 2], start_s, deadline_s - start_s))
-        decisions.close_windows(start_s)
-        decisions.save_state(start_s, Records())
-    return decisions, decision_ids
+def record_step_calls(directory, offer_ids, redeemed):
+    """Serve `offer_ids` in turn, and return the calls of the steps that close their windows and evict them."""
+    store = Store(
+        Coordinator(ManualClock(), catalogue=WINDOW_CATALOGUE), directory, create_planner=lambda: FixedPlanner(0)
+    )
+    eligible_offer_ids = itertools.cycle([[offer_id] for offer_id in offer_ids])
+    for block_index in range(MAX_SCANNED_BLOCK_COUNT + 4):
+        for index in range(BLOCK_ENTRY_COUNT):
+            decision = store.client.select_offer(next(eligible_offer_ids))
+            if redeemed is not None and index % 8 == 0:
+                store.client.record_outcome(decision.decision_id, redeemed)
+        if block_index % 2:
+            store.clock.advance_time(HOUR_S)
+        store.run_for(1)
+    calls = []
+    for skipped_s in (0, 5, 5, DAY_S, 5, 36 * DAY_S, 5):
+        calls += record_calls(functools.partial(store.skip_time, skipped_s))
+    return calls
 
 
-def test_windows_that_close_together_are_spread_over_snapshots():
-    decisions, _ = open_blocks(3 * MAX_DUE_BLOCK_COUNT, deadline_s=100)
-    row_counts = []
-    for now_s in range(100, 104):
-        unsaved = Records()
-        decisions.close_windows(now_s)
-        if now_s >= 102:
-            decisions.mark_learner_saved(unsaved)
-        decisions.save_state(now_s, unsaved)
-        row_counts.append(len(unsaved.tables[Table.DECISION_BLOCKS]))
-    assert row_counts == [MAX_DUE_BLOCK_COUNT] * 3 + [0]
+@pytest.mark.parametrize(
+    ("offer_ids", "redeemed"),
+    [(["cheese"], None), (OFFER_IDS, None), (OFFER_IDS, True), (["apple"], False), (["unknown"], None)],
+    ids=["long windows", "mixed windows", "held redemptions", "held refusals", "nothing eligible"],
+)
+def test_steps_make_the_same_calls_for_all_offers_outcomes_and_eligibility(tmp_path, offer_ids, redeemed):
+    record_step_calls(tmp_path / "warm-up", ["apple"], None)  # Fills the caches of decoders.
+    expected = record_step_calls(tmp_path / "one", ["apple"], None)
+    assert {SCAN_CALL, REFRESH_CALL, SAVE_CALL, ("records", "delete_row")} <= set(expected)
+    assert record_step_calls(tmp_path / "two", offer_ids, redeemed) == expected
 
 
-@pytest.mark.parametrize("redemption_count", [0, 1, 100])
-def test_closing_windows_searches_for_the_leader_once(redemption_count):
-    """A search reads every offer, and held redemptions of two equal offers change the leader each time."""
-    decisions, decision_ids = open_blocks(1, deadline_s=100)
-    for decision_id in decision_ids[:redemption_count]:
-        decisions.record_outcome(decision_id, True)
-    assert record_calls(functools.partial(decisions.close_windows, 100)).count(("ranking", "_find_leader")) == 1
+def test_log_is_checkpointed_at_the_same_times_for_all_outcomes(tmp_path):
+    """A checkpoint takes milliseconds. Each late outcome writes its block's pages to the log."""
+
+    def record_checkpoints(directory, has_late_outcomes):
+        store, decisions = Store(Coordinator(ManualClock()), directory, create_planner=lambda: FixedPlanner(0)), []
+        for _ in range(20):
+            decisions.append([store.client.select_offer() for _ in range(BLOCK_ENTRY_COUNT)])
+            store.run_for(1)
+        checkpoint_counts = []
+        for index in range(70):
+            for block in decisions if has_late_outcomes else []:
+                store.client.record_outcome(block[index].decision_id, True)
+            store.run_for(1)
+            # The header's checkpoint sequence number: https://www.sqlite.org/fileformat2.html#wal_file_format
+            checkpoint_counts.append((directory / f"{FILE_NAME}-wal").read_bytes()[12:16])
+        return checkpoint_counts
+
+    expected = record_checkpoints(tmp_path / "one", False)
+    assert len(set(expected)) >= 3
+    assert record_checkpoints(tmp_path / "two", True) == expected

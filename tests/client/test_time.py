@@ -2,10 +2,13 @@
 
 import pytest
 
+from fedbandit import StoreClient
+from fedbandit.client.database import Database
+from fedbandit.client.records import Section, Table
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
-from tests.client.harness import START_S, SYNC_DURATION_S, Store
+from tests.client.harness import START_S, SYNC_DURATION_S, Store, create_config
 
 WALL_ERRORS_S = [0, 900 * DAY_S, -900 * DAY_S]
 
@@ -58,3 +61,20 @@ def test_restarted_store_keeps_uploading_after_a_clock_jump(store, wall_error_s)
     store.start_client()
     store.release_increment()
     assert store.status.acknowledged_sequence == 2
+
+
+def test_time_is_saved_with_the_learner(coordinator, tmp_path):
+    """After a reboot, time that resumed before the learner's save would close some outcome windows twice."""
+    saved_sections = []
+
+    class RecordingDatabase(Database):
+        def commit_records(self, records, *, is_durable):
+            saved_sections.append(set(records.tables[Table.SECTIONS]))
+            super().commit_records(records, is_durable=is_durable)
+
+    class RecordingClient(StoreClient):
+        database_class = RecordingDatabase
+
+    config = create_config(min_download_interval_s=600)
+    Store(coordinator, tmp_path, config=config, client_class=RecordingClient).run_for(200)
+    assert [Section.TIME in each for each in saved_sections if Section.LEARNER in each] == [True] * 4

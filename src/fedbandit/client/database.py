@@ -14,14 +14,14 @@ from pathlib import Path
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 FILE_NAME = "store.sqlite3"
 
 # A store writes a few small rows each second. Small pages and a short log bound its disk traffic and page cache.
 _WRITER_PRAGMAS = (
     "page_size = 1024",
     "journal_mode = WAL",
-    "wal_autocheckpoint = 256",
+    "wal_autocheckpoint = 0",  # Its time would depend on the pages written, and so on outcomes.
     "journal_size_limit = 524288",
     "cache_size = 32",
     "secure_delete = ON",
@@ -57,6 +57,12 @@ class Database:
         except (sqlite3.Error, OSError) as error:
             self._disconnect()
             raise StorageError(f"cannot write {self._path}: {error}") from error
+
+    def checkpoint_log(self) -> None:
+        """Copy the write-ahead log into the file. It syncs both, and the next commit syncs the log's new header."""
+        if self._connection is not None:
+            with suppress(sqlite3.Error):  # The log keeps its commits, and `commit_records` reports a failing disk.
+                self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
 
     def close(self) -> None:
         self._disconnect()

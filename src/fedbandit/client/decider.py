@@ -12,6 +12,7 @@ import msgspec
 
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.decision_log import DecisionLog
+from fedbandit.client.offer_codes import OfferCodes
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import OpenDecisions
 from fedbandit.client.records import Records, Section
@@ -28,6 +29,7 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
 LEARNER_SAVE_INTERVAL_REAL_S = 60.0
+WINDOW_SCAN_INTERVAL_REAL_S = 4.0
 
 
 class Decider:
@@ -51,15 +53,16 @@ class Decider:
         self._initial_catalogue = catalogue
         self._blocked_offer_ids: frozenset[str] = frozenset()
         self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
-        self._next_learner_save_s = -math.inf
+        self._next_learner_save_s = self._next_window_scan_s = -math.inf
         self._saved_plan = b""
         learner_state = saved.decode_section(Section.LEARNER, bytes)
         self._learner = StoreLearner.load(learner_state) if learner_state else StoreLearner(timeline.get_campaign_s())
         self.traffic = saved.decode_section(Section.TRAFFIC, Traffic) or Traffic()
         self._saved_checkout_count = self.traffic.checkout_count
         self.view = view
+        self._offer_codes = OfferCodes(saved)
         self._apply_offers()
-        self._open = OpenDecisions(self._learner, saved)
+        self._open = OpenDecisions(self._learner, self._offer_codes, saved)
         self._shared = SharedDecisions(saved)
 
     @property
@@ -85,11 +88,8 @@ class Decider:
                 is_shared = False
             if not is_shared:
                 offer_id = self._learner.select_offer(eligible_offer_ids)
-            decision_id = None
-            if offer_id is not None:
-                decision_id = self._open.add_decision(offer_id, now_s, self._windows_s[offer_id])
-            else:
-                self._learner.add_checkout_without_offer()
+            window_s = 0.0 if offer_id is None else self._windows_s[offer_id]
+            decision_id = self._open.add_checkout(offer_id, now_s, window_s, self._max_window_s)
             if shared is not None:
                 shared.decision_id = decision_id if is_shared else None
                 self._shared.add_decision(shared)
@@ -105,7 +105,7 @@ class Decider:
         with self._lock:
             if self._is_closed:
                 raise ClosedError
-            # Eviction depends on how many checkouts had an eligible offer, so a shared outcome does not rely on it.
+            # Eviction depends on the terminals' offline decisions, so a shared outcome does not rely on it.
             if decision_id in self._shared.awaiting_indexes:
                 self._shared.record_outcome(decision_id, redeemed, self._timeline.get_elapsed_s())
             result = self._open.record_outcome(decision_id, redeemed)
@@ -118,7 +118,7 @@ class Decider:
             if self._is_closed:
                 raise ClosedError
             window_s = self._windows_s.get(decision.offer_id, 0.0)
-            return self._open.import_decision(decision, self._timeline.get_elapsed_s(), window_s)
+            return self._open.import_decision(decision, self._timeline.get_elapsed_s(), window_s, self._max_window_s)
 
     def get_ranking(self) -> list[RankedOffer]:
         with self._lock:
@@ -175,14 +175,19 @@ class Decider:
     def save_state(self, now_s: float, unsaved: Records) -> None:
         """Close outcome windows, and add a consistent snapshot of what has changed to `unsaved`."""
         with self._lock:
-            self._open.close_windows(now_s)
+            scale = self._timeline.clock.scale
+            if now_s >= self._next_window_scan_s:
+                self._open.close_windows(now_s)
+                self._next_window_scan_s = now_s + WINDOW_SCAN_INTERVAL_REAL_S * scale
+            self._open.update_holding()
             self._advance_learner(self._timeline.get_campaign_s())
-            is_learner_due = now_s >= self._next_learner_save_s
-            if self._open.evict_blocks(now_s, unsaved) or is_learner_due:
+            if now_s >= self._next_learner_save_s:
+                self._open.evict_blocks(now_s, unsaved)
                 unsaved.put_section(Section.LEARNER, self._learner.dump())
-                self._open.mark_learner_saved(unsaved)
-            if is_learner_due:
-                self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * self._timeline.clock.scale
+                self._open.mark_learner_saved(now_s, unsaved)
+                self._timeline.save_state(unsaved)
+                self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * scale
+            self._offer_codes.save_state(unsaved)
             self._open.save_state(now_s, unsaved)
             self._shared.save_state(unsaved)
             self.traffic.update_rate(now_s)
@@ -208,6 +213,7 @@ class Decider:
         self._offers = {offer.offer_id: offer for offer in catalogue.offers}
         learner_offers = [_convert_offer(offer) for offer in catalogue.offers]
         self._learner.set_offers(learner_offers, campaign_s, prior, catalogue.campaign_end_s or math.inf)
+        self._offer_codes.set_offers(list(self._offers))
         if model is not None:
             self._planner.set_model(model, catalogue)
         self._update_active_offers(campaign_s)
@@ -227,6 +233,7 @@ class Decider:
             for offer in offers
             if offer.is_active(campaign_s)
         }
+        self._max_window_s = max(self._windows_s.values(), default=0.0)
         changes_s = [time_s for offer in offers for time_s in (offer.start_s, offer.end_s) if time_s is not None]
         self._active_since_s = max((time_s for time_s in changes_s if time_s <= campaign_s), default=-math.inf)
         self._active_until_s = min((time_s for time_s in changes_s if time_s > campaign_s), default=math.inf)

@@ -5,9 +5,10 @@ Invariants:
 - Each commit holds a snapshot of the whole state, so a shared decision leaves the unreleased set in the transaction
   that seals it. Snapshots are taken on a fixed grid and after replies, so the set of decisions that survives a crash
   depends on no outcome.
-- Before a network operation, whether a step refreshes the learner, saves it or commits is public, and neither a refresh
-  nor the sampler branches on an outcome or on the noise. To hide the microseconds that remain, a step uses only the
-  time at which it started or got its reply, and no step or network operation follows before `padding_end_s`.
+- Before a network operation, whether a step closes outcome windows, refreshes or saves the learner, checkpoints or
+  commits is public, and none of that work branches on an outcome or on the noise. Only the rows of newly reported
+  outcomes differ. To hide those microseconds, a step uses only the time at which it started or got its reply, and no
+  step or network operation follows before `padding_end_s`.
 """
 
 import math
@@ -40,7 +41,7 @@ from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.protocol.store_config import StoreConfig
 
 PERSIST_INTERVAL_REAL_S = 0.9
-TIME_SAVE_INTERVAL_REAL_S = 30.0
+CHECKPOINT_INTERVAL_REAL_S = 30.0
 PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
 KEEP_ALIVE_REAL_S = 20.0
@@ -93,7 +94,7 @@ class Engine:
         self.padding_end_s = -math.inf
         self._padding_real_s = 0.0
         self._timeline = Timeline(clock, saved)
-        self._next_persist_s = self._next_time_save_s = self._timeline.get_elapsed_s()
+        self._next_persist_s = self._next_checkpoint_s = self._timeline.get_elapsed_s()
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
         self._uploader = dependencies.uploader_class(config, self._accountant, saved, self._unsaved)
         self._acknowledged_sequence = self._uploader.acknowledged_sequence
@@ -204,15 +205,19 @@ class Engine:
         self.decider.save_state(now_s, self._unsaved)
         if self._dependencies.decision_log is not None:
             self._dependencies.decision_log.write_events()
+        is_checkpoint_due = now_s >= self._next_checkpoint_s
+        if is_checkpoint_due:
+            self._next_checkpoint_s = now_s + CHECKPOINT_INTERVAL_REAL_S * self._clock.scale
         # Not with every commit: a late outcome causes one, and the saved time can shift the schedule after a reboot.
         # Before a request it forces a commit, whose running time would otherwise show that late outcome.
         is_request_near = self._clock.to_real_s(self._get_next_request_s() - now_s) <= PERSIST_INTERVAL_REAL_S
-        if self._is_durable_commit_due or is_request_near or now_s >= self._next_time_save_s:
+        if self._is_durable_commit_due or is_request_near or is_checkpoint_due:
             self._timeline.save_state(self._unsaved)
-            self._next_time_save_s = now_s + TIME_SAVE_INTERVAL_REAL_S * self._clock.scale
         if not self._unsaved.tables:
             return
         if self._database is not None:
+            if is_checkpoint_due:  # Before the commit, or an outcome could decide which step syncs the log's header.
+                self._database.checkpoint_log()
             try:
                 self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
             except StorageError as error:

@@ -1,11 +1,12 @@
-"""Decisions that can still take an outcome, at 6 or 7 bytes each, and the path from them to the local learner.
+"""Decisions that can still take an outcome, at 7 bytes per checkout, and the path from them to the local learner.
 
 Invariants:
 - The learner takes each decision and its first outcome once, also across a crash. It is saved less often than the
   decisions, so a block keeps the states that the saved learner has seen, and a restart replays the difference.
-- Blocks are evicted by age and count, never by whether an outcome arrived.
-- A snapshot closes the windows of at most `MAX_DUE_BLOCK_COUNT` blocks that no call has changed. The coordinator sets
-  each offer's window and outcomes choose the offers, so unbounded work would show outcomes in a request's time.
+- A checkout without an offer has an entry too. The sizes of blocks and their eviction therefore depend only on the
+  times of checkouts and of terminals' offline decisions.
+- Closing outcome windows changes no block. It moves a block's watermark, with array operations over the whole block,
+  on a schedule that assumes the catalogue's longest window. Its work depends on no offer served and no outcome.
 
 A terminal that reports only redemptions would show the learner a rate of 100% until the first windows close. While
 many recent decisions have no outcome, each outcome is therefore held until its decision's window closes.
@@ -18,7 +19,9 @@ import secrets
 import struct
 
 import msgspec
+import numpy as np
 
+from fedbandit.client.offer_codes import NO_OFFER_CODE, OfferCodes
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.results import OutcomeResult
@@ -26,94 +29,106 @@ from fedbandit.learning.store_learner import StoreLearner
 from fedbandit.protocol.clock import DAY_S
 
 RETENTION_S = 35 * DAY_S
-MAX_OPEN_DECISION_COUNT = 3_000_000
+MAX_ENTRY_COUNT = 3_000_000
 MAX_BLOCK_COUNT = 16_384
-BLOCK_DECISION_COUNT = 256
-"""A block is closed when it is saved with this many decisions or more, which bounds the size of the next write."""
-MAX_DUE_BLOCK_COUNT = 4
+BLOCK_ENTRY_COUNT = 256
+"""A block is complete when it is saved with this many entries or more, which bounds the size of the next write."""
+MAX_SCANNED_BLOCK_COUNT = 16
 MAX_UNANSWERED_FRACTION = 0.25
 MIN_UNANSWERED_COUNT = 8
-_MAX_BLOCK_OFFER_COUNT = 256
-_DEADLINE = struct.Struct("<f")
-_ABSENT, _PENDING, _EXPIRED, _NOT_REDEEMED, _REDEEMED, _HELD_NOT_REDEEMED, _HELD_REDEEMED = range(7)
-_STATE_AT_DEADLINE = {_PENDING: _EXPIRED, _HELD_NOT_REDEEMED: _NOT_REDEEMED, _HELD_REDEEMED: _REDEEMED}
-_LEARNER_STATES = bytes(_PENDING if state in _STATE_AT_DEADLINE else state for state in range(256))
-"""A table for `bytes.translate`: to the learner, a decision with a held outcome is still pending."""
+_ENTRY = struct.Struct("<Hf")
+_ENTRY_DTYPE = np.dtype([("offer_code", "<u2"), ("deadline_s", "<f4")])
+_STATE_COUNT = 6
+_ABSENT, _PENDING, _HELD_NOT_REDEEMED, _HELD_REDEEMED, _NOT_REDEEMED, _REDEEMED = range(_STATE_COUNT)
 
 
 class _Block(msgspec.Struct, array_like=True, gc=False):
-    """The decision with the ID "PREFIX-INDEX" is entry INDEX of the three byte arrays."""
+    """The decision with the ID "PREFIX-INDEX" is element INDEX of `entries` and `states`.
+
+    Deadlines and watermarks are ages of the block in whole seconds. A window is closed if its deadline is below the
+    block's watermark.
+    """
 
     row_id: int
     prefix: str
     """Random, so that IDs stay unique after a crash or a restore of the state directory."""
     start_s: float
-    offer_ids: list[str] = []
-    offer_indexes: bytearray = bytearray()
-    deadlines: bytearray = bytearray()
-    """The end of each outcome window, relative to `start_s`."""
+    end_s: float = -math.inf
+    """The time by which every window ends, whichever offers were served."""
+    entries: bytearray = bytearray()
     states: bytearray = bytearray()
     learned_states: bytes | None = None
     """The states that the saved learner has seen, if they differ from `states`."""
     learner_save_count: int = 0
     """The save of the learner that `learned_states` refers to. A later save includes all of `states`."""
 
+    def get_age_s(self, time_s: float) -> float:
+        return (time_s - self.start_s) // 1.0
+
+
+class _LearnerSave(msgspec.Struct, array_like=True):
+    count: int = 0
+    time_s: float = 0.0
+    watermarks_s: dict[str, float] = {}
+    """By prefix. The watermark of any other block is its age at `time_s`."""
+
 
 class OpenDecisions:
-    """Not thread-safe. Times are elapsed times."""
+    """Not thread-safe. Times are elapsed times. `offer_codes` must list the learner's offers, in its order."""
 
-    def __init__(self, learner: StoreLearner, saved: Records) -> None:
+    def __init__(self, learner: StoreLearner, offer_codes: OfferCodes, saved: Records) -> None:
         self._learner = learner
+        self._offer_codes = offer_codes
         self._blocks = {block.prefix: block for block in saved.decode_rows(Table.DECISION_BLOCKS, _Block)}
         self._last_row_id = max((block.row_id for block in self._blocks.values()), default=0)
-        self._decision_count = sum(len(block.states) for block in self._blocks.values())
+        self._entry_count = sum(len(block.states) for block in self._blocks.values())
         self._current: _Block | None = None
-        self._offer_indexes: dict[str, int] = {}
         self._unsaved: dict[str, _Block] = {}
         self._unlearned: dict[str, _Block] = {}
-        self._next_deadlines_s: dict[str, float] = {}
-        self._learner_save_count = saved.decode_section(Section.LEARNER_SAVE_COUNT, int) or 0
+        self._watermarks_s: dict[str, float] = {}
+        """Of the blocks that may have an open window."""
         self._is_holding = False
-        for block in self._blocks.values():
-            if block.learner_save_count < self._learner_save_count:
+        learner_save = saved.decode_section(Section.LEARNER_SAVE, _LearnerSave) or _LearnerSave()
+        self._learner_save_count = learner_save.count
+        for prefix, block in self._blocks.items():
+            self._set_watermark(block, learner_save.watermarks_s.get(prefix, block.get_age_s(learner_save.time_s)))
+            if block.learner_save_count < learner_save.count:
                 block.learned_states = None
             if block.learned_states is not None:
-                self._unlearned[block.prefix] = block
-                self._replay_block(block)
-            self._expire_decisions(block, -math.inf)  # Only finds the block's next deadline.
+                self._unlearned[prefix] = block
+                self._replay_block(block, block.learned_states)
 
-    def add_decision(self, offer_id: str, now_s: float, window_s: float) -> str:
-        """Return the new decision's ID."""
-        block, offer_index = self._current, self._offer_indexes.get(offer_id)
-        if block is None or offer_index is None:
-            block, offer_index = self._list_offer(offer_id, now_s)
-        if block.prefix not in self._unsaved:
-            self._mark_changed(block)
-        index = len(block.states)
-        block.offer_indexes.append(offer_index)
-        block.deadlines += _DEADLINE.pack(now_s - block.start_s + window_s)
+    def add_checkout(self, offer_id: str | None, now_s: float, window_s: float, max_window_s: float) -> str | None:
+        """Return the new decision's ID, or None without `offer_id`. No offer's window exceeds `max_window_s`."""
+        block = self._current
+        if block is None:
+            block = self._current = self._create_block(secrets.token_hex(8), now_s)
+        self._extend_block(block, now_s, max_window_s)
+        self._entry_count += 1
+        if offer_id is None:
+            block.entries += _ENTRY.pack(NO_OFFER_CODE, 0.0)
+            block.states.append(_ABSENT)
+            self._learner.add_checkout_without_offer()
+            return None
+        block.entries += _ENTRY.pack(self._offer_codes.codes[offer_id], block.get_age_s(now_s + window_s))
         block.states.append(_PENDING)
-        self._decision_count += 1
         self._learner.add_decision(offer_id)
-        return f"{block.prefix}-{index}"
+        return f"{block.prefix}-{len(block.states) - 1}"
 
-    def import_decision(self, decision: OfflineDecision, now_s: float, window_s: float) -> str:
+    def import_decision(self, decision: OfflineDecision, now_s: float, window_s: float, max_window_s: float) -> str:
         """Register `decision` unless it is known, and return its ID for `record_outcome`."""
         prefix, index, offer_id = decision
         decision_id = f"{prefix}-{index}"
         block = self._blocks.get(prefix) or self._create_block(prefix, now_s)
         if index < len(block.states) and block.states[index] != _ABSENT:
             return decision_id
-        self._mark_changed(block)
+        self._extend_block(block, now_s, max_window_s)
         added_count = max(0, index + 1 - len(block.states))
-        block.offer_indexes += bytes(added_count)
-        block.deadlines += bytes(added_count * _DEADLINE.size)
+        block.entries += bytes(added_count * _ENTRY.size)
         block.states += bytes(added_count)
-        self._decision_count += added_count
-        if offer_id not in block.offer_ids:
-            block.offer_ids.append(offer_id)
-        block.offer_indexes[index] = block.offer_ids.index(offer_id)
-        _DEADLINE.pack_into(block.deadlines, index * _DEADLINE.size, now_s - block.start_s + window_s)
+        self._entry_count += added_count
+        offer_code = self._offer_codes.codes.get(offer_id, NO_OFFER_CODE)
+        _ENTRY.pack_into(block.entries, index * _ENTRY.size, offer_code, block.get_age_s(now_s + window_s))
         block.states[index] = _PENDING
         self._learner.add_past_decision(offer_id)
         return decision_id
@@ -127,74 +142,76 @@ class OpenDecisions:
             return OutcomeResult.UNKNOWN
         if state == _ABSENT or index < 0 or str(index) != index_text:
             return OutcomeResult.UNKNOWN
-        if state > _EXPIRED:
+        if state != _PENDING:
             return OutcomeResult.DUPLICATE
         if prefix not in self._unsaved:
             self._mark_changed(block)
-        if self._is_holding and state == _PENDING:
-            block.states[index] = _HELD_REDEEMED if redeemed else _HELD_NOT_REDEEMED
-        else:
-            block.states[index] = new_state = _REDEEMED if redeemed else _NOT_REDEEMED
-            self._update_learner(block.offer_ids[block.offer_indexes[index]], state, new_state)
+        self._apply_outcome(block, index, redeemed, self._is_holding)
         return OutcomeResult.RECORDED
 
     def close_windows(self, now_s: float) -> None:
-        """Count each pending decision whose outcome window has closed as not redeemed, the longest overdue first."""
-        due = [(deadline_s, prefix) for prefix, deadline_s in self._next_deadlines_s.items() if deadline_s <= now_s]
-        due_prefixes = [prefix for _, prefix in heapq.nsmallest(MAX_DUE_BLOCK_COUNT, due)]
-        with self._learner.defer_ranking():
-            for prefix in {*due_prefixes, *self._unsaved}:
-                self._expire_decisions(self._blocks[prefix], now_s)
-        recent_states = b"".join(block.states for block in itertools.islice(reversed(self._blocks.values()), 2))
-        unanswered_count = recent_states.count(_PENDING) + recent_states.count(_EXPIRED)
-        self._is_holding = unanswered_count > max(MIN_UNANSWERED_COUNT, MAX_UNANSWERED_FRACTION * len(recent_states))
+        """Scan the blocks whose watermarks lag by the largest share of their age."""
+        ages_s = {prefix: self._blocks[prefix].get_age_s(now_s) for prefix in self._watermarks_s}
+        prefixes = heapq.nsmallest(
+            MAX_SCANNED_BLOCK_COUNT, ages_s, key=lambda prefix: self._watermarks_s[prefix] / max(ages_s[prefix], 1.0)
+        )
+        self._advance_watermarks({prefix: ages_s[prefix] for prefix in prefixes})
 
-    def evict_blocks(self, now_s: float, unsaved: Records) -> bool:
-        """Return True if a block was evicted. The caller must then save the learner."""
-        block_count = len(self._blocks)
-        while self._blocks:
-            oldest = next(iter(self._blocks.values()))
-            is_full = len(self._blocks) > MAX_BLOCK_COUNT or self._decision_count > MAX_OPEN_DECISION_COUNT
-            if not (is_full or now_s - oldest.start_s > RETENTION_S + DAY_S):
+    def evict_blocks(self, now_s: float, unsaved: Records) -> None:
+        """The caller must save the learner in the same snapshot."""
+        evicted: list[_Block] = []
+        for block in self._blocks.values():
+            is_full = len(self._blocks) - len(evicted) > MAX_BLOCK_COUNT or self._entry_count > MAX_ENTRY_COUNT
+            if not (is_full or now_s - block.start_s > RETENTION_S + DAY_S):
                 break
-            if oldest is self._current:
+            evicted.append(block)
+            self._entry_count -= len(block.states)
+        self._advance_watermarks({block.prefix: math.inf for block in evicted if block.prefix in self._watermarks_s})
+        for block in evicted:
+            if block is self._current:
                 self._current = None
-            self._expire_decisions(oldest, math.inf)
             for blocks in (self._blocks, self._unsaved, self._unlearned):
-                blocks.pop(oldest.prefix, None)
-            self._decision_count -= len(oldest.states)
-            unsaved.delete_row(Table.DECISION_BLOCKS, oldest.row_id)
-        return len(self._blocks) < block_count
+                blocks.pop(block.prefix, None)
+            unsaved.delete_row(Table.DECISION_BLOCKS, block.row_id)
 
-    def mark_learner_saved(self, unsaved: Records) -> None:
-        """Writes one row, because the number of blocks that changed since the last save depends on outcomes."""
+    def mark_learner_saved(self, now_s: float, unsaved: Records) -> None:
+        """Writes one row, because the number of blocks that changed since the last save depends on outcomes.
+
+        After a restart, elapsed time must not resume before `now_s`.
+        """
         for block in self._unlearned.values():
             block.learned_states = None
         self._unlearned.clear()
         self._learner_save_count += 1
-        unsaved.put_section(Section.LEARNER_SAVE_COUNT, self._learner_save_count)
+        unsaved.put_section(Section.LEARNER_SAVE, _LearnerSave(self._learner_save_count, now_s, self._watermarks_s))
 
     def save_state(self, now_s: float, unsaved: Records) -> None:
         for block in self._unsaved.values():
             unsaved.put_row(Table.DECISION_BLOCKS, block.row_id, block)
         self._unsaved.clear()
         current = self._current
-        if current is not None and (len(current.states) >= BLOCK_DECISION_COUNT or now_s - current.start_s > DAY_S):
+        if current is not None and (len(current.states) >= BLOCK_ENTRY_COUNT or now_s - current.start_s > DAY_S):
             self._current = None
 
-    def _list_offer(self, offer_id: str, now_s: float) -> tuple[_Block, int]:
-        block = self._current
-        if block is None or len(block.offer_ids) == _MAX_BLOCK_OFFER_COUNT:
-            block = self._current = self._create_block(secrets.token_hex(8), now_s)
-            self._offer_indexes = {}
-        offer_index = self._offer_indexes[offer_id] = len(block.offer_ids)
-        block.offer_ids.append(offer_id)
-        return block, offer_index
+    def update_holding(self) -> None:
+        recent_states = b"".join(block.states for block in itertools.islice(reversed(self._blocks.values()), 2))
+        decision_count = len(recent_states) - recent_states.count(_ABSENT)
+        max_unanswered_count = max(MIN_UNANSWERED_COUNT, MAX_UNANSWERED_FRACTION * decision_count)
+        self._is_holding = recent_states.count(_PENDING) > max_unanswered_count
 
     def _create_block(self, prefix: str, now_s: float) -> _Block:
         self._last_row_id += 1
         block = self._blocks[prefix] = _Block(self._last_row_id, prefix, now_s)
         return block
+
+    def _extend_block(self, block: _Block, now_s: float, max_window_s: float) -> None:
+        """Call it before adding an entry."""
+        if block.prefix not in self._unsaved:
+            self._mark_changed(block)
+        if block.prefix not in self._watermarks_s:
+            self._watermarks_s[block.prefix] = block.get_age_s(now_s)
+        if now_s + max_window_s > block.end_s:
+            block.end_s = now_s + max_window_s
 
     def _mark_changed(self, block: _Block) -> None:
         """Call it before the change."""
@@ -202,36 +219,50 @@ class OpenDecisions:
         if block.learned_states is None:
             block.learned_states, block.learner_save_count = bytes(block.states), self._learner_save_count
 
-    def _expire_decisions(self, block: _Block, now_s: float) -> None:
-        next_deadline_s, index = math.inf, -1
-        learner_states = block.states.translate(_LEARNER_STATES)
-        while (index := learner_states.find(_PENDING, index + 1)) >= 0:
-            deadline_s = block.start_s + _DEADLINE.unpack_from(block.deadlines, index * _DEADLINE.size)[0]
-            if deadline_s > now_s:
-                next_deadline_s = min(next_deadline_s, deadline_s)
-                continue
-            self._mark_changed(block)
-            block.states[index] = state = _STATE_AT_DEADLINE[block.states[index]]
-            self._update_learner(block.offer_ids[block.offer_indexes[index]], _PENDING, state)
-        if next_deadline_s < math.inf:
-            self._next_deadlines_s[block.prefix] = next_deadline_s
+    def _set_watermark(self, block: _Block, watermark_s: float) -> None:
+        if watermark_s > block.get_age_s(block.end_s):
+            self._watermarks_s.pop(block.prefix, None)
         else:
-            self._next_deadlines_s.pop(block.prefix, None)
+            self._watermarks_s[block.prefix] = watermark_s
 
-    def _replay_block(self, block: _Block) -> None:
-        old_states = (block.learned_states or b"").ljust(len(block.states), bytes([_ABSENT])).translate(_LEARNER_STATES)
-        states = block.states.translate(_LEARNER_STATES)
-        for offer_index, old_state, state in zip(block.offer_indexes, old_states, states, strict=True):
+    def _advance_watermarks(self, watermarks_s: dict[str, float]) -> None:
+        """Give the learner the held outcomes of the windows that this closes. No outcome counts as not redeemed."""
+        if not watermarks_s:
+            return
+        blocks = [self._blocks[prefix] for prefix in watermarks_s]
+        entries = np.frombuffer(b"".join([block.entries for block in blocks]), _ENTRY_DTYPE)
+        states = np.frombuffer(b"".join([block.states for block in blocks]), np.uint8)
+        bounds_s = [[self._watermarks_s[prefix] for prefix in watermarks_s], list(watermarks_s.values())]
+        old_s, new_s = np.repeat(bounds_s, [len(block.states) for block in blocks], axis=1)
+        is_closing = (old_s <= entries["deadline_s"]) & (entries["deadline_s"] < new_s)
+        cells = entries["offer_code"].astype(np.intp) * _STATE_COUNT + states * is_closing  # The rest count as absent.
+        cell_counts = np.bincount(cells, minlength=self._offer_codes.code_count * _STATE_COUNT)
+        counts = cell_counts.reshape(-1, _STATE_COUNT)[list(self._offer_codes.codes.values())].astype(float)
+        self._learner.add_outcome_counts(counts[:, _PENDING:_NOT_REDEEMED].sum(axis=1), counts[:, _HELD_REDEEMED])
+        for block in blocks:
+            self._set_watermark(block, watermarks_s[block.prefix])
+
+    def _apply_outcome(self, block: _Block, index: int, redeemed: bool, is_holding: bool) -> None:
+        offer_code, deadline_s = _ENTRY.unpack_from(block.entries, index * _ENTRY.size)
+        is_open = deadline_s >= self._watermarks_s.get(block.prefix, math.inf)
+        if is_open and is_holding:
+            block.states[index] = _HELD_REDEEMED if redeemed else _HELD_NOT_REDEEMED
+            return
+        block.states[index] = _REDEEMED if redeemed else _NOT_REDEEMED
+        offer_id = self._offer_codes.offer_ids.get(offer_code, "")
+        if is_open:
+            self._learner.add_outcome(offer_id, redeemed)
+        elif redeemed:
+            self._learner.add_late_redemption(offer_id)
+
+    def _replay_block(self, block: _Block, learned_states: bytes) -> None:
+        for index, (old_state, state) in enumerate(
+            itertools.zip_longest(learned_states, block.states, fillvalue=_ABSENT)
+        ):
             if old_state == state:
                 continue
-            offer_id = block.offer_ids[offer_index]
             if old_state == _ABSENT:
-                self._learner.add_past_decision(offer_id)
-            if state != _PENDING:
-                self._update_learner(offer_id, max(old_state, _PENDING), state)
-
-    def _update_learner(self, offer_id: str, old_state: int, state: int) -> None:
-        if old_state == _PENDING:
-            self._learner.add_outcome(offer_id, state == _REDEEMED)
-        elif state == _REDEEMED:
-            self._learner.add_late_redemption(offer_id)
+                offer_code, _ = _ENTRY.unpack_from(block.entries, index * _ENTRY.size)
+                self._learner.add_past_decision(self._offer_codes.offer_ids.get(offer_code, ""))
+            if state >= _NOT_REDEEMED:
+                self._apply_outcome(block, index, state == _REDEEMED, is_holding=False)

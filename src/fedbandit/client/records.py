@@ -31,7 +31,8 @@ class Section(enum.IntEnum):
     VIEW = 9
     CATALOGUE = 10
     ESTIMATES = 11
-    LEARNER_SAVE_COUNT = 12
+    LEARNER_SAVE = 12
+    OFFER_CODES = 13
 
 
 class Records:

@@ -5,11 +5,11 @@ be stale, because it is recomputed only when enough updates have passed to bring
 """
 
 import math
-from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from collections.abc import Collection
 
 import msgspec
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
 
 INACTIVE = -math.inf
@@ -39,21 +39,20 @@ class OfferCounters(msgspec.Struct, gc=False):
 class Ranking:
     """Keeps the offer with the highest index. After changing an offer's counters, call `update_offer`."""
 
-    def __init__(self, counters: dict[str, OfferCounters], indexes: list[float]) -> None:
-        self._counters, self._offer_ids, self._indexes = counters, list(counters), indexes
+    def __init__(self, counters: dict[str, OfferCounters], indexes: FloatArray) -> None:
+        self._counters, self._offer_ids = counters, list(counters)
+        self._indexes: list[float] = indexes.tolist()
         self._leader: OfferCounters | None = None
         self._runner_up_bound = INACTIVE  # At least the highest index other than the leader's.
-        self._is_search_deferred = False
         self.leader_id: str | None = None
-        self._find_leader()
+        if indexes.max(initial=INACTIVE) != INACTIVE:
+            self._set_leader(int(indexes.argmax()))  # The time of `list.index` would show the leader's column.
 
     def update_offer(self, counters: OfferCounters) -> None:
         """Recompute one offer's index, and the leader if that may have changed."""
         if not counters.value:
             return
         self._indexes[counters.column] = index = counters.compute_value_index()
-        if self._is_search_deferred:
-            return
         bound = self._runner_up_bound
         if counters is not self._leader:
             if index > bound:
@@ -63,17 +62,6 @@ class Ranking:
             margin = 1.0 - bound / index if bound > 0.0 else 1.0
             counters.slack = margin * (counters.trials + counters.new_exposure) / MAX_INDEX_ELASTICITY
         else:
-            self._find_leader()
-
-    @contextmanager
-    def defer_search(self) -> Iterator[None]:
-        """Search for the leader once, after the block. `leader_id` is stale within it."""
-        self._is_search_deferred = True
-        try:
-            yield
-        finally:
-            self._is_search_deferred = False
-            self._update_leader_index()
             self._find_leader()
 
     def select_best_offer(self, offer_ids: Collection[str]) -> str | None:
@@ -99,13 +87,12 @@ class Ranking:
             self._indexes[self._leader.column] = self._leader.compute_value_index()
 
     def _find_leader(self) -> None:
-        indexes = self._indexes
-        best_index = max(indexes, default=INACTIVE)
-        if best_index == INACTIVE:
-            return
+        self._set_leader(self._indexes.index(max(self._indexes)))
+
+    def _set_leader(self, column: int) -> None:
+        indexes, best_index = self._indexes, self._indexes[column]
         if self._leader is not None:
             self._leader.slack = 0.0
-        column = indexes.index(best_index)
         self.leader_id = self._offer_ids[column]
         self._leader = self._counters[self.leader_id]
         indexes[column] = INACTIVE

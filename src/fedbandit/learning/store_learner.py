@@ -1,14 +1,13 @@
 """One store's personalized learner.
 
-A decision or an outcome touches one offer's counters. Everything that involves all offers happens in `advance`
-and `set_offers`.
+A decision or an outcome touches one offer's counters. Everything that involves all offers happens in `advance`,
+`set_offers` and `add_outcome_counts`.
 
 Invariant: when a refresh runs, and which operations it executes, depend on no outcome and on no eligibility.
 """
 
 import math
 from collections.abc import Collection, Sequence
-from contextlib import AbstractContextManager
 from typing import Self
 
 import msgspec
@@ -73,12 +72,13 @@ class StoreLearner:
         self._table = layout.create_offer_table(0)
         self._prior = layout.pack_prior(create_default_prior(np.zeros(0), now_s))
         self._values = self._start_s = self._end_s = self._learning_end_s = np.zeros(0)
+        self._is_active = np.zeros(0, dtype=bool)
         self._catalogue_span_s = (-math.inf, math.inf)  # The active offers stay the same within this span.
         self._new_decision_count = self._new_checkout_count = 0
         self._schedule = layout.create_store_vector(now_s)
         """Like `_store`, but it counts checkouts, which are public, instead of decisions. It is not saved."""
         self._counters: dict[str, OfferCounters] = {}
-        self._ranking = Ranking({}, [])
+        self._ranking = Ranking({}, np.zeros(0))
 
     @property
     def checkouts_per_day(self) -> float:
@@ -159,9 +159,13 @@ class StoreLearner:
             counters.new_redeemed += 1.0
             self._ranking.update_offer(counters)
 
-    def defer_ranking(self) -> AbstractContextManager[None]:
-        """Return a context for adding outcomes, in which their cost does not depend on how often the leader changes."""
-        return self._ranking.defer_search()
+    def add_outcome_counts(self, outcome_counts: FloatArray, redeemed_counts: FloatArray) -> None:
+        """Resolve pending decisions, with the same operations for all counts. The arrays follow `set_offers`."""
+        self._flush_counters()
+        self._table[layout.NEW_EXPOSURE] += outcome_counts
+        self._table[layout.NEW_REDEEMED] += redeemed_counts
+        self._table[layout.PENDING] = np.maximum(self._table[layout.PENDING] - outcome_counts, 0.0)
+        self._rank_offers(list(self._counters))
 
     def advance(self, now_s: float) -> None:
         """Apply drift, the horizon and offer start and end times. Call it about once a second."""
@@ -211,23 +215,27 @@ class StoreLearner:
         all_counters = map(OfferCounters, range(len(offer_ids)), *rows, active_values.tolist())
         self._counters = dict(zip(offer_ids, all_counters, strict=True))
 
-    def _refresh(self, offer_ids: list[str], now_s: float) -> None:
-        is_active = (self._start_s <= now_s) & (now_s < self._end_s)
+    def _rank_offers(self, offer_ids: list[str]) -> None:
+        table = self._table.compress(self._is_active, axis=1)
         indexes = np.full(len(offer_ids), INACTIVE)
+        indexes[self._is_active] = self._values[self._is_active] * compute_index(
+            table[layout.SUCCESSES] + table[layout.NEW_REDEEMED],
+            table[layout.TRIALS] + table[layout.NEW_EXPOSURE],
+            table[layout.PENDING],
+            table[layout.HORIZON],
+            _TUNING,
+        )
+        self._create_counters(offer_ids, self._values * self._is_active)
+        self._ranking = Ranking(self._counters, indexes)
+
+    def _refresh(self, offer_ids: list[str], now_s: float) -> None:
+        self._is_active = is_active = (self._start_s <= now_s) & (now_s < self._end_s)
         if is_active.any():
             table, prior = self._table.compress(is_active, axis=1), self._prior.compress(is_active, axis=1)
             refresh_posterior(table, self._store, prior, self._learning_end_s[is_active], now_s, _TUNING)
             self._schedule[layout.NEW_DECISION_COUNT] = self._new_checkout_count
             record_refresh(self._schedule, now_s)
             self._table[:, is_active], self._new_decision_count, self._new_checkout_count = table, 0, 0
-            indexes[is_active] = self._values[is_active] * compute_index(
-                table[layout.SUCCESSES],
-                table[layout.TRIALS],
-                table[layout.PENDING],
-                table[layout.HORIZON],
-                _TUNING,
-            )
-        self._create_counters(offer_ids, self._values * is_active)
-        self._ranking = Ranking(self._counters, indexes.tolist())
+        self._rank_offers(offer_ids)
         changes_s = np.concatenate([self._start_s, self._end_s])
         self._catalogue_span_s = (now_s, float(changes_s[changes_s > now_s].min(initial=math.inf)))
