@@ -243,7 +243,7 @@ def record_step_calls(directory, offer_ids, redeemed):
             store.clock.advance_time(HOUR_S)
         store.run_for(1)
     calls = []
-    for skipped_s in (0, 5, 5, DAY_S, 5, 36 * DAY_S, 5):
+    for skipped_s in (0, 10, 10, DAY_S, 10, 36 * DAY_S, 10):
         calls += record_calls(functools.partial(store.skip_time, skipped_s))
     return calls
 

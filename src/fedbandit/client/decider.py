@@ -29,7 +29,7 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
 LEARNER_SAVE_INTERVAL_REAL_S = 60.0
-WINDOW_SCAN_INTERVAL_REAL_S = 4.0
+WINDOW_SCAN_INTERVAL_REAL_S = 10.0
 
 
 class Decider:
@@ -79,7 +79,7 @@ class Decider:
                 self._update_active_offers(campaign_s)
             self.traffic.checkout_count += 1
             shared, offer_id = None, self._planner.select_shared_offer()
-            if offer_id in self._windows_s and offer_id is not None and not self._shared.is_full:
+            if offer_id is not None and offer_id in self._windows_s and not self._shared.is_full:
                 key_hash = None if customer_key is None else self._shared.hash_key(customer_key)
                 shared = SharedDecision(offer_id, campaign_s, now_s + self._windows_s[offer_id], key_hash, None)
                 is_eligible = eligible_offer_ids is None or offer_id in eligible_offer_ids

@@ -36,6 +36,9 @@ BLOCK_ENTRY_COUNT = 256
 MAX_SCANNED_BLOCK_COUNT = 16
 MAX_UNANSWERED_FRACTION = 0.25
 MIN_UNANSWERED_COUNT = 8
+_END_SLACK_S = 1.0
+"""Spares most checkouts of a busy store the update of their block's end."""
+_RECORDED = OutcomeResult.RECORDED  # Looking up an enum's member takes 2% of a decision.
 _ENTRY = struct.Struct("<Hf")
 _ENTRY_DTYPE = np.dtype([("offer_code", "<u2"), ("deadline_s", "<f4")])
 _STATE_COUNT = 6
@@ -45,8 +48,8 @@ _ABSENT, _PENDING, _HELD_NOT_REDEEMED, _HELD_REDEEMED, _NOT_REDEEMED, _REDEEMED 
 class _Block(msgspec.Struct, array_like=True, gc=False):
     """The decision with the ID "PREFIX-INDEX" is element INDEX of `entries` and `states`.
 
-    Deadlines and watermarks are ages of the block in whole seconds. A window is closed if its deadline is below the
-    block's watermark.
+    Deadlines and watermarks are relative to `start_s`. A window is closed if its deadline is below the block's
+    watermark. That is a whole number of seconds, so rounding to 32 bits never moves a new deadline below it.
     """
 
     row_id: int
@@ -81,7 +84,6 @@ class OpenDecisions:
         self._offer_codes = offer_codes
         self._blocks = {block.prefix: block for block in saved.decode_rows(Table.DECISION_BLOCKS, _Block)}
         self._last_row_id = max((block.row_id for block in self._blocks.values()), default=0)
-        self._entry_count = sum(len(block.states) for block in self._blocks.values())
         self._current: _Block | None = None
         self._unsaved: dict[str, _Block] = {}
         self._unlearned: dict[str, _Block] = {}
@@ -97,23 +99,27 @@ class OpenDecisions:
             if block.learned_states is not None:
                 self._unlearned[prefix] = block
                 self._replay_block(block, block.learned_states)
+        self._unsaved.clear()
 
     def add_checkout(self, offer_id: str | None, now_s: float, window_s: float, max_window_s: float) -> str | None:
         """Return the new decision's ID, or None without `offer_id`. No offer's window exceeds `max_window_s`."""
         block = self._current
         if block is None:
             block = self._current = self._create_block(secrets.token_hex(8), now_s)
-        self._extend_block(block, now_s, max_window_s)
-        self._entry_count += 1
+        if block.prefix not in self._unsaved:
+            self._mark_changed(block)
+        if now_s + max_window_s > block.end_s:
+            self._extend_block(block, now_s, max_window_s)
+        index = len(block.states)
         if offer_id is None:
             block.entries += _ENTRY.pack(NO_OFFER_CODE, 0.0)
             block.states.append(_ABSENT)
             self._learner.add_checkout_without_offer()
             return None
-        block.entries += _ENTRY.pack(self._offer_codes.codes[offer_id], block.get_age_s(now_s + window_s))
+        block.entries += _ENTRY.pack(self._offer_codes.codes[offer_id], now_s + window_s - block.start_s)
         block.states.append(_PENDING)
         self._learner.add_decision(offer_id)
-        return f"{block.prefix}-{len(block.states) - 1}"
+        return f"{block.prefix}-{index}"
 
     def import_decision(self, decision: OfflineDecision, now_s: float, window_s: float, max_window_s: float) -> str:
         """Register `decision` unless it is known, and return its ID for `record_outcome`."""
@@ -122,13 +128,13 @@ class OpenDecisions:
         block = self._blocks.get(prefix) or self._create_block(prefix, now_s)
         if index < len(block.states) and block.states[index] != _ABSENT:
             return decision_id
+        self._mark_changed(block)
         self._extend_block(block, now_s, max_window_s)
         added_count = max(0, index + 1 - len(block.states))
         block.entries += bytes(added_count * _ENTRY.size)
         block.states += bytes(added_count)
-        self._entry_count += added_count
         offer_code = self._offer_codes.codes.get(offer_id, NO_OFFER_CODE)
-        _ENTRY.pack_into(block.entries, index * _ENTRY.size, offer_code, block.get_age_s(now_s + window_s))
+        _ENTRY.pack_into(block.entries, index * _ENTRY.size, offer_code, now_s + window_s - block.start_s)
         block.states[index] = _PENDING
         self._learner.add_past_decision(offer_id)
         return decision_id
@@ -146,8 +152,18 @@ class OpenDecisions:
             return OutcomeResult.DUPLICATE
         if prefix not in self._unsaved:
             self._mark_changed(block)
-        self._apply_outcome(block, index, redeemed, self._is_holding)
-        return OutcomeResult.RECORDED
+        offer_code, deadline_s = _ENTRY.unpack_from(block.entries, index * _ENTRY.size)
+        is_open = deadline_s >= self._watermarks_s.get(prefix, math.inf)
+        if is_open and self._is_holding:
+            block.states[index] = _HELD_REDEEMED if redeemed else _HELD_NOT_REDEEMED
+            return _RECORDED
+        block.states[index] = _REDEEMED if redeemed else _NOT_REDEEMED
+        offer_id = self._offer_codes.offer_ids.get(offer_code, "")
+        if is_open:
+            self._learner.add_outcome(offer_id, redeemed)
+        elif redeemed:
+            self._learner.add_late_redemption(offer_id)
+        return _RECORDED
 
     def close_windows(self, now_s: float) -> None:
         """Scan the blocks whose watermarks lag by the largest share of their age."""
@@ -160,12 +176,13 @@ class OpenDecisions:
     def evict_blocks(self, now_s: float, unsaved: Records) -> None:
         """The caller must save the learner in the same snapshot."""
         evicted: list[_Block] = []
+        entry_count = sum([len(block.states) for block in self._blocks.values()])
         for block in self._blocks.values():
-            is_full = len(self._blocks) - len(evicted) > MAX_BLOCK_COUNT or self._entry_count > MAX_ENTRY_COUNT
+            is_full = len(self._blocks) - len(evicted) > MAX_BLOCK_COUNT or entry_count > MAX_ENTRY_COUNT
             if not (is_full or now_s - block.start_s > RETENTION_S + DAY_S):
                 break
             evicted.append(block)
-            self._entry_count -= len(block.states)
+            entry_count -= len(block.states)
         self._advance_watermarks({block.prefix: math.inf for block in evicted if block.prefix in self._watermarks_s})
         for block in evicted:
             if block is self._current:
@@ -205,13 +222,9 @@ class OpenDecisions:
         return block
 
     def _extend_block(self, block: _Block, now_s: float, max_window_s: float) -> None:
-        """Call it before adding an entry."""
-        if block.prefix not in self._unsaved:
-            self._mark_changed(block)
-        if block.prefix not in self._watermarks_s:
-            self._watermarks_s[block.prefix] = block.get_age_s(now_s)
-        if now_s + max_window_s > block.end_s:
-            block.end_s = now_s + max_window_s
+        """Call it before adding an entry whose window could end after `block.end_s`."""
+        self._watermarks_s.setdefault(block.prefix, block.get_age_s(now_s))
+        block.end_s = max(block.end_s, now_s + max_window_s + _END_SLACK_S)
 
     def _mark_changed(self, block: _Block) -> None:
         """Call it before the change."""
@@ -220,7 +233,7 @@ class OpenDecisions:
             block.learned_states, block.learner_save_count = bytes(block.states), self._learner_save_count
 
     def _set_watermark(self, block: _Block, watermark_s: float) -> None:
-        if watermark_s > block.get_age_s(block.end_s):
+        if watermark_s > block.get_age_s(block.end_s) + 1.0:  # Rounding can raise a deadline to the next second.
             self._watermarks_s.pop(block.prefix, None)
         else:
             self._watermarks_s[block.prefix] = watermark_s
@@ -242,27 +255,14 @@ class OpenDecisions:
         for block in blocks:
             self._set_watermark(block, watermarks_s[block.prefix])
 
-    def _apply_outcome(self, block: _Block, index: int, redeemed: bool, is_holding: bool) -> None:
-        offer_code, deadline_s = _ENTRY.unpack_from(block.entries, index * _ENTRY.size)
-        is_open = deadline_s >= self._watermarks_s.get(block.prefix, math.inf)
-        if is_open and is_holding:
-            block.states[index] = _HELD_REDEEMED if redeemed else _HELD_NOT_REDEEMED
-            return
-        block.states[index] = _REDEEMED if redeemed else _NOT_REDEEMED
-        offer_id = self._offer_codes.offer_ids.get(offer_code, "")
-        if is_open:
-            self._learner.add_outcome(offer_id, redeemed)
-        elif redeemed:
-            self._learner.add_late_redemption(offer_id)
-
     def _replay_block(self, block: _Block, learned_states: bytes) -> None:
-        for index, (old_state, state) in enumerate(
-            itertools.zip_longest(learned_states, block.states, fillvalue=_ABSENT)
-        ):
+        old_states = learned_states.ljust(len(block.states), bytes([_ABSENT]))
+        for index, (old_state, state) in enumerate(zip(old_states, block.states, strict=True)):
             if old_state == state:
                 continue
             if old_state == _ABSENT:
                 offer_code, _ = _ENTRY.unpack_from(block.entries, index * _ENTRY.size)
                 self._learner.add_past_decision(self._offer_codes.offer_ids.get(offer_code, ""))
             if state >= _NOT_REDEEMED:
-                self._apply_outcome(block, index, state == _REDEEMED, is_holding=False)
+                block.states[index] = _PENDING
+                self.record_outcome(f"{block.prefix}-{index}", state == _REDEEMED)
