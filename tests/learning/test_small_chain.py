@@ -1,7 +1,9 @@
 import numpy as np
 import pytest
 
-from fedbandit.protocol.clock import DAY_S
+from fedbandit.learning.components import estimate_offer_variance
+from fedbandit.learning.evidence import create_evidence_table
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.evidence_samples import SampleChain, describe_chain, estimate_first_model
 
 OFFER_COUNT = 60
@@ -23,6 +25,41 @@ def test_only_a_small_chain_widens_an_uncertain_spread():
 def test_small_chain_narrows_its_prior_once_rows_rule_out_a_wide_spread():
     few, many = (np.median(estimate_prior(0, 900, count, 0.05).store_variance) for count in (20, 900))
     assert many < 0.04 < few
+
+
+@pytest.mark.parametrize(("offer_sd", "low", "high"), [(0.0, 0.0, 0.1), (0.5, 0.25, 0.5)])
+def test_short_runs_separate_the_means_only_if_the_offers_differ(offer_sd, low, high):
+    def estimate_log_mean_sd(seed):
+        sample = SampleChain.create(OFFER_COUNT, seed, store_sd=0.6)
+        sample.rates[:] = sample.random_source.lognormal(np.log(0.04), offer_sd, OFFER_COUNT)
+        table = sample.draw_rows(40, offers_per_store=18, decision_count=30)
+        return np.log(estimate_first_model(table, describe_chain(OFFER_COUNT, HOUR_S, 50)).prior.mean_rate).std()
+
+    assert low <= np.median([estimate_log_mean_sd(seed) for seed in range(7)]) < high
+
+
+@pytest.mark.parametrize("previous_variance", [0.01, 0.3, 2.0])
+@pytest.mark.parametrize("true_variance", [0.02, 0.5])
+def test_offer_variance_does_not_depend_on_the_previous_estimate(true_variance, previous_variance):
+    error_variance = 0.05
+    response = np.random.default_rng(0).normal(0, np.sqrt(true_variance + error_variance), 5000)
+    information = np.full(len(response), previous_variance / (previous_variance + error_variance))
+    square = (information * response) ** 2 / previous_variance
+    expected = (response**2).mean() - error_variance
+    assert estimate_offer_variance(previous_variance, square, information) == pytest.approx(expected, rel=0.03)
+
+
+def test_small_chain_shares_short_runs_at_once_and_longer_ones_after_stores_have_explored():
+    launch, later = (
+        estimate_first_model(create_evidence_table(), describe_chain(OFFER_COUNT, now_s, 50)).demand
+        for now_s in (0.0, DAY_S / 2)
+    )
+    assert launch.shared_fraction > 0.8 > later.shared_fraction
+    assert launch.run_length.max() < 35 < later.run_length[later.run_length > 0].min()
+
+
+def test_small_chain_searches_although_few_rows_suggest_a_narrow_spread():
+    assert estimate_prior(0, 500, 100, 0.05).outlier_probability > 5e-4
 
 
 def test_checks_are_rare_where_each_store_has_its_own_best_offer():

@@ -1,7 +1,8 @@
 """Turns the chain's requirements into the stores' demand: how often to start a plan, and which offers to put in it.
 
 Arrays are as in `demand_inputs`, which also defines the pace. A `SMALL_` constant applies in proportion to
-`small_chain_weight`. journal/sharing.md gives what the constants here and in the requirements gain.
+`small_chain_weight`, and an `EXPLORATION_` factor in proportion to `exploration_weight`. journal/sharing.md and
+journal/never-worse.md give what the constants here and in the requirements gain.
 """
 
 from dataclasses import dataclass
@@ -28,6 +29,7 @@ SMALL_ROUND_FACTOR = 2.0  # Multiplies `ROUND_BUDGET_SHARE`.
 PACE_EXPONENT = 5.5  # A round's budget is proportional to the pace to this power.
 
 SPEED = 1.05  # Multiplies the shared fraction that minimizes the modelled regret.
+EXPLORATION_SPEED_FACTOR = 10.0  # Multiplies `SPEED`.
 MAX_DEMANDED_FRACTION = 0.98  # Of the checkouts. Each store also applies `planner.MAX_SHARED_FRACTION` over time.
 TRAFFIC_BUDGET_EXPONENT = 1.5  # The traffic of the stores with budget is about the budget left to this power.
 MIN_BUDGET_LEFT_FRACTION = 0.1  # A lower bound on that base.
@@ -188,7 +190,8 @@ def _compute_shared_fraction(
     learned = plan_length / (plan_length + LOCAL_LEARNING_COUNT)
     gap = (mix * (comparison.gap + learned * (comparison.final_gap - comparison.gap))).sum(axis=0) + MIN_WASTE_GAP
     overshoot = 1 + MAX_OVERSHOOT * store_count.sum() / (store_count.sum() + OVERSHOOT_STORE_COUNT)
-    fraction: FloatArray = np.minimum(SPEED * np.sqrt(requirement.relative_loss / gap * load), overshoot * load)
+    speed = SPEED * EXPLORATION_SPEED_FACTOR**inputs.exploration_weight
+    fraction: FloatArray = np.minimum(speed * np.sqrt(requirement.relative_loss / gap * load), overshoot * load)
     return fraction
 
 

@@ -20,6 +20,7 @@ DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000  # The newest rows, from which the checkout rate is estimated.
 TRAFFIC_QUANTILE = 0.35  # The quantile of their reported rates that approximates the mean over all stores.
 LOG_TRAFFIC_VARIANCE = 0.6  # Between the stores of a typical chain.
+FIRST_TRIAL_COUNT = 3000.0  # The checkouts in which a store tries its offers for the first time.
 TAIL_WIDTH = 0.9  # Multiplies the standard deviation of the density of ties.
 LOOKAHEAD_DAYS = 3.0  # An offer that drift could make the best within this time is a contender.
 TAIL_SHRINKAGE = 0.45  # The fall in the log of a measured offer's error variance, per unit of its log gap.
@@ -91,6 +92,12 @@ class DemandInputs:
     def small_chain_weight(self) -> float:
         """A small chain's rows are cheap only while its stores would explore anyway, so it shares early and stops."""
         return compute_small_chain_weight(float(self.store_count.sum()))
+
+    @property
+    def exploration_weight(self) -> float:
+        """`small_chain_weight` while stores try every offer briefly anyway, so that short runs are free. Later 0."""
+        checkout_ratio = self.checkouts_per_s * self.age_s / FIRST_TRIAL_COUNT
+        return self.small_chain_weight * float(np.mean(1 / (1 + checkout_ratio**2)))
 
 
 def build_demand_inputs(

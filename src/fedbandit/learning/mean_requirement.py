@@ -13,6 +13,7 @@ PACE_RUN_EXPONENT = 0.8  # A run's length is inversely proportional to the pace 
 RUN_SCALE = 0.7  # Multiplies the run length at which privacy noise equals the spread between stores.
 ROW_OVERHEAD_VARIANCE = 8.0  # A row's share of a budget lengthens its run as this much more noise would.
 SMALL_RUN_FACTOR = 0.42  # Multiplies `RUN_SCALE` in a small chain.
+EXPLORATION_RUN_FACTOR = 0.33  # A further factor. It shortens a run to about the trial that a store makes anyway.
 TRIGGER_STORE_COUNT = 1300.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 MAX_OWN_TRIGGER_SHARE = 0.4  # The trigger's largest precision, relative to that of a segment's own effect.
 MIN_RUN_LENGTH = 16.0  # In decisions. The trigger shortens no run below it.
@@ -59,6 +60,7 @@ def compute_targets(inputs: DemandInputs, supply: Supply) -> Targets:
     row_spread = spread.store_variance + spread.level_variance / 3
     # A run buys the most precision per decision where privacy noise and the spread between stores are equal.
     run_scale = RUN_SCALE * SMALL_RUN_FACTOR**inputs.small_chain_weight
+    run_scale *= EXPLORATION_RUN_FACTOR**inputs.exploration_weight
     redemptions = (
         run_scale
         / inputs.pace**PACE_RUN_EXPONENT

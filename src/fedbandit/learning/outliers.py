@@ -14,7 +14,7 @@ from fedbandit.learning.arrays import FloatArray, IndexArray, Number
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.observations import Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
-from fedbandit.learning.small_chain import compute_small_chain_weight
+from fedbandit.learning.small_chain import compute_small_chain_weight, compute_spread_margin
 from fedbandit.learning.spread import TYPICAL_STORE_VARIANCE
 
 OUTLIER_REVENUE_RATIO = 2.4  # An outlier's median revenue, over the best of the segment's mean revenues.
@@ -30,7 +30,7 @@ MAX_PRIOR_SCALE = 3.0  # The largest factor by which a wider spread raises them.
 OFFER_CHANGE_PROBABILITY = 0.002  # That one offer's high rows are due to a chain-wide change instead.
 MAX_SURVEY_ROW_COUNT = 14_000.0  # The survey ends at this many decisive rows.
 MAX_SURVEY_ROWS_PER_STORE = 4.0  # It also ends at this many per store.
-UPPER_BOUND_MARGIN = 4.0  # The upper bound, over the posterior mean of the probability.
+UPPER_BOUND_MARGIN = 8.0  # The upper bound, over the posterior mean of the probability.
 MAX_UPPER_BOUND = 0.003  # Above a lone store's probability, because a narrow prior finds fewer outliers by chance.
 SEARCH_MARGIN = 2.5  # The probability that a search is sized for, over that mean.
 MAX_SEARCH_PROBABILITY = 0.006  # A longer search finds few further outliers.
@@ -92,7 +92,8 @@ def estimate_outliers(rows: Observations, fit: Fit, offers: OfferColumns, store_
     )
     weight = is_counted * np.where(is_high[kept], 1, stride) / rows.repeat_count[kept]
     # The more stores differ, the more likely some differ by far.
-    prior_scale = (fit.spread.store_variance / TYPICAL_STORE_VARIANCE) ** PRIOR_SPREAD_EXPONENT
+    store_variance = fit.spread.store_variance + compute_spread_margin(fit.spread, store_count)
+    prior_scale = (store_variance / TYPICAL_STORE_VARIANCE) ** PRIOR_SPREAD_EXPONENT
     prior_odds = CANDIDATE_PRIOR_ODDS * min(prior_scale, MAX_PRIOR_SCALE)
     posterior = np.append(1, prior_odds) * _compute_likelihoods(rows.offer[kept], ratio, weight)
     posterior /= posterior.sum()
@@ -118,7 +119,7 @@ def _choose_search_probability(presence_probability: float, mean: float, fit: Fi
     confidence = presence_probability ** (CONFIDENCE_EXPONENT / (1 + SMALL_CONFIDENCE_SCALE * bound_weight))
     lowest_variance = fit.factors.own_variance - 2 * fit.spread.store_variance_error
     upper_bound = min(UPPER_BOUND_MARGIN * mean, MAX_UPPER_BOUND)
-    upper_bound *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else bound_weight
+    upper_bound *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else bound_weight**2
     return max(confidence * min(SEARCH_MARGIN * mean, MAX_SEARCH_PROBABILITY), upper_bound, DEFAULT_OUTLIER_PROBABILITY)
 
 

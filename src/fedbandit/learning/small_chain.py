@@ -9,6 +9,7 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.fit import Fit
 from fedbandit.learning.prior import DEFAULT_MEAN_VARIANCE, DEFAULT_STORE_VARIANCE
+from fedbandit.learning.spread import Spread
 
 SMALL_STORE_COUNT = 1000.0  # The chain size at which the small-chain weight is 0.5.
 STORE_VARIANCE_MARGIN_SD = 6.0  # The most that is added to the store-offer variance, in its standard errors.
@@ -17,6 +18,11 @@ STORE_VARIANCE_MARGIN_SD = 6.0  # The most that is added to the store-offer vari
 def compute_small_chain_weight(store_count: float) -> float:
     """Return about 1 far below `SMALL_STORE_COUNT`, and about 0 far above."""
     return 1 / (1 + (store_count / SMALL_STORE_COUNT) ** 2)
+
+
+def compute_spread_margin(spread: Spread, store_count: float) -> float:
+    """Return the distance from the estimated store-offer variance to its upper bound."""
+    return STORE_VARIANCE_MARGIN_SD * compute_small_chain_weight(store_count) * spread.store_variance_error
 
 
 def bound_store_variance(fit: Fit, store_count: float) -> FloatArray:
@@ -28,7 +34,7 @@ def bound_store_variance(fit: Fit, store_count: float) -> FloatArray:
     spread, components = fit.spread, fit.components
     estimate = np.log1p(spread.store_variance)
     explained = components.offer_variance + components.segment_variance + estimate
-    margin = STORE_VARIANCE_MARGIN_SD * compute_small_chain_weight(store_count) * spread.store_variance_error
+    margin = compute_spread_margin(spread, store_count)
     excess = np.clip(DEFAULT_MEAN_VARIANCE + DEFAULT_STORE_VARIANCE - explained, 0, margin)
     variance: FloatArray = np.append(fit.factors.own_variance, estimate) + excess
     return variance
