@@ -136,4 +136,5 @@ The whole audit passed after the fixes. So had two runs before them, one with 12
 ### What remains
 
 - A snapshot of a virtual machine also copies OpenSSL's generator, which OpenDP offers no way to reseed.
-- A step that overruns its padding can show the 1 to 2 ms of finding 6. Only a second process would remove that.
+- A step that overruns its padding can show the 1 to 2 ms of finding 6. This review expected that only a second process
+  would remove that. [Watermarks](timing-channels.md#closing-outcome-windows) later did.

@@ -62,7 +62,56 @@ A second thread for the learner was rejected again. The network thread would sti
   redemption lengthens four refreshes in a row, the shortest gap as the feature, and no fsync raised it to 2.0.
 - A timing case used to fail only above ε = 1. It now fails at any positive bound.
 
+## Closing outcome windows
+
+The [second review](privacy-review.md#second-review) bounded this work at four blocks per snapshot and left it to the padding.
+It still looped over the unanswered decisions that were due, and rewrote their blocks. The case `window-time-unpadded` lets one
+redemption decide whether 4,096 later decisions get a window of 100 s or of a day.
+
+| | Gap between two requests | Bound on ε, 1,200 trials per input |
+|---|---|---|
+| A loop over the due decisions | 1.7 or 5.8 ms. The docs said that they differ by 1 to 2 ms | 4.71 |
+| Watermarks | Equal | 0 |
+
+| Option | Result |
+|---|---|
+| A random delay before each request | Bounds one observation. The coordinator can repeat it with every view at no cost in budget, so the bounds add up without limit. Not built |
+| No private work shortly before a request | On one thread all work precedes some request. The coordinator can keep requests continuous, and an overloaded host stalls for seconds. Not built |
+| A few windows per checkout, in the caller's thread | Slows decisions, and the closed decisions still change their rows. Not built |
+| One watermark for the store | The simplest. But one long window makes each scan cover up to 3,000,000 entries, an estimated 40 ms under the decision lock. The coordinator could use that to exhaust the padding. Not built |
+| A second process | 12,000 more processes. Not built |
+| **A watermark per block, and array operations over 16 blocks** | Chosen |
+
+A window is closed if its deadline is below its block's watermark, so closing changes no entry and no row. The watermarks are
+saved with the learner, whose counts they describe, and a restart closes the later windows again. That needs elapsed time
+never to resume before a save of the learner, so the time is now saved with it.
+
+A block used to list the offers that it served, so its size and the work per block depended on them. Entries now hold a
+two-byte code. The catalogue's own numbers would have been simpler, but a restore can assign them again.
+
+A scan of 16 blocks takes 150 µs at 60 offers. Whether all or no windows close, on one offer or on all, changes that by at most
+1.2 ± 1.1 µs. At 10,000 offers it takes 10.5 ms, with no difference at a resolution of 0.2 ms. A first comparison in a fixed
+order showed 0.7 ms there, which shuffled and paired runs did not.
+
+| Version, run on one core at the same time as the old client | Decision plus outcome | Background CPU time, warm |
+|---|---|---|
+| With helper methods on the decision path, and a scan every 4 s | +6% | +75 µs/s |
+| Also without a running count of entries, the floor of each deadline and an enum look-up; a scan every 10 s | 3.77 against 3.79 µs | +16 µs/s |
+
+The price is that a closed window reaches the learner up to 12 s later, which matters only if terminals report just redemptions.
+
+### Other channels closed with it
+
+| Channel | Change |
+|---|---|
+| SQLite checkpointed after 256 pages, with two fsyncs. Outcomes write pages, so they chose the step that took those milliseconds. No review had listed it | A checkpoint every 30 s. The first commit after one syncs the log's header, so that commit is forced in the same step |
+| Eviction saved the learner at a time that depended on how many checkouts had an offer | It waits for the regular save |
+| Blocks filled at a rate that depended on eligibility | A checkout without an offer has an entry |
+| After a refresh, `list.index` took longer for a leader in a later column, up to 10,000 comparisons | `argmax` |
+
 ## What remains
 
-The ranking, the number of rows in a commit, evictions and the checkout's own calls still vary by microseconds. Only a second
-process on its own core would remove that. The [second review](privacy-review.md#second-review) found two larger channels.
+A commit takes 15 to 30 µs longer for each block that took an outcome, and an adversary with exact durations would see that. A
+fixed-size journal of outcomes would hide it until the journal is compacted, which writes the same rows all at once. Filler rows
+would only approximate a real row's pages, and add to the disk traffic of 12,000 stores. Neither was built.
+docs/privacy.md lists the smaller effects.
