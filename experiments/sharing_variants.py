@@ -86,8 +86,8 @@ def run_variant(job):
     }
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def main(run_job=run_variant, description=__doc__):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--workloads", nargs="+", default=list(STANDARD_SCENARIOS))
     parser.add_argument("--seeds", nargs="+", type=int, default=[0])
     parser.add_argument("--variants", nargs="+", default=["default"])
@@ -97,7 +97,7 @@ def main():
     jobs = list(itertools.product(arguments.workloads, arguments.seeds, arguments.variants))
     # One process per run, because a variant changes module constants.
     with multiprocessing.Pool(arguments.processes, maxtasksperchild=1) as pool:
-        for line in pool.imap_unordered(run_variant, jobs[arguments.shard[0] :: arguments.shard[1]]):
+        for line in pool.imap_unordered(run_job, jobs[arguments.shard[0] :: arguments.shard[1]]):
             print(json.dumps(line), flush=True)
 
 

@@ -4,8 +4,7 @@
 
 Prints the exact zCDP cost of a sum of discrete Gaussian shares, for the stores that do not collude. For its regret:
 
-    python experiments/sharing_variants.py --variants privacy=distributed \
-        privacy=distributed,cohorts.COHORT_NOISE_DRAW_COUNT=1,pooling.COHORT_NOISE_DRAW_COUNT=1
+    python -m experiments.cohort_variants --variants privacy=distributed privacy=distributed,draws=1
 
 That is a lower bound, because it lets a sum over any number of stores carry one draw (journal/secure-aggregation.md).
 """

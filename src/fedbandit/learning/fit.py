@@ -206,7 +206,9 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     leverage = np.minimum(precision * cell_variance, 0.5)
     other_rate = rate * np.exp(leverage / (leverage - 1) * np.clip(residual - level, -3, 3))
     other_residual = (rows.rate / other_rate - 1) * np.sqrt(1 - leverage)
-    moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), robust_weight * (1 - 2 * leverage))
+    # In a row of m stores, any error of the fit would count as m times as much spread.
+    moment_weight = robust_weight * (1 - 2 * leverage) * (rows.spread_share == 1)
+    moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), moment_weight)
     spread = estimate_spread(*moments, fit.spread)
     traffic_effect = update_traffic_effect(fit.traffic_effect, rows, problem.knot, residual - level, precision)
     fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread), traffic_effect=traffic_effect)
