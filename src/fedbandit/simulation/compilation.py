@@ -27,9 +27,10 @@ def _borrow_arrays(typing_context: Any, fields: Any) -> Any:
         (result,) = arguments
         for position, field in enumerate(fields):
             if isinstance(field, numba.types.Array):
-                array = context.make_array(field)(context, builder, builder.extract_value(result, position))
-                array.meminfo = array.meminfo.type(None)
-                result = builder.insert_value(result, array._getvalue(), position)
+                model = context.data_model_manager[field]
+                array = builder.extract_value(result, position)
+                null_meminfo = model.get(builder, array, "meminfo").type(None)
+                result = builder.insert_value(result, model.set(builder, array, null_meminfo, "meminfo"), position)
         return result
 
     return fields(fields), generate
