@@ -3,10 +3,10 @@
 import pytest
 
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
-from fedbandit.protocol.clock import HOUR_S
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.engine import Settings
 from fedbandit.simulation.learners import simulate_learner
-from fedbandit.simulation.scenarios import generate_workload
+from fedbandit.simulation.scenarios import SCENARIOS, generate_workload
 
 TRUE_STORE_VARIANCE = 0.04
 
@@ -32,3 +32,26 @@ def test_discounted_evidence_does_not_collapse_the_store_variance():
     statistics = estimate_statistics("drift", 1_000, max_step_s=HOUR_S)
     assert statistics["store_variance"] > TRUE_STORE_VARIANCE / 2
     assert statistics["outlier_probability"] == DEFAULT_OUTLIER_PROBABILITY
+
+
+@pytest.mark.parametrize(
+    "seed", [1, 5]
+)  # Several offers compete. With one, the variance cannot be told from the level's.
+def test_small_store_variance_is_neither_lost_nor_taken_for_factors(seed):
+    workload = generate_workload("similar-stores", 4_000, seed)
+    statistics = simulate_learner(workload, "centralized", Settings(end_s=12 * HOUR_S)).statistics
+    true_variance = SCENARIOS["similar-stores"].store_offer_sd ** 2
+    assert true_variance / 2 < statistics["store_variance"] < 2 * true_variance
+    assert statistics["factor_variance"] < true_variance / 100
+
+
+def test_chain_wide_jump_is_not_taken_for_outliers_or_for_a_smaller_spread():
+    statistics = estimate_statistics("sudden-change", 1_500, end_s=8.5 * DAY_S)
+    assert statistics["outlier_probability"] == DEFAULT_OUTLIER_PROBABILITY
+    assert statistics["store_variance"] > 0.75 * TRUE_STORE_VARIANCE
+
+
+@pytest.mark.parametrize(("name", "slope_variance"), [("size-bias", 0.35**2), ("store-types", 0.0)])
+def test_traffic_slopes_are_fitted_only_where_rates_depend_on_traffic(name, slope_variance):
+    statistics = estimate_statistics(name, 2_000, end_s=10 * HOUR_S)
+    assert statistics["traffic_slope_variance"] == pytest.approx(slope_variance, rel=0.6)

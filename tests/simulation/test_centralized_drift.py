@@ -24,7 +24,6 @@ def test_daily_steps_are_tracked_and_their_variance_is_learned():
     log_rates = np.repeat(daily_steps.cumsum(axis=0), int(DAY_S / STEP_S), axis=0)
     drift_filter, estimates = track_log_rates(log_rates, 5000.0)
     assert np.abs(estimates[-1] - log_rates[-1]).max() < 0.04
-    # The estimate is high when the drift comes in steps, because the filter also follows noise between them.
     assert 0.007 < drift_filter.drift_variance_per_day < 0.02
 
 
@@ -47,3 +46,30 @@ def test_a_large_jump_does_not_erase_the_learned_variance():
     log_rates = np.repeat(daily_steps.cumsum(axis=0), int(DAY_S / STEP_S), axis=0)
     drift_filter, _ = track_log_rates(log_rates, 5000.0)
     assert 0.007 < drift_filter.drift_variance_per_day < 0.02
+
+
+def test_steps_too_small_for_the_jump_test_count_in_full():
+    steps = np.random.default_rng(1).normal(0, 0.06, (10, 60))
+    log_rates = np.repeat(steps.cumsum(axis=0), int(3 * DAY_S / STEP_S), axis=0)
+    drift_filter, _ = track_log_rates(log_rates, 200.0)
+    assert drift_filter.drift_variance_per_day == pytest.approx((steps**2).mean() / 3, rel=0.25)
+
+
+def test_constant_rates_give_no_drift():
+    drift_filter, _ = track_log_rates(np.zeros((500, 30)), 1000.0)
+    assert drift_filter.drift_variance_per_day < 2e-5
+
+
+@pytest.mark.parametrize(
+    ("expected_count", "observed_count", "variance", "has_alarm"),
+    [(5000, 6100, 0.06, False), (5000, 2000, 0.2, True), (20, 3, 0.0, False)],
+    ids=["small", "large", "barely-significant"],
+)
+def test_certain_jump_raises_the_variance_of_unobserved_offers(expected_count, observed_count, variance, has_alarm):
+    drift_filter = DriftFilter((1, 3))
+    score, information = np.array([[observed_count - expected_count, 0, 0]]), np.array([[expected_count, 0.0, 5000]])
+    shift = drift_filter.estimate_shift(score, information, STEP_S)
+    assert abs(shift[0, 0]) > 0.15
+    assert drift_filter.variance[0, 1] == pytest.approx(variance, abs=0.005)
+    assert drift_filter.variance[0, 2] < 0.001
+    assert drift_filter.has_alarm == has_alarm

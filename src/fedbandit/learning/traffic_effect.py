@@ -68,12 +68,19 @@ def update_traffic_effect(
     for group in (hour, knot * offer_count + rows.offer):
         offset -= (sum_by_index(group, precision * offset) / (sum_by_index(group, precision) + 1e-12))[group]
     information = sum_by_index(rows.offer, precision * offset**2, offer_count)
-    score = sum_by_index(rows.offer, precision * offset * residual, offer_count) + information * effect.slope
+    score = sum_by_index(rows.offer, precision * offset * residual, offer_count)
+    slope, slope_variance = step_slopes(effect.slope, score, information)
+    return replace(effect, slope=slope, slope_variance=slope_variance)
+
+
+def step_slopes(previous: FloatArray, score: FloatArray, information: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the next slopes and their variances, given the likelihood's `score` and `information` at `previous`."""
+    score = score + information * previous
     prior_variance = np.array(SLOPE_VARIANCES)[:, None]
     variance = 1 / (information + 1 / prior_variance)
     log_odds = np.log(PRIOR_SLOPE_ODDS) + (score**2 * variance + np.log(variance / prior_variance)).sum(axis=1) / 2
     total_log_odds = np.logaddexp.reduce(log_odds)
     is_supported = total_log_odds > np.log(MIN_SLOPE_PROBABILITY / (1 - MIN_SLOPE_PROBABILITY))
     slope_variance = is_supported * np.exp(log_odds - total_log_odds) @ variance
-    slope = np.clip(score * slope_variance, effect.slope - MAX_SLOPE_STEP, effect.slope + MAX_SLOPE_STEP)
-    return replace(effect, slope=slope.clip(-MAX_SLOPE, MAX_SLOPE), slope_variance=slope_variance)
+    slope = np.clip(score * slope_variance, previous - MAX_SLOPE_STEP, previous + MAX_SLOPE_STEP)
+    return slope.clip(-MAX_SLOPE, MAX_SLOPE), slope_variance

@@ -24,6 +24,7 @@ from fedbandit.simulation.workload import Campaign
 BATCH_GROWTH = 0.02
 PRIOR_ROW_COUNT = layout.PRIOR_LOADINGS + 1 + MAX_RANK
 NO_COLUMN = -1
+LOG_TRAFFIC_STEP = 0.3
 
 
 class Outcomes(NamedTuple):
@@ -88,6 +89,15 @@ class StorePopulation:
         self.state.prior_row_count[slot] = len(packed)
         self.state.prior_slot[stores] = slot
         self.state.has_new_prior[stores] = True
+
+    def set_traffic_priors(self, stores: IntArray, prior: Prior, checkouts_per_day: FloatArray) -> None:
+        """Give `stores` the `prior` at their `checkouts_per_day`. Stores of about equal traffic share one."""
+        if prior.traffic_slope is None:
+            self.set_prior(stores, prior)
+            return
+        level = np.rint(np.log1p(checkouts_per_day) / LOG_TRAFFIC_STEP)
+        for value in np.unique(level):
+            self.set_prior(stores[level == value], prior.adjust_to_traffic(np.expm1(value * LOG_TRAFFIC_STEP)))
 
     def shift_evidence(self, log_shift: FloatArray, segment: IntArray) -> None:
         """Tell each store that its log rates have changed by `log_shift[segment[store]]`, which covers all offers."""

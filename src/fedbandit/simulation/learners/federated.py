@@ -10,7 +10,6 @@ from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S
 from fedbandit.learning.planner import Planner
-from fedbandit.learning.prior import Prior
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
@@ -23,7 +22,6 @@ REQUEST_BYTES = 4_000
 """A request and its reply on a new TLS connection, without the view."""
 REQUEST_ROUND_TRIPS = 3
 RETRY_DELAY_S = 2.0
-LOG_TRAFFIC_STEP = 0.3
 
 
 class FederatedLearner(Learner):
@@ -158,18 +156,9 @@ class FederatedLearner(Learner):
         offer_numbers, segment = np.arange(self._campaign.offer_count), self._campaign.segment[stores]
         for index in np.flatnonzero(np.bincount(segment)):
             model, members = coordinator.models[index], stores[segment == index]
-            self._set_priors(members, model.get_prior(offer_numbers), now_s)
+            checkouts_per_day = self._get_checkouts_per_day(members, now_s)
+            self._population.set_traffic_priors(members, model.get_prior(offer_numbers), checkouts_per_day)
             self._planner.set_demand(members, model.get_demand(offer_numbers), model.download_interval_s)
-
-    def _set_priors(self, stores: IntArray, prior: Prior, now_s: float) -> None:
-        """Stores of about equal traffic share one adjusted prior."""
-        if prior.traffic_slope is None:
-            self._population.set_prior(stores, prior)
-            return
-        level = np.rint(np.log1p(self._get_checkouts_per_day(stores, now_s)) / LOG_TRAFFIC_STEP)
-        for value in np.unique(level):
-            adjusted = prior.adjust_to_traffic(np.expm1(value * LOG_TRAFFIC_STEP))
-            self._population.set_prior(stores[level == value], adjusted)
 
     def _get_checkouts_per_day(self, stores: IntArray, now_s: float) -> FloatArray:
         checkouts_per_day: FloatArray = self._checkout_count[stores] * DAY_S / max(now_s, 1)

@@ -11,6 +11,7 @@ import numpy as np
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
 from fedbandit.learning.components import update_variance
 from fedbandit.learning.prior import DEFAULT_MEAN_RATE, DEFAULT_OUTLIER_PROBABILITY, MAX_RANK
+from fedbandit.learning.traffic_effect import step_slopes
 
 INITIAL_OFFER_VARIANCE = 0.3
 INITIAL_SEGMENT_VARIANCE = 0.03
@@ -19,9 +20,11 @@ INITIAL_LEVEL_VARIANCE = 0.05
 MIN_COMPONENT_VARIANCE = 1e-4
 PRIOR_DEGREES_OF_FREEDOM = 3.0  # The weight of each initial variance.
 OFFER_SPREAD_PRECISION = 20.0  # Of one offer's store-offer variance, relative to the common one.
+VARIANCE_STEP = 0.5  # Damps a scoring step, which oscillates because it ignores the covariances between offers.
 MIN_LOADING_PRECISION = 20.0
-MAX_LOADING_PRECISION = 1000.0
+MIN_LOADING_VARIANCE_SHARE = 0.025  # The prior variance of an unsupported factor's loadings, over the store-offer one.
 RELEVANCE_PENALTY = 2.0  # Multiplies the estimated prior precision of a factor's loadings.
+MIN_ADDED_VARIANCE = 0.06  # A store's outlier or misfit variance counts only from this.
 MAX_LEVEL_PER_MEDIAN = 7.0  # A store whose level has a larger z-score, over the median one, is implausible.
 MIN_OUTLIER_REDEMPTIONS = 10.0  # A cell with fewer is not tested.
 OUTLIER_TEST_VARIANCE_MARGIN = 0.005  # Added to the variance of a cell's predicted log rate.
@@ -36,7 +39,7 @@ MIN_FREEZING_VARIANCE = 0.01  # A lower bound on the variance in that ratio.
 LOADING_STEP = 0.7  # The damping factor of a scoring step.
 MAX_NEGLIGIBLE_SQUARED_STEP = 0.005
 """A step of the means below this share of the residuals' variance leaves the residuals as they are."""
-LOADING_PERTURBATION = 0.003
+LOADING_PERTURBATION = 0.015  # In standard deviations of the store-offer effect.
 
 
 class Evidence(NamedTuple):
@@ -44,9 +47,11 @@ class Evidence(NamedTuple):
 
     Stores are sorted by segment. Single precision is enough, and halves the time of a refit.
     The variances are what the store has added to its prior's because one offer, or all of them, contradict it.
-    `had_alarm` marks the stores that have discounted their evidence after a sudden change. `drift_variance` is, per
-    offer, the drift since its start for which they have discounted it, and `store_drift_variance` the part that
-    is not chain-wide.
+    `had_alarm` marks the stores that have discounted their evidence after a sudden change. `traffic_offset` is each
+    store's log traffic relative to the reference. `drift_variance` is, per offer, the drift since its start for which
+    the stores have discounted their evidence, and `untracked_variance` the drift by which it was not shifted.
+    `spans_jump` says that some evidence was shifted by a large chain-wide jump. Outcomes from between the jump and its
+    detection are shifted too, and then look like outliers.
     """
 
     redeemed: FloatArray
@@ -56,8 +61,10 @@ class Evidence(NamedTuple):
     outlier_variance: FloatArray
     misfit_variance: FloatArray
     had_alarm: BoolArray
+    traffic_offset: FloatArray
     drift_variance: FloatArray
-    store_drift_variance: FloatArray
+    untracked_variance: FloatArray
+    spans_jump: bool
 
 
 class _Residuals(NamedTuple):
@@ -72,7 +79,10 @@ class _Residuals(NamedTuple):
 
 
 class Hierarchy:
-    """`log_mean[segment, offer]` is the mean log rate. Row 0 of `loadings` is the store level's."""
+    """`log_mean[segment, offer]` is the mean log rate at the reference traffic.
+
+    Row 0 of `loadings` is the store level's.
+    """
 
     def __init__(self, members: list[slice], offer_value: FloatArray, rng: np.random.Generator) -> None:
         self._members, self._rng = members, rng
@@ -83,24 +93,28 @@ class Hierarchy:
         self.store_variance = np.full(shape[1], INITIAL_STORE_VARIANCE)
         self.loadings = np.zeros((1 + MAX_RANK, shape[1]))
         self.loadings[0] = INITIAL_LEVEL_VARIANCE**0.5
-        self._loading_precision = np.full(MAX_RANK, MAX_LOADING_PRECISION)
+        self._loading_precision = np.full(MAX_RANK, 1 / (MIN_LOADING_VARIANCE_SHARE * INITIAL_STORE_VARIANCE))
         self.outlier_probability = DEFAULT_OUTLIER_PROBABILITY
+        self.traffic_slope = np.zeros(shape[1])
         self._offer_variance = INITIAL_OFFER_VARIANCE
         self._segment_variance = INITIAL_SEGMENT_VARIANCE
         self._common_store_variance = INITIAL_STORE_VARIANCE
 
     def refit(self, evidence: Evidence, offers: IndexArray) -> None:
         """Take one step for every parameter. `evidence` has one column for each of `offers`."""
+        evidence = _remove_traffic_effect(_drop_small_variances(evidence), self.traffic_slope[offers])
         residuals, previous_log_mean = self._compute_residuals(evidence, offers), self.log_mean[:, offers]
         self._fit_means(residuals, offers)
         mean_precision = np.array([residuals.precision[stores].mean(axis=0) for stores in self._members])
         squared_step = mean_precision * (self.log_mean[:, offers] - previous_log_mean) ** 2
         if squared_step.mean(axis=0).max() > MAX_NEGLIGIBLE_SQUARED_STEP:
             residuals = self._compute_residuals(evidence, offers)
-        self._fit_outlier_probability(evidence, residuals, offers)
+        max_probability = self.outlier_probability if evidence.spans_jump else 1.0
+        self.outlier_probability = min(self._estimate_outlier_probability(evidence, residuals, offers), max_probability)
         is_typical = _find_typical_stores(residuals)
         self._fit_store_variance(residuals, is_typical & ~evidence.had_alarm, evidence.drift_variance, offers)
         self._fit_loadings(residuals, is_typical, offers)
+        self._fit_traffic_slopes(residuals, evidence.traffic_offset, is_typical, offers)
 
     def _compute_residuals(self, evidence: Evidence, offers: IndexArray) -> _Residuals:
         loadings, dtype = self.loadings[:, offers], evidence.information.dtype
@@ -161,7 +175,7 @@ class Hierarchy:
             self._offer_variance**2 * pull @ pull, self._offer_variance * offer_degrees, INITIAL_OFFER_VARIANCE
         )
 
-    def _fit_outlier_probability(self, evidence: Evidence, residuals: _Residuals, offers: IndexArray) -> None:
+    def _estimate_outlier_probability(self, evidence: Evidence, residuals: _Residuals, offers: IndexArray) -> float:
         """Count the cells that are far above the rate that the store's other offers predict.
 
         Before the stores search, only the offers that they show anyway can be counted, hence the lower bound.
@@ -172,7 +186,7 @@ class Hierarchy:
         curvature = np.maximum(residuals.curvature[cells], 1e-9)
         predicted = evidence.weighted_log_rate[cells] / information - residuals.score[cells] / curvature
         variance = np.maximum(1 / curvature - 1 / information - evidence.outlier_variance[cells], 0)
-        offer_variance = self.mean_variance.max(axis=0)[offers] + evidence.store_drift_variance
+        offer_variance = self.mean_variance.max(axis=0)[offers] + evidence.untracked_variance
         variance += offer_variance[cells[1]] + OUTLIER_TEST_VARIANCE_MARGIN
         excess = np.log(redeemed / evidence.exposure[cells].clip(1e-9)) - predicted
         # The geometric mean of the observed and the predicted count keeps Poisson skewness from raising the z-score.
@@ -180,7 +194,7 @@ class Hierarchy:
         counts = np.bincount(cells[1][(z_score > OUTLIER_Z_SCORE) & (excess > MIN_OUTLIER_LOG_RATIO)], minlength=1)
         is_significant = counts.sum() - counts.max() >= MIN_OUTLIER_COUNT + FALSE_OUTLIER_SHARE * len(redeemed)
         probability = max(OUTLIER_SCALE * counts.sum() / evidence.redeemed.size, MIN_OUTLIER_PROBABILITY)
-        self.outlier_probability = float(probability) if is_significant else DEFAULT_OUTLIER_PROBABILITY
+        return float(probability) if is_significant else DEFAULT_OUTLIER_PROBABILITY
 
     def _fit_store_variance(
         self, residuals: _Residuals, is_used: BoolArray, drift_variance: FloatArray, offers: IndexArray
@@ -201,13 +215,13 @@ class Hierarchy:
         target = (weight @ weighted + prior_precision * INITIAL_STORE_VARIANCE) / (
             weight @ information + prior_precision
         )
-        target = common + is_used.mean() * freshness.max() * (target - common)
+        target = common + is_used.mean() * freshness.max() * (max(target, 0) - common)
         common = max(float(np.clip(target, common / 1.5, common * 1.5)), MIN_COMPONENT_VARIANCE)
         self.store_variance[:] = self._common_store_variance = common
         own = np.clip(
             (weighted + spread_precision * common) / (information + spread_precision), common / 3, common * 30
         )
-        self.store_variance[offers] = previous + freshness * (own - previous)
+        self.store_variance[offers] = previous + VARIANCE_STEP * freshness * (own - previous)
 
     def _fit_loadings(self, residuals: _Residuals, is_used: BoolArray, offers: IndexArray) -> None:
         """A damped scoring step. Zero loadings are a saddle point, so each step adds a small perturbation."""
@@ -221,17 +235,50 @@ class Hierarchy:
         ridge = self._loading_precision
         hessian += 0.1 * expected[:, 1:, 1:] + np.diag(ridge)
         step = np.linalg.solve(hessian, (gradient[:, 1:] - ridge * loadings[1:].T)[..., None])[..., 0].T
-        perturbation = self._rng.normal(0, LOADING_PERTURBATION, step.shape)
+        perturbation = self._rng.normal(0, LOADING_PERTURBATION * self._common_store_variance**0.5, step.shape)
         self.loadings[1:, offers] += np.clip(LOADING_STEP * step, -0.1, 0.1) + perturbation
         # Automatic relevance determination: a factor that the evidence does not support shrinks to nothing.
         degrees_of_freedom = (1 - ridge * np.einsum("kii->ki", np.linalg.inv(hessian))).sum(axis=0)
         relevance = RELEVANCE_PENALTY * (degrees_of_freedom + 1) / (self.loadings[1:, offers] ** 2).sum(axis=1)
-        self._loading_precision = np.clip(relevance, MIN_LOADING_PRECISION, MAX_LOADING_PRECISION)
+        max_precision = 1 / (MIN_LOADING_VARIANCE_SHARE * self._common_store_variance)
+        self._loading_precision = np.maximum(np.minimum(relevance, max_precision), MIN_LOADING_PRECISION)
 
         level_variance = _update_variance(
             loadings[0, 0] ** 2 * (factors[:, 0] ** 2).sum(), (is_used - covariance[:, 0]).sum(), INITIAL_LEVEL_VARIANCE
         )
         self.loadings[0] = level_variance**0.5
+
+    def _fit_traffic_slopes(
+        self, residuals: _Residuals, offset: FloatArray, is_used: BoolArray, offers: IndexArray
+    ) -> None:
+        """Step each offer's slope in log traffic, about the `offset` at which its segment means are most precise."""
+        powers = (is_used * offset ** np.arange(3)[:, None]).astype(residuals.score.dtype)
+        precision_moments, score_moments = powers @ residuals.precision, powers[:2] @ residuals.score
+        center = precision_moments[1] / (precision_moments[0] + 1e-9)
+        score = score_moments[1] - center * score_moments[0]
+        information = precision_moments[2] - center * precision_moments[1]
+        previous = self.traffic_slope[offers]
+        self.traffic_slope[offers] = slope = step_slopes(previous, score, information)[0]
+        self.log_mean[:, offers] -= center * (slope - previous)
+
+
+def _drop_small_variances(evidence: Evidence) -> Evidence:
+    """Stores add small variances to the larger of their ordinary residuals, which would bias the fitted spread down."""
+    outlier_variance, misfit_variance = (
+        variance * (variance > MIN_ADDED_VARIANCE) for variance in (evidence.outlier_variance, evidence.misfit_variance)
+    )
+    return evidence._replace(outlier_variance=outlier_variance, misfit_variance=misfit_variance)
+
+
+def _remove_traffic_effect(evidence: Evidence, slope: FloatArray) -> Evidence:
+    """Return the evidence that stores with the same store-offer effects would have at the reference traffic."""
+    if not slope.any():
+        return evidence
+    effect = np.outer(evidence.traffic_offset, slope).astype(evidence.information.dtype)
+    return evidence._replace(
+        exposure=evidence.exposure * np.exp(effect),
+        weighted_log_rate=evidence.weighted_log_rate - evidence.information * effect,
+    )
 
 
 def _update_variance(sum_of_squares: float, degrees_of_freedom: float, initial_variance: float) -> float:

@@ -12,6 +12,7 @@ from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.index import DEFAULT_TUNING, compute_index
 from fedbandit.learning.prior import DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, Prior
 from fedbandit.learning.store_fit import linearize_likelihood
+from fedbandit.learning.traffic_effect import compute_traffic_offset
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.compilation import compile_kernel
 from fedbandit.simulation.engine import Learner, Settings, Step
@@ -21,7 +22,7 @@ from fedbandit.simulation.parallel import run_store_ranges
 from fedbandit.simulation.population import Outcomes, StorePopulation
 from fedbandit.simulation.workload import Campaign
 
-REFIT_GROWTH = 0.15  # The new outcomes that make a refit due, as a share of those since the newest offer started.
+REFIT_GROWTH = 0.15  # The new outcomes that make a refit due, as a share of those since the last new offer or alarm.
 MAX_REFIT_INTERVAL_S = 4 * HOUR_S
 CONTENDER_REACH = 0.5  # In standard deviations between stores, added to an offer's upper bound.
 TARGET_ERROR_SHARE = 0.5  # The target error variance of a segment mean, over the variance between stores.
@@ -31,8 +32,11 @@ MAX_TRIALS_PER_HORIZON = 0.01  # No offer is probed whose posterior's size excee
 MODEL_ERROR_VARIANCE = 2e-4  # Added to the error variance of a segment mean when drift is measured.
 COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01  # Bounds one offer's weight in the change that is common to all.
 SETTLING_S = 1800.0  # An offer's outcomes measure drift only this long after its first ones.
-MONITORING_SCALE = 0.02  # Each offer's share of the checkouts, times the square root of the chain's checkouts per day.
+MONITORING_SCALE = 0.005  # Each offer's share of the checkouts, times the square root of the chain's checkouts per day.
+MONITORING_SCALE_AFTER_ALARM = 0.06  # One large jump makes further ones likely.
 MAX_MONITORING_SHARE = 0.001
+TRACKING_LAG_DAYS = 0.2  # The chain-wide drift of this long is assumed to be missing from the shifted evidence.
+ALARM_DRIFT_VARIANCE = 0.2  # The drift that an alarm counts as, which freezes the active offers' store variances.
 EVIDENCE_ROWS = (
     layout.REDEEMED,
     layout.EXPOSURE,
@@ -61,10 +65,10 @@ class CentralizedLearner(Learner):
         # Change that is common to all offers, to one offer in all segments, and to one offer in one segment.
         self._drift_filters = {(0, 1): DriftFilter((1, 1)), (0,): DriftFilter((1, shape[1])), (): DriftFilter(shape)}
         self._pending_probes = np.zeros(shape)
-        self._decision_count = np.zeros(len(labels))
+        self._decision_count = np.zeros(campaign.store_count)
         self._active = np.zeros(campaign.offer_count, bool)
-        self._outcomes_since_new_offer = self._outcomes_since_refit = 0
-        self._refit_time_s = 0.0
+        self._outcomes_since_change = self._outcomes_since_refit = 0
+        self._refit_time_s, self._alarm_time_s = 0.0, -np.inf
         self._drift_variance, self._store_drift_variance = np.zeros((2, campaign.offer_count))
         self._store_drift_per_day = DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY
 
@@ -73,19 +77,19 @@ class CentralizedLearner(Learner):
             self._track_drift([], step)
             return
         if (step.active & ~self._active).any():
-            self._outcomes_since_new_offer = 0
+            self._outcomes_since_change = 0
         self._active = step.active
-        self._decision_count += np.bincount(self._segment, step.decision_count)
+        self._decision_count += step.decision_count
         demand = self._compute_demand(step)
-        self._publish_priors(step.start_s, demand > 0)
+        self._publish_priors(step, demand > 0)
         self._run_probes(step, demand)
         outcomes = self._population.run_private_decisions(step)
         self._track_drift(outcomes, step)
 
         outcome_count = sum(int(batch.shown.sum()) for batch in outcomes)
-        self._outcomes_since_new_offer += outcome_count
+        self._outcomes_since_change += outcome_count
         self._outcomes_since_refit += outcome_count
-        has_grown = self._outcomes_since_refit > REFIT_GROWTH * self._outcomes_since_new_offer
+        has_grown = self._outcomes_since_refit > REFIT_GROWTH * self._outcomes_since_change
         if has_grown or step.end_s - self._refit_time_s >= MAX_REFIT_INTERVAL_S:
             self._refit_time_s, self._outcomes_since_refit = step.end_s, 0
             self._refit_hierarchy()
@@ -97,6 +101,7 @@ class CentralizedLearner(Learner):
             "outlier_probability": hierarchy.outlier_probability,
             "level_variance": float(hierarchy.loadings[0, 0] ** 2),
             "factor_variance": float((hierarchy.loadings[1:] ** 2).sum(axis=0).mean()),
+            "traffic_slope_variance": float((hierarchy.traffic_slope**2).mean()),
             "store_drift_variance_per_day": self._store_drift_per_day,
             "drift_variance_per_day": self._drift_filters[(0,)].drift_variance_per_day,
         }
@@ -111,12 +116,17 @@ class CentralizedLearner(Learner):
         spread: FloatArray = self._hierarchy.store_variance + (self._hierarchy.loadings[1:] ** 2).sum(axis=0)
         return spread
 
+    def _measure_traffic(self, now_s: float) -> tuple[FloatArray, float]:
+        """Return each store's checkouts per day so far, and their geometric mean."""
+        checkouts_per_day = (self._decision_count + 0.5) * DAY_S / now_s
+        return checkouts_per_day, float(np.exp(np.log(checkouts_per_day).mean()))
+
     def _compute_demand(self, step: Step) -> FloatArray:
         """Return, per segment and offer, the probes that are worth their regret to the whole segment."""
         campaign, variance, spread = self._campaign, self._get_mean_variance(), self._get_spread()
         rate = np.minimum(np.exp(self._hierarchy.log_mean), layout.MAX_RATE)
         remaining_s = np.maximum(campaign.offer_end_s - self._settings.outcome_delay_s - step.start_s, 0.0)
-        horizon = np.outer(self._decision_count / step.end_s, remaining_s)
+        horizon = np.outer(np.bincount(self._segment, self._decision_count) / step.end_s, remaining_s)
         trials = 1 / (variance * rate)
         bound = compute_index(rate * trials, trials, self._pending_probes, horizon, DEFAULT_TUNING)
         best_value = (rate * campaign.offer_value)[:, step.active].max(axis=1, keepdims=True)
@@ -126,13 +136,14 @@ class CentralizedLearner(Learner):
         is_affordable = trials < MAX_TRIALS_PER_HORIZON * horizon
         return np.where(is_contender & is_imprecise & is_affordable & step.active, PROBE_INFORMATION_GROWTH * trials, 0)
 
-    def _publish_priors(self, now_s: float, is_probed: BoolArray) -> None:
+    def _publish_priors(self, step: Step, is_probed: BoolArray) -> None:
         hierarchy, variance = self._hierarchy, self._get_mean_variance()
         level_variance = float(hierarchy.loadings[0, 0] ** 2)
         mean_rate = np.exp(hierarchy.log_mean + 0.5 * (self._get_spread() + level_variance))
+        checkouts_per_day, reference_checkouts_per_day = self._measure_traffic(step.end_s)
         for segment, stores in enumerate(self._members):
             prior = Prior(
-                time_s=now_s,
+                time_s=step.start_s,
                 mean_rate=mean_rate[segment],
                 mean_variance=variance[segment],
                 store_variance=hierarchy.store_variance + self._store_drift_variance,
@@ -142,13 +153,16 @@ class CentralizedLearner(Learner):
                 store_drift_variance_per_day=self._store_drift_per_day,
                 outlier_probability=hierarchy.outlier_probability,
                 pending_variance=variance[segment] * is_probed[segment],
+                traffic_slope=hierarchy.traffic_slope if hierarchy.traffic_slope.any() else None,
+                reference_checkouts_per_day=reference_checkouts_per_day,
             )
-            self._population.set_prior(stores, prior)
+            self._population.set_traffic_priors(stores, prior, checkouts_per_day[stores])
 
     def _run_probes(self, step: Step, demand: FloatArray) -> None:
         """Spread `demand` over random checkouts, and add a few probes of every offer to detect sudden change."""
         decisions_per_day = self._decision_count.sum() * DAY_S / step.end_s
-        monitoring_share = min(MONITORING_SCALE / np.sqrt(decisions_per_day), MAX_MONITORING_SHARE)
+        scale = MONITORING_SCALE_AFTER_ALARM if np.isfinite(self._alarm_time_s) else MONITORING_SCALE
+        monitoring_share = min(scale / np.sqrt(decisions_per_day), MAX_MONITORING_SHARE)
         probes = []
         for segment, stores in enumerate(self._members):
             cumulative = np.cumsum(step.decision_count[stores])
@@ -193,6 +207,9 @@ class CentralizedLearner(Learner):
         days = step.active * (step.end_s - step.start_s) / DAY_S
         self._drift_variance += days * (self._drift_filters[(0,)].drift_variance_per_day + self._store_drift_per_day)
         self._store_drift_variance += days * self._store_drift_per_day
+        if any(drift_filter.has_alarm for drift_filter in self._drift_filters.values()):
+            self._alarm_time_s, self._outcomes_since_change = step.end_s, 0
+            self._drift_variance += step.active * ALARM_DRIFT_VARIANCE
         if total_shift.any():
             self._population.shift_evidence(total_shift, self._segment)
 
@@ -212,8 +229,11 @@ class CentralizedLearner(Learner):
                 outlier_variance,
                 misfit_variance,
                 had_alarm,
+                compute_traffic_offset(*self._measure_traffic(self._refit_time_s))[self._sorted_stores],
                 self._drift_variance[offers],
-                self._store_drift_variance[offers],
+                self._store_drift_variance[offers]
+                + TRACKING_LAG_DAYS * self._drift_filters[(0,)].drift_variance_per_day,
+                spans_jump=bool((self._campaign.offer_start_s[offers] < self._alarm_time_s).any()),
             ),
             offers,
         )
