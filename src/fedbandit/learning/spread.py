@@ -111,6 +111,8 @@ def estimate_spread(
     contrast = residual[paired] - sum_other_rows(weight * residual) / other_weight
     contrast_noise = sampling_variance[paired] + sum_other_rows(weight**2 * sampling_variance) / other_weight**2
     multiple = 1 + sum_other_rows(weight**2 * rows.repeat_count) / other_weight**2
+    # The store level cancels in a contrast. It only scales the Poisson variance, which adds little.
+    cumulant = _compute_fourth_cumulant(rows, sampling_variance, previous.store_variance * rows.spread_share)
     contrast_cumulant = cumulant[paired] + sum_other_rows((weight**2) ** 2 * cumulant) / (other_weight**2) ** 2
     # The n contrasts of a store have n - 1 degrees of freedom.
     store = _average_squares(
