@@ -240,3 +240,15 @@ def test_client_imports_none_of_the_servers_dependencies():
     imported = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
     assert "opendp" in imported
     assert not imported & {"aetcd", "granian", "grpc", "google", "numba", "uvloop", "psutil", "cryptography"}
+
+
+@pytest.mark.parametrize(("checkout_count", "expected_offer_id"), [(1, "apple"), (200, "cheese")])
+def test_prior_is_adjusted_to_the_stores_traffic(coordinator, store, checkout_count, expected_offer_id):
+    store.run_for(60)
+    for _ in range(checkout_count):
+        store.client.select_offer(eligible_offer_ids=[])
+    store.run_for(60)
+    coordinator.publish_demand(traffic_slope=np.array([-1.0, 0.0, 1.0, 0.0]), reference_checkouts_per_day=10_000.0)
+    store.client.request_sync()
+    store.run_for(10)
+    assert list_ranking(store)[0] == expected_offer_id

@@ -28,6 +28,8 @@ priors = st.fixed_dictionaries(
         "drift_variance_per_day": draw_columns(1e-5, 10.0),
         "pending_variance": draw_columns(0.0, 10.0),
         "loadings": st.lists(draw_columns(-2.0, 0.0, 2.0), min_size=1, max_size=4).map(np.array),
+        "traffic_slope": draw_columns(-2.0, 0.0, 2.0),
+        "reference_checkouts_per_day": st.sampled_from([1.0, 1e12]),
         "level_variance": st.sampled_from([1e-9, 10.0]),
         "store_drift_variance_per_day": st.sampled_from([1e-9, 10.0]),
         "outlier_probability": st.sampled_from([0.0, 1.0]),

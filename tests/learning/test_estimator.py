@@ -59,6 +59,13 @@ def test_variance_components_are_learned(store_sd, level_sd, segment_sd):
     assert len(prior.loadings) == 0
 
 
+def test_long_runs_measure_a_small_spread_despite_wide_store_levels():
+    table = SampleChain.create(OFFER_COUNT, store_sd=0.04, level_sd=0.4).draw_rows(400, decision_count=3000)
+    spread = estimate_models(table, describe_chain(OFFER_COUNT, HOUR_S)).fit.spread
+    assert spread.store_variance_error < 0.0007
+    assert spread.store_variance == pytest.approx(0.04**2, abs=2 * spread.store_variance_error)
+
+
 def test_offers_that_do_well_in_the_same_stores_get_a_common_factor():
     loadings = np.resize([0.3, -0.3], OFFER_COUNT)
     table = SampleChain.create(OFFER_COUNT, loadings=loadings).draw_rows(3000)
