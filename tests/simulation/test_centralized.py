@@ -24,8 +24,9 @@ def test_stores_search_for_outliers_only_where_they_occur(name, has_outliers):
     assert (statistics["outlier_probability"] > DEFAULT_OUTLIER_PROBABILITY) == has_outliers
 
 
-def test_stores_that_redeem_everything_do_not_collapse_the_store_variance():
-    assert estimate_statistics("faulty-stores", 2_000, end_s=2 * HOUR_S)["store_variance"] > TRUE_STORE_VARIANCE / 2
+def test_stores_that_redeem_everything_do_not_bias_the_store_variance():
+    statistics = estimate_statistics("faulty-stores", 2_000, end_s=2 * HOUR_S)
+    assert statistics["store_variance"] == pytest.approx(TRUE_STORE_VARIANCE, rel=0.25)
 
 
 def test_discounted_evidence_does_not_collapse_the_store_variance():

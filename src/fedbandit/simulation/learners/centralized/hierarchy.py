@@ -104,14 +104,14 @@ class Hierarchy:
         """Take one step for every parameter. `evidence` has one column for each of `offers`."""
         evidence = _remove_traffic_effect(_drop_small_variances(evidence), self.traffic_slope[offers])
         residuals, previous_log_mean = self._compute_residuals(evidence, offers), self.log_mean[:, offers]
-        self._fit_means(residuals, offers)
+        is_typical = _find_typical_stores(residuals)
+        self._fit_means(residuals, is_typical, offers)
         mean_precision = np.array([residuals.precision[stores].mean(axis=0) for stores in self._members])
         squared_step = mean_precision * (self.log_mean[:, offers] - previous_log_mean) ** 2
         if squared_step.mean(axis=0).max() > MAX_NEGLIGIBLE_SQUARED_STEP:
             residuals = self._compute_residuals(evidence, offers)
         max_probability = self.outlier_probability if evidence.spans_jump else 1.0
         self.outlier_probability = min(self._estimate_outlier_probability(evidence, residuals, offers), max_probability)
-        is_typical = _find_typical_stores(residuals)
         self._fit_store_variance(residuals, is_typical & ~evidence.had_alarm, evidence.drift_variance, offers)
         self._fit_loadings(residuals, is_typical, offers)
         self._fit_traffic_slopes(residuals, evidence.traffic_offset, is_typical, offers)
@@ -136,12 +136,13 @@ class Hierarchy:
         curvature = precision - np.einsum("isk,isk->sk", whitened, whitened)
         return _Residuals(precision, score - precision * (factors @ loadings), curvature, factors, covariance, whitened)
 
-    def _fit_means(self, residuals: _Residuals, offers: IndexArray) -> None:
+    def _fit_means(self, residuals: _Residuals, is_used: BoolArray, offers: IndexArray) -> None:
         """One Newton step for all segment means, which are shrunk to a chain mean that regresses on log value."""
         identity, between = np.eye(len(offers)), self._segment_variance
         information = np.empty((len(self._members), len(offers), len(offers)))
         linear = np.empty(information.shape[:2])
-        for segment, stores in enumerate(self._members):
+        for segment, span in enumerate(self._members):
+            stores = span if is_used[span].all() else span.start + np.flatnonzero(is_used[span])
             whitened, score = residuals.whitened[:, stores], residuals.score[stores].sum(axis=0, dtype=float)
             information[segment] = np.diag(residuals.precision[stores].sum(axis=0, dtype=float))
             information[segment] -= (whitened.mT @ whitened).sum(axis=0)
@@ -191,7 +192,8 @@ class Hierarchy:
         excess = np.log(redeemed / evidence.exposure[cells].clip(1e-9)) - predicted
         # The geometric mean of the observed and the predicted count keeps Poisson skewness from raising the z-score.
         z_score = excess / np.sqrt(variance + np.exp(np.minimum(excess, 50) / 2) / redeemed)
-        counts = np.bincount(cells[1][(z_score > OUTLIER_Z_SCORE) & (excess > MIN_OUTLIER_LOG_RATIO)], minlength=1)
+        is_outlier = (z_score > OUTLIER_Z_SCORE) & (excess > MIN_OUTLIER_LOG_RATIO)
+        counts = np.bincount(cells[1][is_outlier], minlength=1)
         is_significant = counts.sum() - counts.max() >= MIN_OUTLIER_COUNT + FALSE_OUTLIER_SHARE * len(redeemed)
         probability = max(OUTLIER_SCALE * counts.sum() / evidence.redeemed.size, MIN_OUTLIER_PROBABILITY)
         return float(probability) if is_significant else DEFAULT_OUTLIER_PROBABILITY
