@@ -99,6 +99,8 @@ order showed 0.7 ms there, which shuffled and paired runs did not.
 | Also without a running count of entries, the floor of each deadline and an enum look-up; a scan every 10 s | 3.77 against 3.79 µs | +16 µs/s |
 
 The price is that a closed window reaches the learner up to 12 s later, which matters only if terminals report just redemptions.
+A forked store with a stub view also has 0.26 MiB more private memory on Python 3.11 (5.56 against 5.29 MiB). Scans cause 0.1 MiB
+of that, and the rest was not isolated. Running a scan in the fleet's preload saved only 0.03 MiB, and was not kept.
 
 ### Other channels closed with it
 
