@@ -20,6 +20,7 @@ DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000  # The newest rows, from which the checkout rate is estimated.
 TRAFFIC_QUANTILE = 0.35  # The quantile of their reported rates that approximates the mean over all stores.
 LOG_TRAFFIC_VARIANCE = 0.6  # Between the stores of a typical chain.
+EXPLORATION_STORE_COUNT = 200.0  # A larger chain needs the budget that short runs would use for its later checks.
 FIRST_TRIAL_COUNT = 3000.0  # The checkouts in which a store tries its offers for the first time.
 TAIL_WIDTH = 0.9  # Multiplies the standard deviation of the density of ties.
 LOOKAHEAD_DAYS = 3.0  # An offer that drift could make the best within this time is a contender.
@@ -95,9 +96,10 @@ class DemandInputs:
 
     @property
     def exploration_weight(self) -> float:
-        """`small_chain_weight` while stores try every offer briefly anyway, so that short runs are free. Later 0."""
+        """About 1 in the smallest chains while stores try every offer briefly anyway, so that short runs are free."""
         checkout_ratio = self.checkouts_per_s * self.age_s / FIRST_TRIAL_COUNT
-        return self.small_chain_weight * float(np.mean(1 / (1 + checkout_ratio**2)))
+        size_weight = 1 / (1 + (self.store_count.sum() / EXPLORATION_STORE_COUNT) ** 2)
+        return float(size_weight * np.mean(1 / (1 + checkout_ratio**2)))
 
 
 def build_demand_inputs(

@@ -26,11 +26,12 @@ CERTAIN_RATIO = 1e4  # Such an offer's row counts only above this likelihood rat
 CANDIDATE_PROBABILITIES = np.array([2e-5, 6e-4, 2e-3, 6e-3, 2e-2])
 CANDIDATE_PRIOR_ODDS = np.array([0.2, 0.12, 0.06, 0.02])  # Against the first, at `TYPICAL_STORE_VARIANCE`.
 PRIOR_SPREAD_EXPONENT = 1.5  # Those odds are proportional to the store-offer variance to this power.
+SPREAD_MARGIN_SHARE = 0.33  # The part of a small chain's margin that is added to that variance.
 MAX_PRIOR_SCALE = 3.0  # The largest factor by which a wider spread raises them.
 OFFER_CHANGE_PROBABILITY = 0.002  # That one offer's high rows are due to a chain-wide change instead.
 MAX_SURVEY_ROW_COUNT = 14_000.0  # The survey ends at this many decisive rows.
 MAX_SURVEY_ROWS_PER_STORE = 4.0  # It also ends at this many per store.
-UPPER_BOUND_MARGIN = 8.0  # The upper bound, over the posterior mean of the probability.
+UPPER_BOUND_MARGIN = 4.0  # The upper bound, over the posterior mean of the probability.
 MAX_UPPER_BOUND = 0.0015  # Above a lone store's probability, because a narrow prior finds fewer outliers by chance.
 SEARCH_MARGIN = 2.5  # The probability that a search is sized for, over that mean.
 MAX_SEARCH_PROBABILITY = 0.006  # A longer search finds few further outliers.
@@ -92,7 +93,7 @@ def estimate_outliers(rows: Observations, fit: Fit, offers: OfferColumns, store_
     )
     weight = is_counted * np.where(is_high[kept], 1, stride) / rows.repeat_count[kept]
     # The more stores differ, the more likely some differ by far.
-    store_variance = fit.spread.store_variance + compute_spread_margin(fit.spread, store_count)
+    store_variance = fit.spread.store_variance + SPREAD_MARGIN_SHARE * compute_spread_margin(fit.spread, store_count)
     prior_scale = (store_variance / TYPICAL_STORE_VARIANCE) ** PRIOR_SPREAD_EXPONENT
     prior_odds = CANDIDATE_PRIOR_ODDS * min(prior_scale, MAX_PRIOR_SCALE)
     posterior = np.append(1, prior_odds) * _compute_likelihoods(rows.offer[kept], ratio, weight)
@@ -119,7 +120,7 @@ def _choose_search_probability(presence_probability: float, mean: float, fit: Fi
     confidence = presence_probability ** (CONFIDENCE_EXPONENT / (1 + SMALL_CONFIDENCE_SCALE * bound_weight))
     lowest_variance = fit.factors.own_variance - 2 * fit.spread.store_variance_error
     upper_bound = min(UPPER_BOUND_MARGIN * mean, MAX_UPPER_BOUND)
-    upper_bound *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else bound_weight**2
+    upper_bound *= 1 if (lowest_variance > WIDE_STORE_VARIANCE).all() else bound_weight
     return max(confidence * min(SEARCH_MARGIN * mean, MAX_SEARCH_PROBABILITY), upper_bound, DEFAULT_OUTLIER_PROBABILITY)
 
 

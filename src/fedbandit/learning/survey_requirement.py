@@ -33,6 +33,6 @@ def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, suppl
         return requirement
     row_count = settled_share * missing_count * share / share.sum()
     length = compute_decisive_count(supply.single_noise_variance) / comparison.contender_rate / inputs.eligibility
-    return add_dense_rows(
-        requirement, row_count, share > 0, SURVEY_LOSS * risk * settled_share, length, SURVEY_OFFER_COUNT
-    )
+    # The loss sets only the speed. A survey that slowed as `risk` fell would find its outliers days late.
+    loss = SURVEY_LOSS * horizon_share**2 * settled_share
+    return add_dense_rows(requirement, row_count, share > 0, loss, length, SURVEY_OFFER_COUNT)
