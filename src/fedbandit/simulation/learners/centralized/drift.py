@@ -21,7 +21,7 @@ INITIAL_DRIFT_VARIANCE_PER_DAY = 1e-4
 INITIAL_WEIGHT_DAYS = 0.5
 MEMORY_S = 14 * DAY_S
 CORRELATION_S = 2 * DAY_S  # The time constant over which a cell's shifts count as parts of one change.
-HALF_WEIGHT_INFORMATION = 5000.0  # The information in `CORRELATION_S` that gives a cell half weight in the variance.
+HALF_WEIGHT_INFORMATION = 80_000.0  # The information in `CORRELATION_S` that gives a cell half weight in the variance.
 
 
 class DriftFilter:
@@ -33,6 +33,8 @@ class DriftFilter:
         self._window_score, self._window_information = np.zeros((2, len(JUMP_WINDOW_REDEMPTIONS), *shape))
         self._variation = self._observed_days = 0.0
         self._recent_shift, self._recent_information = np.zeros((2, *shape))
+        self.rise_deviance = np.zeros(shape)
+        """The evidence for a rise that has not passed the jump test yet."""
         self.has_alarm = False
         """Whether the last step had a jump that is both certain and large."""
         self._has_had_alarm = False
@@ -53,6 +55,7 @@ class DriftFilter:
         self._window_score = ~is_jump * (self._window_score - self._window_information * np.expm1(shift))
         self._window_information *= ~is_jump * np.exp(shift)
 
+        self.rise_deviance = deviance * (~is_jump & (observed > expected))
         is_precise = predicted < PRECISE_JUMP_VARIANCE
         is_measured = is_precise & ~(is_jump & (np.abs(shift) > LARGE_JUMP))
         self._measure_variation(is_measured * shift, is_measured * information, elapsed_s)

@@ -34,6 +34,7 @@ COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01  # Bounds one offer's weight in the change
 SETTLING_S = 1800.0  # An offer's outcomes measure drift only this long after its first ones.
 MONITORING_SCALE = 0.005  # Each offer's share of the checkouts, times the square root of the chain's checkouts per day.
 MONITORING_SCALE_AFTER_ALARM = 0.06  # One large jump makes further ones likely.
+MAX_MONITORING_DEVIANCE = 9.2  # Bounds the factor by which a suspected rise multiplies that share, to 100.
 MAX_MONITORING_SHARE = 0.001
 TRACKING_LAG_DAYS = 0.2  # The chain-wide drift of this long is assumed to be missing from the shifted evidence.
 ALARM_DRIFT_VARIANCE = 0.2  # The drift that an alarm counts as, which freezes the active offers' store variances.
@@ -162,7 +163,9 @@ class CentralizedLearner(Learner):
         """Spread `demand` over random checkouts, and add a few probes of every offer to detect sudden change."""
         decisions_per_day = self._decision_count.sum() * DAY_S / step.end_s
         scale = MONITORING_SCALE_AFTER_ALARM if np.isfinite(self._alarm_time_s) else MONITORING_SCALE
-        monitoring_share = min(scale / np.sqrt(decisions_per_day), MAX_MONITORING_SHARE)
+        # In proportion to the likelihood ratio of a rise: a real one is confirmed soon, and a false one costs little.
+        likelihood_ratio = np.exp(np.minimum(self._drift_filters[(0,)].rise_deviance[0], MAX_MONITORING_DEVIANCE) / 2)
+        monitoring_share = np.minimum(scale * likelihood_ratio / np.sqrt(decisions_per_day), MAX_MONITORING_SHARE)
         probes = []
         for segment, stores in enumerate(self._members):
             cumulative = np.cumsum(step.decision_count[stores])
