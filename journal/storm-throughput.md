@@ -192,6 +192,13 @@ the two busy event loops from 250 and 265 µs to 150 and 175. The median did not
 server still waited 170 ms a batch for its draws. The last row removes a cliff: an upload that missed its hold by 0.3 s was told
 to wait 3.5 s more. Its price is that a masked upload notices a frozen replica after 5 s instead of 3 s.
 
+On the idle machine, commits `9405abe` and `971eadb` in turn, as median and range of three runs:
+
+| Stores | Rate before | Rate after | p99 before, s | p99 after, s |
+|---|---|---|---|---|
+| 4,000 | 580 (406-589) | 754 (729-759) | 1.7 (1.4-5.8) | 0.55 (0.47-0.55) |
+| 12,000 | 527 (460-545) | 783 (740-807) | 9.6 (9.4-10.2) | 2.2 (2.1-2.4) |
+
 A store keeps the difference of two draws, because a seal must take a fixed number of them.
 
 A full batch now takes 0.45 s: 40 ms to close, 80 to build, 215 at the aggregator, of which 125 open envelopes, and 120 to merge.
@@ -215,7 +222,8 @@ check; it now waits for the last store.
 
 The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different series, so that target had no margin. The last profile found
 one avoidable cost: the supervisors' polls used the host's default TLS group, P-384. With P-256, their handshakes take 19 ms of a
-storm instead of 78, which is 15 µs an exchange. The rest of the core's profile is flat: no line has more than 7% of it.
+storm instead of 78, which is 15 µs an exchange. On the idle machine the rate at 4,000 stores went from 1,048 (973-1,086) to
+1,086 (1,044-1,161), which is within the noise, and the p99 from 90 ms (89-93) to 81 ms (80-85). The rest of the core's profile is flat: no line has more than 7% of it.
 
 At 4,000 stores an exchange costs about 430 µs more than the empty handler, and 70% allows 230. In a tight loop, parsing,
 checking, three applications and the replies take 48 µs together; in a storm, with cold caches, they take more than three times
