@@ -90,8 +90,66 @@ The preferred segment confounded an offer's mean with that segment's effect. The
 ε = 1, so a geometric mean of 1.10 is out of reach while the noise-free learner is not below it.
 
 At ε = 0.25 distributed privacy is worse than local (1.44 against 1.31 on launch-day). Sizing runs for 2.5 or 6 times the
-pooling reached, or waiting three times as long for a cohort, changed nothing. Cohorts that span segments would pool eight
-times as many stores; they need totals that are not by segment, and are not built.
+pooling reached, or waiting three times as long for a cohort, changed nothing. We blamed the few stores per row, which
+the next section shows to be wrong.
 
 We rejected letting a store send an unmasked increment when the view asks for cohorts of one. It would save a dose, but the
 coordinator would then select the mode.
+
+## Why no grouping beats local privacy
+
+The goal was to match local privacy at ε = 1 and to beat it at ε = 0.25. No design did. Geometric mean of regret per store
+over seeds 0 to 3, at 12,000 stores. The last column has a standard error of 0.03 to 0.05, and up to 0.08 in the two worst rows.
+
+    python -m experiments.cohort_variants --seeds 0 1 2 3 --variants sample=12,epsilon=0.25,privacy=distributed,span=1
+
+| ε = 0.25 | Variant | launch-day | week | rotation | thin-traffic | similar-stores | store-types | drift | Over local |
+|---|---|---|---|---|---|---|---|---|---|
+| Local privacy | | 92 | 146 | 471 | 44 | 24 | 151 | 231 | 1 |
+| Before: pool, except in one segment in four | | 92 | 173 | 532 | 44 | 47 | 174 | 248 | 1.18 |
+| **Pool at launch, then one store each** | default | 93 | 154 | 483 | 46 | 23 | 169 | 257 | 1.04 |
+| Never pool | `pooling.MAX_POOLED_SETTLED_SHARE=0` | 102 | 165 | 483 | 50 | 22 | 167 | 244 | 1.07 |
+| Launch cohorts span the segments | `span=1` | 87 | 163 | 480 | 48 | 28 | 162 | 238 | 1.06 |
+| Launch demand concentrated in few segments per offer | `concentrate=2` | 104 | 157 | 477 | 45 | 19 | 163 | 245 | 1.02 |
+| Always pool, concentrated | the same, with `pooling.MAX_POOLED_SETTLED_SHARE=1` | 89 | 155 | 516 | 43 | 60 | 201 | 257 | 1.22 |
+| Bound: pooled rows have no noise | `noiseless=1` | 87 | 171 | 481 | 43 | 20 | 159 | 241 | 1.00 |
+| Bound: every row has one noise draw | `draws=1` | 87 | 152 | 476 | 51 | 23 | 142 | 234 | 1.01 |
+
+At ε = 1 the default is 1.06 times local privacy (1.03 without `similar-stores`), and never pooling is 1.05.
+
+**The noise in pooled rows is not the limit.** Removing all of it at launch only matches local privacy, which bounds spanning,
+concentration and grouping by plan. Spanning would change the totals, the views and the audits, and concentration gains less
+than the standard error, so neither is in the product.
+
+**The limit is the spread between stores.** Under local privacy, the rows bought for the means also measure the spread, the
+factors and the outliers. Pooled rows do not, so these needs cost separate rows of single stores, with two draws each. Longer
+runs make up for the noise but arrive later, while the stores explore with the wrong spread. In the first two hours (seeds 0
+to 9, an earlier prototype), always pooling gains 9% on `launch-day`, where the prior's spread happens to be right, and has 2.6 times the regret of
+local privacy on `similar-stores`.
+
+Two faults of the earlier rule came up in traces. One change removed both, so the fall from 1.18 to 1.04 is their joint gain:
+
+- Pooled rows entered the moments of the spread, where an error of the fit in a row of m stores counts m times. With noiseless
+  pooled rows, `similar-stores` reached a store-offer variance of 0.43 against a true 0.0016. A test in
+  `tests/learning/test_cohorts.py` gave a total variance of 1.23 against a true 0.08.
+- The segment with single stores changed 16 times per budget, so long plans that had started for the spread could end in a
+  pooled cohort. A chain with fewer than four segments had no such segment on some turns.
+
+The following came from an earlier prototype with a fixed pooled count. Only the first row's design is in
+`experiments/cohort_variants.py`, as `single_segments`.
+
+| Tried | Result, as a ratio to local privacy |
+|---|---|
+| Single stores in 2 or 4 fixed segments of 8, the others pooled | First two hours at ε = 0.25: 1.07 on `launch-day`, and 2.3 or 1.9 on `similar-stores`. With all 8: 1.04 and 1.4 |
+| Return to pooling once the spread, factors and survey are settled | First week of `drift` and `rotation` (3 seeds): 1.06 to 1.13 at ε = 0.25, against 1.02 for never pooling; 1.01 at ε = 1 |
+| The same with two increments of half the cost | 1.02 at ε = 1. Local privacy at ε = 4, with three increments of a higher cost, gains only 1.5% there, so budget is not the limit |
+| Runs of 0.4 times the length in pooled segments | In two traces, they spent the budget sooner; the pace fell and the single segments' plans grew to 16 runs |
+| Sampling the offers of each cohort so that every row is large | 1.12 on `drift` and `rotation`. At launch it covered 8 offers per cohort deadline, and delayed the first ranking |
+| Runs of 0.7, 1.4 or 2 times the length for single stores | No change beyond the standard error |
+
+The stores' own noise is 0.5% of a single row's variance, and the counts' share of the cost is the same in both modes, so we
+tried neither.
+
+One design is left, and is not built or measured. A store could send a 1-Lipschitz function of its sums, such as the absolute
+difference between two offers' scaled sums, in place of the sums. Pooled over many stores, it would measure the spread almost
+without noise. It needs a second kind of increment, cohorts and totals by kind, and a new sensitivity argument.
