@@ -1,6 +1,6 @@
 """Turns the chain's requirements into the stores' demand: how often to start a plan, and which offers to put in it.
 
-Arrays are as in `demand_inputs`, which also defines the pace. A `SMALL_` constant applies in proportion to
+Arrays are as in `demand_inputs`. A `SMALL_` constant applies in proportion to
 `small_chain_weight`, and an `EXPLORATION_` factor in proportion to `exploration_weight`. journal/sharing.md and
 journal/never-worse.md give what the constants here and in the requirements gain.
 """
@@ -21,10 +21,12 @@ from fedbandit.learning.requirements import LOCAL_LEARNING_COUNT, Requirement, S
 from fedbandit.learning.structure_requirement import add_factor_requirement, add_spread_requirement
 from fedbandit.learning.survey_requirement import add_survey_requirement
 from fedbandit.privacy.budget import compute_noise_variance
+from fedbandit.protocol.clock import DAY_S
 
 MAX_INCREMENT_COST = 1_500_000_000
 """At this cost the noise is far below the spread between stores, so a larger budget buys more increments."""
 ROUND_BUDGET_SHARE = 0.3  # Of the budget left, what the plans in progress may spend at once.
+SHIFT_ROUND_FACTOR = 0.3  # Multiplies `ROUND_BUDGET_SHARE` for a day after a shift, which may be false or recur.
 SMALL_ROUND_FACTOR = 2.0  # Multiplies `ROUND_BUDGET_SHARE`.
 PACE_EXPONENT = 5.5  # A round's budget is proportional to the pace to this power.
 
@@ -35,8 +37,10 @@ TRAFFIC_BUDGET_EXPONENT = 1.5  # The traffic of the stores with budget is about 
 MIN_BUDGET_LEFT_FRACTION = 0.1  # A lower bound on that base.
 MIN_WASTE_GAP = 0.002  # Added to the gap of a wasted decision, so that the shared fraction stays finite.
 MAX_OVERSHOOT = 3.3  # A large chain starts this many more plans than it needs, and keeps the fastest.
+OVERSHOOT_PACE_EXPONENT = 3.0  # `MAX_OVERSHOOT` is proportional to the pace to this power.
 OVERSHOOT_STORE_COUNT = 250.0  # The number of stores at which half of `MAX_OVERSHOOT` applies.
 DEADLINE_PER_AGE = 0.07  # The time allowed for a run, per second of the offer's age, at a gap of 1.
+MIN_DEADLINE_RUN_COUNT = 2.0  # The shortest deadline, in runs of a typical store. Otherwise no store might meet it.
 SMALL_DEADLINE_FACTOR = 7.0  # Multiplies `DEADLINE_PER_AGE`.
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It excludes stores with too few checkouts to gain from the result.
 SMALL_PLAN_TIME_FACTOR = 0.3  # Multiplies `MAX_PLAN_TIME_SHARE`.
@@ -100,8 +104,9 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     requirement = add_survey_requirement(requirement, inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)
     deadline_per_age = DEADLINE_PER_AGE * SMALL_DEADLINE_FACTOR**inputs.small_chain_weight
+    min_deadline_s = MIN_DEADLINE_RUN_COUNT * requirement.run_length / inputs.checkouts_per_s
     deadline_s = np.minimum(
-        deadline_per_age * inputs.age_s / (comparison.gap**2 + 1e-6),
+        np.maximum(deadline_per_age * inputs.age_s / (comparison.gap**2 + 1e-6), min_deadline_s),
         MAX_PLAN_TIME_SHARE
         * SMALL_PLAN_TIME_FACTOR**inputs.small_chain_weight
         * inputs.remaining_s
@@ -125,7 +130,9 @@ def _compute_increment_cost(budget_limit: int) -> int:
 def _compute_supply(inputs: DemandInputs, cost: int) -> Supply:
     chain = inputs.chain
     round_share = ROUND_BUDGET_SHARE * SMALL_ROUND_FACTOR**inputs.small_chain_weight
-    spendable = round_share * chain.budget_left_fraction * inputs.pace**PACE_EXPONENT * chain.budget_limit
+    if inputs.fit.shift_age_s < DAY_S:
+        round_share *= SHIFT_ROUND_FACTOR
+    spendable = round_share * chain.budget_left_fraction * inputs.round_pace**PACE_EXPONENT * chain.budget_limit
     increment_count = inputs.store_count * spendable / cost + 1e-12
     variance, store_count = compute_noise_variance(cost), inputs.store_count
     return Supply(np.full(len(store_count), variance), variance, increment_count, store_count)
@@ -137,7 +144,7 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
     run_length = (mix * requirement.run_length).sum(axis=0) + 1
     # Each further run delays a round's evidence, and spreads its budget charge over one more row.
     store_count = inputs.store_count
-    price = INCREMENT_PRICE / inputs.pace**PRICE_PACE_EXPONENT * (PRICE_STORE_COUNT / store_count.sum())
+    price = INCREMENT_PRICE / inputs.round_pace**PRICE_PACE_EXPONENT * (PRICE_STORE_COUNT / store_count.sum())
     delay_loss = requirement.relative_loss * store_count * run_length + 1e-12
     economic_count = np.minimum(np.sqrt(price * row_count / delay_loss), MAX_TYPICAL_RUN_COUNT)
     # Evidence that took longer than the offers have been known would be overtaken by the stores' own.
@@ -189,7 +196,8 @@ def _compute_shared_fraction(
     # A long plan also postpones what the store would have learned by itself.
     learned = plan_length / (plan_length + LOCAL_LEARNING_COUNT)
     gap = (mix * (comparison.gap + learned * (comparison.final_gap - comparison.gap))).sum(axis=0) + MIN_WASTE_GAP
-    overshoot = 1 + MAX_OVERSHOOT * store_count.sum() / (store_count.sum() + OVERSHOOT_STORE_COUNT)
+    max_overshoot = MAX_OVERSHOOT * inputs.pace**OVERSHOOT_PACE_EXPONENT
+    overshoot = 1 + max_overshoot * store_count.sum() / (store_count.sum() + OVERSHOOT_STORE_COUNT)
     speed = SPEED * EXPLORATION_SPEED_FACTOR**inputs.exploration_weight
     fraction: FloatArray = np.minimum(speed * np.sqrt(requirement.relative_loss / gap * load), overshoot * load)
     return fraction

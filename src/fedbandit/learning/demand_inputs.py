@@ -1,4 +1,4 @@
-"""What the demand is computed from: where each open offer stands against the best, and how the budget is going.
+"""What the demand is computed from: the chain's state, and where each open offer stands against the best.
 
 Arrays are indexed by (offer, segment) and cover the open offers only. A length of 1 on either axis broadcasts.
 """
@@ -12,16 +12,17 @@ from fedbandit.learning.cohorts import estimate_pooled_store_counts
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.outliers import OutlierEstimate
+from fedbandit.learning.pacing import compute_horizon_s, compute_pace, compute_round_pace
 from fedbandit.learning.small_chain import compute_small_chain_weight
 from fedbandit.protocol.clock import DAY_S
 
-DEFAULT_HORIZON_S = 28 * DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
 TRAFFIC_ROW_COUNT = 5_000  # The newest rows, from which the checkout rate is estimated.
 TRAFFIC_QUANTILE = 0.35  # The quantile of their reported rates that approximates the mean over all stores.
 LOG_TRAFFIC_VARIANCE = 0.6  # Between the stores of a typical chain.
 EXPLORATION_STORE_COUNT = 200.0  # A larger chain needs the budget that short runs would use for its later checks.
 FIRST_TRIAL_COUNT = 3000.0  # The checkouts in which a store tries its offers for the first time.
+ROUTINE_VARIANCE = 0.03  # A larger error variance of a likely contender, such as a new offer, makes a round urgent.
 TAIL_WIDTH = 0.9  # Multiplies the standard deviation of the density of ties.
 LOOKAHEAD_DAYS = 3.0  # An offer that drift could make the best within this time is a contender.
 TAIL_SHRINKAGE = 0.45  # The fall in the log of a measured offer's error variance, per unit of its log gap.
@@ -69,10 +70,10 @@ class DemandInputs:
         checkouts_per_s: The mean over the stores.
         pooled_store_count: By segment, the stores that have lately shared a row, and so its noise.
         eligibility: The probability that a shared decision contributes.
-        age_s: The time since the offer started, when stores next see the view.
+        age_s: The time since the offer started or the rates last shifted, when stores next see the view.
         remaining_s: The time for which the offer's evidence can be used.
         delay_s: The time from a run's last decision until other stores know of it.
-        pace: The fraction of the budget left over the fraction of its period left, at most 1.
+        pace: See `pacing`.
     """
 
     chain: ChainDescription
@@ -88,6 +89,12 @@ class DemandInputs:
     remaining_s: FloatArray
     delay_s: float
     pace: float
+
+    @property
+    def round_pace(self) -> float:
+        """The pace that sizes this round's plans."""
+        urgent_variance = np.maximum(self.comparison.chain_variance - ROUTINE_VARIANCE, 0)
+        return compute_round_pace(self.pace, (self.comparison.density * urgent_variance).sum(axis=0).mean() / 2)
 
     @property
     def small_chain_weight(self) -> float:
@@ -113,7 +120,7 @@ def build_demand_inputs(
 ) -> DemandInputs | None:
     """Return None if no offer is open or the chain has no segment."""
     start_s = np.maximum(offers.start_s, chain.now_s)
-    remaining_s = np.minimum(offers.end_s, _compute_horizon_s(chain)) - start_s - offers.outcome_window_s
+    remaining_s = np.minimum(offers.end_s, compute_horizon_s(chain)) - start_s - offers.outcome_window_s
     is_open = ~offers.is_paused & (start_s <= chain.now_s + download_interval_s) & (remaining_s > 0)
     if not is_open.any() or not chain.segment_store_counts:
         return None
@@ -127,10 +134,10 @@ def build_demand_inputs(
         checkouts_per_s=_estimate_checkouts_per_s(table),
         pooled_store_count=estimate_pooled_store_counts(table, len(chain.segment_store_counts)),
         eligibility=eligibility[is_open, None],
-        age_s=(start_s - offers.start_s)[is_open, None] + download_interval_s,
+        age_s=np.minimum(start_s - offers.start_s, fit.shift_age_s)[is_open, None] + download_interval_s,
         remaining_s=remaining_s[is_open, None],
         delay_s=download_interval_s + float(offers.outcome_window_s[is_open].mean()),
-        pace=_compute_budget_pace(chain, float(fit.knot_s[0])),
+        pace=compute_pace(chain, fit),
     )
 
 
@@ -179,19 +186,3 @@ def _estimate_checkouts_per_s(table: EvidenceTable) -> float:
     reported = table["checkouts_per_day"][-TRAFFIC_ROW_COUNT:]
     reported = reported[reported > 0]
     return (float(np.quantile(reported, TRAFFIC_QUANTILE)) if len(reported) else DEFAULT_CHECKOUTS_PER_DAY) / DAY_S
-
-
-def _compute_horizon_s(chain: ChainDescription) -> float:
-    """Without a campaign end in the future, assume that the campaign lasts as long again, and at least four weeks."""
-    start_s, end_s = chain.catalogue.campaign_start_s, chain.catalogue.campaign_end_s
-    if end_s is not None and chain.now_s < end_s:
-        return end_s
-    return chain.now_s + max(DEFAULT_HORIZON_S, chain.now_s - start_s if start_s else 0)
-
-
-def _compute_budget_pace(chain: ChainDescription, first_evidence_s: float) -> float:
-    """A period whose start is not set began with the first evidence."""
-    end_s = min(_compute_horizon_s(chain), chain.budget_end_s or np.inf)
-    start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s) or first_evidence_s
-    time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
-    return float(np.clip(chain.budget_left_fraction / time_left_fraction, 0.01, 1))

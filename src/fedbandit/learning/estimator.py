@@ -37,7 +37,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
     fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
     outliers = estimate_outliers(remove_traffic_effect(rows, fit.traffic_effect), fit, offers, store_count.sum())
-    interval_s = _suggest_download_interval_s(offers, chain.now_s)
+    interval_s = _suggest_download_interval_s(offers, chain.now_s, fit.shift_age_s)
     if inputs := build_demand_inputs(chain, fit, outliers, offers, rows.eligibility, table, interval_s):
         demand = compute_demand(inputs)
     else:
@@ -97,8 +97,8 @@ def _build_priors(
     ]
 
 
-def _suggest_download_interval_s(offers: OfferColumns, now_s: float) -> float:
-    """The view changes fastest just after an offer's first outcomes can be known."""
-    age_s = now_s - (offers.start_s + offers.outcome_window_s)
+def _suggest_download_interval_s(offers: OfferColumns, now_s: float, shift_age_s: float) -> float:
+    """The view changes fastest just after an offer's first outcomes can be known, and after a shift."""
+    age_s = np.minimum(now_s - (offers.start_s + offers.outcome_window_s), shift_age_s)
     interval_s = np.where(age_s >= 0, DOWNLOAD_INTERVAL_PER_AGE * age_s, -age_s / 1.5)
     return max(float(interval_s.min(initial=MAX_DOWNLOAD_INTERVAL_S)), MIN_DOWNLOAD_INTERVAL_S)

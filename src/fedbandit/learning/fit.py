@@ -14,8 +14,9 @@ import numpy as np
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.components import MIN_LOG_RATE, Components, update_components, update_variance
 from fedbandit.learning.factors import Factors, estimate_factors
-from fedbandit.learning.jumps import compute_jump_factors, compute_jump_odds
+from fedbandit.learning.jumps import JUMP_VARIANCE, compute_jump_factors, compute_jump_odds, sum_after_intervals
 from fedbandit.learning.observations import Observations, find_indexes, sum_by_index
+from fedbandit.learning.shifts import Shifts, create_empty_shifts, estimate_shifts
 from fedbandit.learning.smoother import smooth_paths
 from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spread
 from fedbandit.learning.traffic_effect import (
@@ -43,7 +44,6 @@ PRIOR_SEGMENT_LEVEL_VARIANCE = 0.02  # Of a segment's mean log rate over all off
 PRIOR_MEAN_LEVEL_PRECISION = 100.0  # Shrinks the mean of a segment's store levels towards 0.
 SEGMENT_DRIFT_SHARE = 0.05  # The drift of a segment effect, relative to that of the path.
 VOLATILITY_PRIOR_WEIGHT = 4.0  # In offers whose step in an interval is measured exactly.
-JUMP_VARIANCE = 1.0  # Added to the variance of a path's step that has a jump.
 MIN_JUMP = 0.25  # In log rate.
 PRIOR_JUMP_COUNT = 0.3  # The prior on the jump rate: this many jumps,
 PRIOR_JUMP_OFFER_DAYS = 600.0  # in this many days of one offer.
@@ -88,7 +88,12 @@ class Fit:
     spread: Spread
     factors: Factors
     traffic_effect: TrafficEffect
+    shifts: Shifts
     row_count: int = 0
+
+    @property
+    def shift_age_s(self) -> float:
+        return self.shifts.compute_age_s(self.knot_s)
 
     def compute_log_rates(self) -> FloatArray:
         """Return the log mean rates at every (offer, segment, knot)."""
@@ -106,6 +111,7 @@ class _Problem:
     knot: IndexArray
     cell: IndexArray
     elapsed_days: FloatArray
+    later_store_count: FloatArray
 
 
 def fit_rates(
@@ -117,7 +123,10 @@ def fit_rates(
     fit = _create_start(offers, len(segment_share), knot_s, compute_reference_traffic(rows), previous)
     cell = (rows.offer * len(segment_share) + rows.segment) * len(knot_s) + knot
     elapsed_days = np.diff(np.maximum(knot_s, offers.start_s[:, None]), axis=1) / DAY_S
-    problem = _Problem(rows, offers, segment_share, knot, cell, elapsed_days)
+    later_store_count = sum_after_intervals(
+        rows.offer, knot, 1 / (rows.repeat_count * rows.spread_share), elapsed_days.shape
+    )
+    problem = _Problem(rows, offers, segment_share, knot, cell, elapsed_days, later_store_count)
     # A pass measures the spread around the previous fit, whose own error would count as spread after many new rows.
     pass_count = 1 + (len(cell) > MAX_SINGLE_PASS_GROWTH * previous.row_count) if previous else COLD_PASS_COUNT
     for remaining_count in reversed(range(pass_count)):
@@ -158,6 +167,7 @@ def _create_start(
         own_variance=np.full(shape, components.segment_variance),
         jump_odds=np.zeros(offer_count),
         jumps_per_day=0.0,
+        shifts=create_empty_shifts(len(knot_s) - 1),
         components=components,
         spread=previous.spread if previous else Spread(),
         factors=Factors(np.zeros((0, offer_count)), np.zeros(offer_count), 0.0, 0.0, np.zeros(offer_count)),
@@ -265,10 +275,11 @@ def _solve_cells(
 
     The first step assumes steady drift and updates the components. Each later one scales the drift of an interval by
     how much all offers moved in it, because rates tend to change together: at a new day, a holiday, a price change.
+    It also adds the variance of the shifts that the step before it confirmed.
     """
     log_value = problem.offers.compute_centred_log_values()
     age_days = (fit.knot_s[-1] - fit.knot_s) / DAY_S
-    volatility = np.ones(len(age_days) - 1)
+    volatility, shift_variance = np.ones(len(age_days) - 1), np.zeros(len(age_days) - 1)
     for index in range(NEWTON_STEP_COUNT):
         components, log_rate = fit.components, fit.compute_log_rates()
         precision = weight * np.exp(2 * log_rate)
@@ -276,15 +287,25 @@ def _solve_cells(
         prior_mean = components.predict_log_rates(log_value)
         response = log_rate + mean_rate * np.exp(-log_rate) - 1 - prior_mean[:, None, None] - fit.segment_level[:, None]
         drift_variance = components.drift_variance_per_day * problem.elapsed_days * volatility + 1e-8
+        sudden_variance = jump_variance + shift_variance * (problem.elapsed_days > 0)
         step_variance = np.column_stack(
-            [np.full(len(log_value), components.offer_variance), drift_variance + jump_variance]
+            [np.full(len(log_value), components.offer_variance), drift_variance + sudden_variance]
         )
         smoothed = smooth_paths(precision, response, step_variance, components.segment_variance, problem.segment_share)
 
         square = smoothed.step**2 / step_variance
         information = np.maximum(1 - smoothed.step_variance / step_variance, 0)
-        square[:, 1:] *= jump_variance == 0
-        information[:, 1:] *= jump_variance == 0
+        square[:, 1:] *= sudden_variance == 0
+        information[:, 1:] *= sudden_variance == 0
+        shifts = estimate_shifts(
+            smoothed,
+            step_variance,
+            problem.elapsed_days,
+            problem.later_store_count,
+            components.drift_variance_per_day,
+            fit.jumps_per_day,
+        )
+        shift_variance = shifts.confirmed_variance
         volatility = update_variance(
             volatility * square[:, 1:].sum(axis=0), information[:, 1:].sum(axis=0), 1.0, VOLATILITY_PRIOR_WEIGHT
         )
@@ -298,6 +319,7 @@ def _solve_cells(
             log_path=_limit_step(fit.log_path, smoothed.path + prior_mean[:, None]),
             segment_effect=_limit_step(fit.segment_effect, smoothed.effect - effect_information * level_change),
             segment_level=_limit_step(fit.segment_level, fit.segment_level + level_change),
+            shifts=shifts,
             chain_variance=smoothed.chain_variance,
             cell_variance=smoothed.cell_variance,
             own_variance=smoothed.own_variance,

@@ -9,6 +9,7 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray, IndexArray
 from fedbandit.learning.observations import Observations, sum_by_index
 
+JUMP_VARIANCE = 1.0  # Added to the variance of a path's step that has a jump.
 RISE_REVENUE_RATIO = 1.1  # An offer's revenue after a rise, over the best revenue.
 MIN_RISE = 1.6  # An offer that would rise by a smaller factor is tested for a fall instead.
 FALL = 0.5  # The factor of the rate in a fall.
@@ -43,8 +44,13 @@ def compute_jump_odds(
     outlier_density = OUTLIER_DENSITY / np.sqrt(rows.noise_variance + np.maximum(rate, jumped_rate) ** 2)
     log_ratio = np.log(compute_density(jumped_rate) / compute_density(rate))
     log_ratio = np.clip(log_ratio, -2 * MAX_ROW_LOG_RATIO, MAX_ROW_LOG_RATIO) / rows.repeat_count
-    shape = len(prior_odds), prior_odds.shape[1] + 1
-    by_knot = sum_by_index(rows.offer * shape[1] + knot, log_ratio, shape[0] * shape[1]).reshape(shape)
-    since_knot = by_knot[:, ::-1].cumsum(axis=1)[:, ::-1]
-    odds: FloatArray = prior_odds * np.exp(np.minimum(since_knot[:, 1:], 30))
+    later_log_ratio = sum_after_intervals(rows.offer, knot, log_ratio, prior_odds.shape)
+    odds: FloatArray = prior_odds * np.exp(np.minimum(later_log_ratio, 30))
     return odds
+
+
+def sum_after_intervals(offer: IndexArray, knot: IndexArray, values: FloatArray, shape: tuple[int, ...]) -> FloatArray:
+    """Return, by (offer, interval between two knots), the sum of `values` over the offer's rows after the interval."""
+    offer_count, knot_count = shape[0], shape[1] + 1
+    by_knot = sum_by_index(offer * knot_count + knot, values, offer_count * knot_count).reshape(offer_count, knot_count)
+    return by_knot[:, :0:-1].cumsum(axis=1)[:, ::-1]

@@ -63,7 +63,7 @@ def compute_targets(inputs: DemandInputs, supply: Supply) -> Targets:
     run_scale *= EXPLORATION_RUN_FACTOR**inputs.exploration_weight
     redemptions = (
         run_scale
-        / inputs.pace**PACE_RUN_EXPONENT
+        / inputs.round_pace**PACE_RUN_EXPONENT
         * np.sqrt((supply.noise_variance + ROW_OVERHEAD_VARIANCE) / row_spread)
     )
     run_length = redemptions / inputs.comparison.design_rate / inputs.eligibility

@@ -1,0 +1,47 @@
+"""The pace: how freely the chain may spend its budget, from 1 (freely) down to `MIN_PACE`.
+
+The price of an increment and the size of a round are steep functions of the pace (`demand`), so a chain that needs
+evidence all the time settles near `STEADY_PACE`.
+"""
+
+import numpy as np
+
+from fedbandit.learning.evidence import ChainDescription
+from fedbandit.learning.fit import Fit
+from fedbandit.learning.small_chain import compute_small_chain_weight
+from fedbandit.protocol.clock import DAY_S
+
+DEFAULT_HORIZON_S = 28 * DAY_S
+MIN_PACE = 0.01
+STEADY_PACE = 0.5
+RECOVERY_EXPONENT = 0.7  # The part of a lower pace's log distance to `STEADY_PACE` that a large chain disregards.
+CHANGING_RESERVE = 0.35  # The part of the pace that a chain with changing rates withholds for later changes.
+CHANGING_DRIFT_PER_DAY = 0.002  # The drift variance at which half of that applies.
+URGENT_LOSS = 0.02  # The relative regret at which the urgency is 63% of `MAX_URGENCY`.
+MAX_URGENCY = 0.6  # The part of the log pace that an urgent round disregards.
+
+
+def compute_horizon_s(chain: ChainDescription) -> float:
+    """Without a campaign end in the future, assume that the campaign lasts as long again, and at least four weeks."""
+    start_s, end_s = chain.catalogue.campaign_start_s, chain.catalogue.campaign_end_s
+    if end_s is not None and chain.now_s < end_s:
+        return end_s
+    return chain.now_s + max(DEFAULT_HORIZON_S, chain.now_s - start_s if start_s else 0)
+
+
+def compute_pace(chain: ChainDescription, fit: Fit) -> float:
+    """Compare the budget left with the time left. A period whose start is not set began with the first evidence."""
+    end_s = min(compute_horizon_s(chain), chain.budget_end_s or np.inf)
+    start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s) or float(fit.knot_s[0])
+    time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
+    change_share = 1 - 1 / (1 + (fit.components.drift_variance_per_day / CHANGING_DRIFT_PER_DAY) ** 2)
+    spendable_fraction = (1 - CHANGING_RESERVE * change_share) * chain.budget_left_fraction
+    pace = float(np.clip(spendable_fraction / time_left_fraction, 1e-3, 1))
+    # After an expensive shift, a chain would otherwise ask for nothing for days, and miss the next one.
+    exponent = RECOVERY_EXPONENT * (1 - compute_small_chain_weight(sum(chain.segment_store_counts)))
+    return max(pace * float(max(STEADY_PACE / pace, 1) ** exponent), MIN_PACE)
+
+
+def compute_round_pace(pace: float, urgent_loss: float) -> float:
+    """Return a pace nearer 1 while errors that a few increments remove cost `urgent_loss` of the best revenue."""
+    return float(pace ** (1 + MAX_URGENCY * np.expm1(-urgent_loss / URGENT_LOSS)))
