@@ -1,0 +1,110 @@
+# Never more than 5% above a store alone
+
+## Problem
+
+After the work in [wrong-views.md](wrong-views.md), three misses remained. Unrelated stores lost 5 to 8% at every chain size, the
+survey missed outliers, and 43 of 310 runs at 50 stores exceeded 1.05 times local-only.
+
+Figures are federated over local-only regret, as geometric means with a standard error. They come from the simulator with steps
+of up to an hour, and most runs called the estimator less often after the first ten minutes to two hours. Seeds are 0 to 10 and
+100 to 163. One diagnostic of the survey's outcome included seeds 11 to 13 of local-favourites and rare-favourites by mistake. All
+six runs found the outliers, and we discarded them.
+
+## The noise at 50 stores
+
+We compared local-only with itself under another checkout seed, on 20 seeds each of unrelated-stores, week, size-bias and
+two-clusters. It exceeded 1.05 in 30 of 80 runs, and its worst decile did in 34. The largest ratios were 1.72, and 6.09 for the
+decile. A few busy stores that keep a second-best offer decide a run. The benchmark gives both learners the same outcome streams,
+which removes part of this noise, so these counts overstate its floor.
+
+To see a bias of 2%, we simulated 1,000 stores and let the coordinator count and merge only 50 of them. All stores follow the
+same views. One such run has an error of about 4%. Tables below call this *50 of 1,000*.
+
+## Where unrelated stores lost
+
+| 2,000 stores, 5 seeds | Ratio | Regret of shared decisions |
+|---|---|---|
+| Before | 1.067 | 36 |
+| Stores keep the default prior, and still share | 1.064 | 34 |
+| No rows for the spread | 1.071 | 34 |
+| No rows for factors | 1.069 | 24 |
+| No checks | 1.021 | 20 |
+| A jump's loss times the cube of `view_share` (chosen) | 1.036 | 21 |
+
+In a large chain the prior did no harm, and checks were the cost. All offers had equal means, so all were checked for a fall, and
+the wide spread made every check inconclusive. No such fall would have mattered, because a store's own best offer earns over three
+times the view's best.
+
+| 50 of 1,000, 24 seeds | unrelated-stores (± 0.01) | launch-day (± 0.03) |
+|---|---|---|
+| Before | 1.134 | 0.78 |
+| Short runs at once | 1.087 | 0.77 |
+| The same, but stores keep the default prior | 1.023 | |
+| The same, with the view's means and a total variance of 0.35 | 1.091 | |
+| The same, with the view's variances and equal means | 1.013 | |
+| Short runs, a posterior for the offer variance, and a firmer prior on the segment variance | 1.043 | 0.73 |
+| Final | 1.055 | 0.75 |
+
+- We expected too narrow a variance to be the harm. It was noise in the means. The offer variance had a prior of 0.3 with the
+  weight of four exact offers, so it came out near 0.14 where the truth was 0.0025. The means then had a standard deviation of 0.2.
+- The segment variance also rose as high as 0.3, because a segment of six stores cannot separate it from the store-offer variance.
+  A prior weight of 6 stopped that, but cost many-segments 6% at 12,000 stores. A weight of 3 cost 1%.
+- Runs of 60 decisions cost 6% even at the very start. A store alone drops a poor offer sooner.
+
+## The survey
+
+Rare-favourites has outliers in 8 of 10,000 pairs. We read the rows of its true outliers at 2,000 stores: a survey of 4,000 rows
+held about two clear ones. The test was about calibrated, but it stopped too early, and an undecided survey started almost no search.
+
+| Rare-favourites | Before | Stop at 0.4%, search if undecided | And a speed that ignores the probability (chosen) |
+|---|---|---|---|
+| 12,000 stores: surveys that missed, of 40 | 6 | 1 | 0 |
+| 2,000 stores, seeds 124 to 137: runs above 1.05 | 2 (1.68 at most) | 4 (2.14) | 0 (0.92) |
+| 2,000 stores, seeds 138 to 151, run once afterwards | | | 1 (1.31) |
+
+The middle column shows that the speed matters. The survey slowed as outliers became less likely, and found some after four days.
+The last column also restored the wider upper bound at 2,000 stores. Prior odds that fall faster with the spread, and a risk that
+is quadratic in a short horizon, keep the longer survey away from similar-stores and thin-traffic.
+
+## What failed
+
+Most rows are from experiments that set 3 to 12 constants high or low at random, with errors of 1% on unrelated-stores and 2 to 4%
+elsewhere.
+
+| Change | Result |
+|---|---|
+| Runs of 0.18 times the length, in place of 0.33 | Unrelated-stores −1%, launch-day +20% |
+| Decisions priced at a quarter while stores explore anyway | No gain |
+| Short runs and a wider search at 500 stores too | 0.63 to 0.67 over 31 workloads, and similar-stores 0.30 to 0.45 |
+| A survey at 500 stores | 11 to 13% worse on launch-day and both favourites workloads |
+| An upper bound of 0.003 for outliers | Launch-day +6% at 50 stores |
+| An outlier's rate predicted halfway towards the mean offer's | Rare-favourites −6%, many-offers +9% |
+| The means shrunk by a further 30% | Unrelated-stores −1.6%, launch-day +5.5% |
+| Only busy stores share | Unrelated-stores −1.8%, launch-day +9% |
+| A lone store's drift in a small chain's view | No gain |
+
+A chain of 50 that never shared and kept the default prior would meet the target exactly, and give up a gain of 14% on average. We
+kept the sharing.
+
+## Result
+
+| Unrelated-stores | 50 | 500 | 2,000 | 12,000 |
+|---|---|---|---|---|
+| Ratio | 1.03 ± 0.04 | 1.030 ± 0.008 | 1.028 ± 0.005 | 1.023 ± 0.003 |
+| Runs above 1.05 | 7 of 20 | 5 of 20 | 1 of 7 | 0 of 4 |
+
+| 31 workloads | Geometric mean | Runs above 1.05 | Worst deciles above 1.05 |
+|---|---|---|---|
+| 50 stores, 186 runs | 0.88 to 0.86 | 29 to 18 | 30 to 22 |
+| 500 stores, 124 runs | 0.63 to 0.65 | 7 to 1 | 10 to 6 |
+
+"Before" is commit `9405abe`, so these two rows include other changes to the learner, such as the traffic effect. At 12,000 stores
+on seeds 0 to 3, regret per store went from 66.1 to 65.3 on launch-day, 13.2 to 13.0 on similar-stores and 118.0 to 116.5 on
+store-types.
+
+Still open:
+
+- Unrelated-stores at 50 stores has a bias of about 5%, and single runs exceed the limit at 50 and 500.
+- The worst decile of local-favourites at 500 stores exceeds 1.05 in 5 of 14 runs, as before.
+- Sudden-change at 500 stores rose from 0.63 to 0.83 (± 0.07, 10 seeds). `check_requirement.VIEW_SHARE_EXPONENT=0` gave 0.62 ± 0.06,
+  but so did unrelated changes to the variance priors, so the cause is not isolated.
