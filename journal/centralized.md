@@ -35,17 +35,18 @@ The 1,663 includes about 100 from a false outlier alarm that was fixed in the sa
 
 ## Against the prototype
 
-12,000 stores, seed 0, measured at `bonus_scale` 0.93 while the last changes above were made.
+The prototype's own workload files, 12,000 stores, seed 0, one run each. Its figures are the best of a small grid, and it is told
+the true variances. The limits are 1.15 for `centralized` (1.3 on `drift`) and 1.0 for `local-only`.
 
-| Workload | Prototype oracle-prior | centralized | Ratio |
-|---|---|---|---|
-| launch-day | 44 | 38 | 0.87 |
-| week | 105 | 89 | 0.85 |
-| rotation | 688 | 608 | 0.88 |
-| thin-traffic | 41 | 40 | 0.98 |
-| similar-stores | 80 | 81 | 1.02 |
-| store-types | 244 | 92 | 0.38 |
-| drift | 285 | 248 | 0.87 |
+| Workload | Prototype oracle-prior | centralized | Ratio | Prototype local-only | local-only | Ratio |
+|---|---|---|---|---|---|---|
+| launch-day | 44 | 37 | 0.84 | 422 | 302 | 0.72 |
+| week | 105 | 86 | 0.82 | 689 | 488 | 0.71 |
+| rotation | 688 | 595 | 0.86 | 2,297 | 1,407 | 0.61 |
+| thin-traffic | 41 | 38 | 0.94 | 218 | 181 | 0.83 |
+| similar-stores | 80 | 80 | 1.00 | 638 | 593 | 0.93 |
+| store-types | 244 | 88 | 0.36 | 511 | 311 | 0.61 |
+| drift | 285 | 229 | 0.80 | 1,408 | 1,218 | 0.87 |
 
 ## Outliers
 
@@ -80,7 +81,85 @@ Equivalent runs of `week` on seed 0 range from 86 to 94, because a few stores th
 A fourth fault showed on `half-year`. After a large jump the drift filter raises its variances, and it counted their
 return as negative drift, which took the learned 0.001 a day to 10⁻⁶ for months. Leaving imprecise cells out of that sum
 took 3,000 stores from 893 to 865 after 90 days. Our first guess, the variance of offers that had not started, was wrong
-(902). The estimate is still a quarter to a half of the true 0.0033.
+(902). That left the estimate at a quarter to a half of the true 0.0033, which a later section explains.
+
+## The store-offer variance on `similar-stores`
+
+The estimate ended at its lower bound of 0.0001 on 10 of 16 tuning seeds, and below 0.001 on the rest. The truth is 0.0016.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Stores add small outlier and misfit variances to their larger residuals, and the fit used them | On one snapshot, 0.0011 with them and 0.0016 without | Only variances above 0.06 count |
+| The loadings' prior variance could not fall below 0.001, so the factors took the top offers' spread | Factor variance 0.003 for the best offer of seed 2 | The bound and the perturbation scale with the store-offer variance |
+| The top offers' estimates are coupled through the store level, and the scoring step overshot | They alternated between 0.0008 and 0.0027 | Half steps |
+
+The estimate was then 0.0007 to 0.0021 on ten seeds, and regret was 4 to 31% lower on each, partly from the cheaper monitoring
+described below. On seed 2, where one offer leads by 0.17, a later run still ended at the bound, with the same regret.
+
+Our guess that the bias cost much regret was wrong: publishing the true
+variance changed seeds 0 and 2 by under 3%, since the factors had stood in for it. Adding half a standard error to the estimate,
+to keep stores exploring, gained nothing on six seeds and was dropped. Where one offer is the best everywhere, its variance
+cannot be told from the level's and the estimate can stay high, which costs little there.
+
+No tuning seed lost three times its due through the variance. One run, with the true variance, lost 23.5 in place of 13 for
+another reason. A poor offer had a barely significant fall, which raised all offers' variances to 0.2, the best one's too,
+and every store explored for a step. Other offers' variances now rise only at a deviance of 40, and less where the same step
+has measured them.
+
+## Drift that comes in small steps
+
+The filter follows a step of 0.1 in many shifts of one sign, and the estimate summed their squares. It now includes their
+covariances over two days. On synthetic steps of 0.02 to 0.06 every three days, the old estimate was 0.5 to 20 times the
+truth, and the new one is within 4% of it. On `half-year` (3,000 stores, 30 days, seeds 0 and 2) it went from 0.0013 and
+0.0008 to 0.0018 and 0.002. The nominal value is 0.0033, and the leading offers of these seeds moved by 0.003 a day, and by
+0.0023 in the second half. The filter sees 0.86 to 0.89 of their steps, so the estimate is still about 30% low. Publishing
+the true values from the start would gain 3 to 7%.
+
+| Tried | Result |
+|---|---|
+| Squared changes over fixed days | 0.0015: the day's boundary split each step in two |
+| Count the refits' corrections as drift too | 0.0016 and 0.0018, against 0.0017 |
+| The larger of a three-hour and a two-day estimate, for cycles | The short one never fell on constant rates, and gained nothing on `daily-cycles` |
+| Half weight at an information of 5,000, 20,000 and 80,000 (chosen) | 0.0012, 0.0014 and 0.0018 on seed 0 |
+
+## Jumps and monitoring
+
+Regret at 3,000 stores. Single runs of these workloads differ by 30% or more.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| Only a certain jump above 0.45 raises the other variances | `weekends`, seed 1, whose leading offers move by less | 167 | 330 |
+| Any certain jump does, by 1.5 times its square | The same | 330 | 170 |
+| The outlier probability cannot rise after a large jump. A pause of three days only postponed the false alarm | `sudden-change`, seeds 0 to 2 | 258, 434, 402 | 242, 233, 302 |
+| A quarter of the monitoring probes, until a large jump | Regret of all probes on `many-offers`, 12,000 stores | 11.1 | 4.2 |
+| The same | One poor offer alone becomes the best, seeds 0 and 1 | 507, 536 | 2,185, 2,030 |
+| Monitoring in proportion to the likelihood ratio of a rise | The same; `federated` has 562 and 621 | 2,185, 2,030 | 293, 423 |
+
+No built-in workload starts with such an isolated jump, so the benchmark alone would have approved the fifth row. The likelihood
+ratio has a mean near 1 while nothing changes, which is why it costs little. It leaves the published variances alone, unlike
+the suspicion that follows a large jump. The outlier test also allows for 0.2 days of chain-wide drift, after a false alarm on
+`daily-cycles` (357 against 271 to 330, at 4,000 stores).
+
+## Faulty stores and traffic
+
+Stores that redeem everything still counted towards the means. They moved the leading offers by 0.13, which hid the stores
+with real outliers, and a week of `faulty-stores` cost 133 to 336 depending on whether a factor happened to find those. Without
+them the error is 0.01 to 0.02, and the outlier test fires on both seeds tried (178 and 172 after 55 hours, nearly all of it
+the search).
+
+The slopes in log traffic of the federated learner took `size-bias` from 108 to 95 (6,000 stores, seed 0).
+
+## Where `federated` comes close
+
+| 12,000 stores | Before | After | federated |
+|---|---|---|---|
+| `frequent-redemptions`, seeds 0 and 1 | 105, 77 | 99, 72 | 114, 82 |
+| `many-offers`, seed 0 | 258 | 259 | 263 |
+
+Nearly all of this regret is the stores' own search, which both learners share: the true means gain 2% on
+`frequent-redemptions`. The worst 1% of the stores lost 32 in one of these `many-offers` runs and 47 in the other, which is more
+than the learners differ, so `federated` will keep winning single seeds. A `bonus_scale` of 0.8 gives 90 on
+`frequent-redemptions`, but costs 4 to 11% on `launch-day`. The index is shared, and explores too much at high rates.
 
 ## The engine
 

@@ -1,5 +1,8 @@
 """The centralized learner's estimates on workloads that violate its model."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
@@ -56,3 +59,16 @@ def test_chain_wide_jump_is_not_taken_for_outliers_or_for_a_smaller_spread():
 def test_traffic_slopes_are_fitted_only_where_rates_depend_on_traffic(name, slope_variance):
     statistics = estimate_statistics(name, 2_000, end_s=10 * HOUR_S)
     assert statistics["traffic_slope_variance"] == pytest.approx(slope_variance, rel=0.6)
+
+
+def test_poor_offer_that_alone_becomes_the_best_is_found_within_two_days():
+    workload = generate_workload("sudden-change", 1_500)
+    rates = np.repeat(workload.redemption_rate[:1], 3, axis=0)
+    mean_rate = rates[0].mean(axis=0)
+    offer = np.argsort(mean_rate)[15]
+    rates[1:, :, offer] *= 1.5 * mean_rate.max() / mean_rate[offer]
+    workload = replace(workload, redemption_rate=rates, phase_start_s=np.array([0, 2 * DAY_S, 4 * DAY_S]))
+    result = simulate_learner(workload, "centralized", Settings(end_s=5 * DAY_S))
+    regret_at_day = np.interp(DAY_S * np.arange(6), result.curve_time_s, result.curve_regret_per_store)
+    daily_regret = np.diff(regret_at_day)
+    assert daily_regret[4] < daily_regret[2] / 4

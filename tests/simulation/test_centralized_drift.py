@@ -48,11 +48,12 @@ def test_a_large_jump_does_not_erase_the_learned_variance():
     assert 0.007 < drift_filter.drift_variance_per_day < 0.02
 
 
-def test_steps_too_small_for_the_jump_test_count_in_full():
-    steps = np.random.default_rng(1).normal(0, 0.06, (10, 60))
+@pytest.mark.parametrize(("step_sd", "expected_count"), [(0.06, 50.0), (0.03, 200.0), (0.02, 1000.0)])
+def test_variance_of_steps_too_small_for_the_jump_test_is_unbiased(step_sd, expected_count):
+    steps = np.random.default_rng(1).normal(0, step_sd, (10, 60))
     log_rates = np.repeat(steps.cumsum(axis=0), int(3 * DAY_S / STEP_S), axis=0)
-    drift_filter, _ = track_log_rates(log_rates, 200.0)
-    assert drift_filter.drift_variance_per_day == pytest.approx((steps**2).mean() / 3, rel=0.25)
+    drift_filter, _ = track_log_rates(log_rates, expected_count)
+    assert drift_filter.drift_variance_per_day == pytest.approx((steps**2).mean() / 3, rel=0.15)
 
 
 def test_constant_rates_give_no_drift():
@@ -73,3 +74,10 @@ def test_certain_jump_raises_the_variance_of_unobserved_offers(expected_count, o
     assert drift_filter.variance[0, 1] == pytest.approx(variance, abs=0.005)
     assert drift_filter.variance[0, 2] < 0.001
     assert drift_filter.has_alarm == has_alarm
+
+
+def test_only_an_unconfirmed_rise_has_a_rise_deviance():
+    drift_filter = DriftFilter((1, 3))
+    expected, observed = np.array([[0.2, 5.0, 10.0]]), np.array([[2.0, 0.0, 50.0]])
+    drift_filter.estimate_shift(observed - expected, expected, STEP_S)
+    assert drift_filter.rise_deviance[0] == pytest.approx([2 * (2 * np.log(10) - 1.8), 0, 0], rel=1e-3)
