@@ -16,6 +16,7 @@ import pytest
 from fedbandit import StoreClient
 from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.engine import KEEP_ALIVE_REAL_S, STEP_PADDING_REAL_S
+from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_SCANNED_BLOCK_COUNT
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
@@ -111,13 +112,8 @@ def test_snapshot_between_two_socket_operations_is_padded(store):
     assert wait_times_s[0] >= STEP_PADDING_REAL_S
 
 
-def test_large_reply_does_not_use_up_the_padding(tmp_path):
-    """Saving this reply takes about as long as the base padding. The two commits end on either side of it."""
-
-    def enlarge_reply(path, status, body):
-        reply, recent = decode_message(body, ViewReply), Totals(*[(1,) * 10_000] * 5)
-        view = msgspec.structs.replace(reply.view, recent=recent)
-        return status, encode_message(ViewReply(view, reply.ledger))
+def measure_request_gaps_s(directory, prepare_store):
+    """Return the gap between two requests, for commits that end 1 ms before and 1 ms after the base padding."""
 
     def measure_request_gap_s(commit_s):
         clock = ManualClock()
@@ -130,17 +126,53 @@ def test_large_reply_does_not_use_up_the_padding(tmp_path):
         class SlowClient(StoreClient):
             database_class = SlowDatabase
 
-        store = Store(Coordinator(clock), tmp_path / str(commit_s), client_class=SlowClient)
+        store = Store(Coordinator(clock), directory / str(commit_s), client_class=SlowClient)
         store.run_for(0.2)
-        store.link.rewrite_reply = enlarge_reply
+        prepare_store(store)
         for _ in range(2):
             store.client.request_sync()
             store.client.run_step()
             clock.advance_time(store.client.run_step() + 1e-6)  # The second call returns the rest of the padding.
         return store.link.exchanges[-1].time_s - store.link.exchanges[-2].time_s
 
-    fast_s, slow_s = (measure_request_gap_s(STEP_PADDING_REAL_S + offset_s) for offset_s in (-0.001, 0.001))
+    return [measure_request_gap_s(STEP_PADDING_REAL_S + offset_s) for offset_s in (-0.001, 0.001)]
+
+
+def test_large_reply_does_not_use_up_the_padding(tmp_path):
+    """Saving this reply takes about as long as the base padding."""
+
+    def enlarge_reply(path, status, body):
+        reply, recent = decode_message(body, ViewReply), Totals(*[(1,) * 10_000] * 5)
+        view = msgspec.structs.replace(reply.view, recent=recent)
+        return status, encode_message(ViewReply(view, reply.ledger))
+
+    def install_large_replies(store):
+        store.link.rewrite_reply = enlarge_reply
+
+    fast_s, slow_s = measure_request_gaps_s(tmp_path, install_large_replies)
     assert fast_s == pytest.approx(slow_s, abs=1e-3)
+
+
+def test_open_blocks_do_not_use_up_the_padding(tmp_path):
+    """One long window in the catalogue keeps every block open, and a snapshot takes about 2 µs per open block."""
+
+    def serve_checkouts(store):
+        for _ in range(500 * BLOCK_ENTRY_COUNT):
+            store.client.select_offer()
+
+    fast_s, slow_s = measure_request_gaps_s(tmp_path, serve_checkouts)
+    assert fast_s == pytest.approx(slow_s, abs=1e-3)
+
+
+def test_padding_does_not_depend_on_offline_decisions(tmp_path):
+    """A terminal reports only those that served an offer, so the number of their blocks depends on eligibility."""
+
+    def import_decisions(store):
+        for index in range(500):
+            store.client.import_decision(OfflineDecision(f"t{index:016x}", 0, "apple"))
+
+    expected = measure_request_gaps_s(tmp_path / "one", lambda store: None)
+    assert measure_request_gaps_s(tmp_path / "two", import_decisions) == expected
 
 
 def test_increment_does_not_hold_the_exact_time_of_a_checkout(tmp_path):

@@ -1,4 +1,5 @@
 import math
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -32,3 +33,11 @@ def test_pool_adds_discrete_laplace_noise_across_blocks(epsilon):
 
 def test_largest_cost_adds_no_noise_although_half_of_the_draws_are_dropped():
     assert ServerNoisePool().add_noise(range(100), 2**53) == list(range(100))
+
+
+def test_concurrent_calls_use_no_draw_twice():
+    """At a cost of 1, a magnitude is its folded draw. About 0.4 pairs of these 40,000 are equal by chance."""
+    pool = ServerNoisePool()
+    with ThreadPoolExecutor(4) as executor:
+        magnitudes = np.abs(list(executor.map(pool.add_noise, [[0] * 1_000] * 40, [1] * 40)))
+    assert magnitudes.size - len(np.unique(magnitudes)) < 10

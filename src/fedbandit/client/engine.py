@@ -22,6 +22,7 @@ from fedbandit.client.database import Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.failover import Failover
+from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT
 from fedbandit.client.records import Records, Section
 from fedbandit.client.results import StoreStatus
 from fedbandit.client.sealing import build_increment, load_mask
@@ -50,6 +51,8 @@ MIN_INCREMENT_COST = 2
 STEP_PADDING_REAL_S = 0.02
 STEP_PADDING_PER_OFFER_REAL_S = 2e-5
 """With `STEP_PADDING_REAL_S`, about eight times a refresh of the learner."""
+STEP_PADDING_PER_BLOCK_REAL_S = 4e-6
+"""Twice a snapshot's time per block of checkouts with an open window. One long window keeps all blocks open."""
 STEP_PADDING_PER_REPLY_BYTE_REAL_S = 5e-7
 """Over twice the time to decode and save a byte, so that a large reply cannot move a step's end to the padding's."""
 
@@ -241,7 +244,13 @@ class Engine:
     def _get_step_padding_real_s(self) -> float:
         view = self.synchronizer.view
         catalogue = self._config.catalogue if view is None else view.catalogue
-        return STEP_PADDING_REAL_S + STEP_PADDING_PER_OFFER_REAL_S * len(catalogue.offers)
+        # The actual number of blocks includes those of offline decisions, and so depends on eligibility.
+        block_count = min(self.decider.traffic.checkout_count, MAX_ENTRY_COUNT) // BLOCK_ENTRY_COUNT
+        return (
+            STEP_PADDING_REAL_S
+            + STEP_PADDING_PER_OFFER_REAL_S * len(catalogue.offers)
+            + STEP_PADDING_PER_BLOCK_REAL_S * block_count
+        )
 
     def _get_next_request_s(self) -> float:
         is_write_failing = self._database is not None and self._storage_error is not None
