@@ -8,7 +8,7 @@ does not rely on them.
 
 The first review predates the change to Laplace noise ([noise-mechanism.md](noise-mechanism.md)) and the removal of the timing
 dependence ([timing-channels.md](timing-channels.md)), so its figures are those of Gaussian noise with padding alone.
-The [second review](#second-review) covers both.
+The [second review](#second-review) covers both, and the [third](#third-review) the final learner.
 
 ## Findings that were fixed
 
@@ -138,3 +138,35 @@ The whole audit passed after the fixes. So had two runs before them, one with 12
 - A snapshot of a virtual machine also copies OpenSSL's generator, which OpenDP offers no way to reseed.
 - A step that overruns its padding can show the 1 to 2 ms of finding 6. This review expected that only a second process
   would remove that. [Watermarks](timing-channels.md#closing-outcome-windows) later did.
+
+## Third review
+
+A third model that wrote none of the code read the changes from `235f431` to `02b5dfb` in the client, the store's learner and
+planner, the noise, the cohorts and the held uploads, and both pages of docs. It found no way in which an outcome reaches a
+request other than through the noised values and the listed timing effects.
+
+### Findings that were fixed
+
+| # | Finding | Evidence before the fix | Fix |
+|---|---|---|---|
+| 10 | As in finding 7, the coordinator could use up the padding on an idle machine. One long window keeps a watermark on every block. Choosing 16 of them and saving them all is public work, but it was not padded | At 11,700 blocks, 15 ms for the scan and 7 ms for the save, in CPU time on a loaded machine. `test_open_blocks_do_not_use_up_the_padding` failed | 4 µs of padding per 256 checkouts. Padding by the actual number of blocks would have published the number of offline decisions, which depends on eligibility |
+| 11 | The docs recommended distributed mode for hiding one store's noised upload | After the launch, every cohort has one member | The docs say that it does not |
+| 12 | The docs put an overrun at 20 ms per commit, and did not state that a server can be seen waiting for a block | A step can sync five times. A full batch needs more than one block | Both are stated as limits |
+
+### Checked without a finding
+
+| Area | How |
+|---|---|
+| Watermarks | Shared decisions keep their own maturity, outcome and key hash, and read nothing from the blocks, so sensitivity and key consumption are unchanged. Scans, checkpoints, evictions and saves are due by time |
+| Traffic adjustment | It reads the count of all checkouts, and changes only the local prior. The planner gets the unadjusted model. The learner's own checkout rate depends on eligibility, and reaches no request |
+| The servers' distribution | With a geometric magnitude of ratio r and a fair sign, each x has weight (1 − r) r^\|x\| / 2 once the negative zero is dropped. The pairs are independent, so the kept values are independent of which pairs were dropped. 400,000 values at each of ε = 0.08, 0.92 and 4 gave chi-squared p-values of 0.28, 0.49 and 0.73, and no serial correlation. The rank correlation of the draw count with the magnitude was −0.004 in 15,000 calls |
+| Reuse of a server's draw | Prefetching changes only when a block starts. A retry or a new leader draws again, and only one memo per batch number is merged. `test_concurrent_calls_use_no_draw_twice` is new |
+| OpenDP with a numpy array | The installed `_convert.py` checks the dtype and keeps the array alive |
+| Held uploads and cohorts | A hold ends at a merge or a timeout. Cohort sizes derive from noised sums, and the check for garbage still reads only those |
+| Errors for some outcomes only | The new discount for jumps might have grown the evidence without bound, until its 32-bit save overflowed. 335 runs of 200 views in extreme cycles, with 40 offers and warnings as errors, stayed below 4e9. This is a search, not a proof |
+
+### What remains
+
+- The timing effects in `docs/privacy.md` are outside ε.
+- Choosing the blocks to scan is linear in the open blocks and holds the decision lock.
+- The estimator and the demand were not read, because their inputs are noised. This review did not run the statistical audit.
