@@ -29,7 +29,7 @@ same views. One such run has an error of about 4%. Tables below call this *50 of
 | No rows for the spread | 1.071 | 34 |
 | No rows for factors | 1.069 | 24 |
 | No checks | 1.021 | 20 |
-| A jump's loss times the cube of `view_share` (chosen) | 1.036 | 21 |
+| A jump's loss times the cube of `view_revenue_ratio` (chosen) | 1.036 | 21 |
 
 In a large chain the prior did no harm, and checks were the cost. All offers had equal means, so all were checked for a fall, and
 the wide spread made every check inconclusive. No such fall would have mattered, because a store's own best offer earns over three

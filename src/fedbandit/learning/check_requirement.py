@@ -9,10 +9,10 @@ from fedbandit.learning.requirements import Requirement, Supply, compute_decisio
 from fedbandit.protocol.clock import DAY_S
 
 JUMP_LOSS = 0.008  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
-VIEW_SHARE_EXPONENT = 3.0  # A jump matters less, and a check costs more, where stores' own best offers beat the view's.
+VIEW_REVENUE_EXPONENT = 3.0  # `JUMP_LOSS` is proportional to `view_revenue_ratio` to this power.
 SMALL_LOSS_FACTOR = 0.1  # Multiplies `JUMP_LOSS` in a small chain.
-RARE_JUMPS_PER_DAY = 5e-4  # `JUMP_LOSS` allows for chains without jumps. It grows with the jump rate beyond this one,
-MAX_LOSS_FACTOR = 20.0  # by at most this factor.
+RARE_JUMPS_PER_DAY = 5e-4  # Above this jump rate, `JUMP_LOSS` grows in proportion to the rate.
+MAX_LOSS_FACTOR = 20.0  # Bounds that growth.
 SHIFT_JUMP_PROBABILITY = 0.3  # That the best offer has jumped, if a suspected shift is real.
 SHIFT_REVENUE_EXPONENT = 4.0  # For another offer, that counts in proportion to its revenue to this power.
 CHECK_SCALE = 2.6  # The redemptions that a check expects from a contender, in standard deviations of noise.
@@ -24,7 +24,9 @@ def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply
     comparison, fit = inputs.comparison, inputs.fit
     length = CHECK_SCALE * np.sqrt(supply.single_noise_variance) / comparison.contender_rate / inputs.eligibility
     cost = (compute_decision_cost(inputs) * length).mean(axis=1, keepdims=True)
-    jump_loss = JUMP_LOSS * SMALL_LOSS_FACTOR**inputs.small_chain_weight * comparison.view_share**VIEW_SHARE_EXPONENT
+    jump_loss = JUMP_LOSS * SMALL_LOSS_FACTOR**inputs.small_chain_weight
+    # A jump costs less, and a check more, where the stores' own best offers earn more than the view's.
+    jump_loss *= comparison.view_revenue_ratio**VIEW_REVENUE_EXPONENT
     jump_loss *= np.clip(fit.jumps_per_day / RARE_JUMPS_PER_DAY, 1, MAX_LOSS_FACTOR)
     loss_per_s = jump_loss * inputs.checkouts_per_s * inputs.store_count @ comparison.best_revenue
     threshold = np.sqrt(2 * cost * fit.jumps_per_day / DAY_S / loss_per_s) + cost / (loss_per_s * inputs.remaining_s)

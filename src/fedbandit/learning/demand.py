@@ -1,8 +1,8 @@
 """Turns the chain's requirements into the stores' demand: how often to start a plan, and which offers to put in it.
 
-Arrays are as in `demand_inputs`. A `SMALL_` constant applies in proportion to
-`small_chain_weight`, and an `EXPLORATION_` factor in proportion to `exploration_weight`. journal/sharing.md and
-journal/never-worse.md give what the constants here and in the requirements gain.
+Arrays are as in `demand_inputs`. A `SMALL_` constant applies in proportion to `small_chain_weight`, and an
+`EXPLORATION_` factor in proportion to `exploration_weight`. journal/sharing.md and journal/never-worse.md give what
+the constants here and in the requirements gain.
 """
 
 from dataclasses import dataclass
@@ -28,7 +28,7 @@ MAX_INCREMENT_COST = 1_500_000_000
 ROUND_BUDGET_SHARE = 0.3  # Of the budget left, what the plans in progress may spend at once.
 SHIFT_ROUND_FACTOR = 0.3  # Multiplies `ROUND_BUDGET_SHARE` for a day after a shift, which may be false or recur.
 SMALL_ROUND_FACTOR = 2.0  # Multiplies `ROUND_BUDGET_SHARE`.
-PACE_EXPONENT = 5.5  # A round's budget is proportional to the pace to this power.
+PACE_EXPONENT = 5.5  # A round's budget is proportional to `round_pace` to this power.
 
 SPEED = 1.05  # Multiplies the shared fraction that minimizes the modelled regret.
 EXPLORATION_SPEED_FACTOR = 10.0  # Multiplies `SPEED`.

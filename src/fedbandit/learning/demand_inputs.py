@@ -55,7 +55,7 @@ class OfferComparison:
     own_variance: FloatArray
 
     @property
-    def view_share(self) -> float:
+    def view_revenue_ratio(self) -> float:
         """The revenue of the view's best offer over that of a store's own best, averaged over the segments."""
         return float(1 - self.final_gap.min(axis=0).mean())
 

@@ -40,6 +40,7 @@ OUTLIER_SD = 4.0  # A row with a larger standard score loses weight.
 NOISE_OUTLIER_SD = 7.0  # Laplace noise exceeds this as rarely as Gaussian noise exceeds 4.
 MIN_UPPER_QUARTILE = 0.8  # Of the squared standard scores. It is 1.3 for a Gaussian.
 MIN_QUANTILE_ROW_COUNT = 50  # With fewer rows, that quartile is not used.
+MAX_LEVERAGE = 0.5  # A row with this leverage has no weight in the spread.
 PRIOR_SEGMENT_LEVEL_VARIANCE = 0.02  # Of a segment's mean log rate over all offers.
 PRIOR_MEAN_LEVEL_PRECISION = 100.0  # Shrinks the mean of a segment's store levels towards 0.
 SEGMENT_DRIFT_SHARE = 0.05  # The drift of a segment effect, relative to that of the path.
@@ -103,7 +104,12 @@ class Fit:
 
 @dataclass(frozen=True, slots=True)
 class _Problem:
-    """What stays constant during one fit. `cell` is each row's flat index into (offer, segment, knot)."""
+    """The inputs of one fit. Each pass removes the current traffic effect from its own copy of `rows`.
+
+    Attributes:
+        cell: Each row's flat index into (offer, segment, knot).
+        later_store_count: By (offer, interval between two knots), the stores with rows after the interval.
+    """
 
     rows: Observations
     offers: OfferColumns
@@ -203,28 +209,45 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     is_repeated = rows.repeat_count > 1
     level[is_repeated], level_variance[is_repeated] = 0, fit.spread.level_variance * rows.repeat_count[is_repeated]
     precision = robust_weight / (sampling_variance + store_variance + level_variance * rows.spread_share)
-    # Levels average to zero. Without this, they would absorb most of an error that is common to all offers.
-    paired_precision = precision * (level != 0)
-    mean_level = sum_by_index(rows.segment, paired_precision * level) / (
-        sum_by_index(rows.segment, paired_precision) + PRIOR_MEAN_LEVEL_PRECISION
-    )
-    level -= mean_level[rows.segment] * (level != 0)
+    offer_residual = residual - _centre_levels(level, precision, rows.segment)
     cell_precision = sum_by_index(cell, precision, cell_rate.size).reshape(cell_rate.shape)
-    cell_score = sum_by_index(cell, precision * (residual - level), cell_rate.size).reshape(cell_rate.shape)
+    cell_score = sum_by_index(cell, precision * offer_residual, cell_rate.size).reshape(cell_rate.shape)
 
-    # A row pulls the fit towards itself by its leverage, so the spread is measured around the fit without it.
-    leverage = np.minimum(precision * cell_variance, 0.5)
-    other_rate = rate * np.exp(leverage / (leverage - 1) * np.clip(residual - level, -3, 3))
-    other_residual = (rows.rate / other_rate - 1) * np.sqrt(1 - leverage)
-    # In a row of m stores, any error of the fit would count as m times as much spread.
-    moment_weight = robust_weight * (1 - 2 * leverage) * (rows.spread_share == 1)
-    moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), moment_weight)
-    spread = estimate_spread(*moments, fit.spread)
-    traffic_effect = update_traffic_effect(fit.traffic_effect, rows, problem.knot, residual - level, precision)
-    fit = replace(fit, spread=spread, factors=estimate_factors(*moments, spread), traffic_effect=traffic_effect)
+    leverage = np.minimum(precision * cell_variance, MAX_LEVERAGE)
+    spread, factors = _estimate_store_structure(rows, rate, offer_residual, leverage, robust_weight, fit.spread)
+    traffic_effect = update_traffic_effect(fit.traffic_effect, rows, problem.knot, offer_residual, precision)
+    fit = replace(fit, spread=spread, factors=factors, traffic_effect=traffic_effect)
     fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
+
+
+def _centre_levels(level: FloatArray, precision: FloatArray, segment: IndexArray) -> FloatArray:
+    """Subtract each segment's mean level, which would otherwise absorb most of an error common to all offers."""
+    paired_precision = precision * (level != 0)
+    mean_level = sum_by_index(segment, paired_precision * level) / (
+        sum_by_index(segment, paired_precision) + PRIOR_MEAN_LEVEL_PRECISION
+    )
+    centred_level: FloatArray = level - mean_level[segment] * (level != 0)
+    return centred_level
+
+
+def _estimate_store_structure(
+    rows: Observations,
+    rate: FloatArray,
+    offer_residual: FloatArray,
+    leverage: FloatArray,
+    robust_weight: FloatArray,
+    previous: Spread,
+) -> tuple[Spread, Factors]:
+    """Use leave-one-out residuals, because each row biases the fitted `rate` towards itself by its `leverage`."""
+    other_rate = rate * np.exp(leverage / (leverage - 1) * np.clip(offer_residual, -3, 3))
+    other_residual = (rows.rate / other_rate - 1) * np.sqrt(1 - leverage)
+    # In a row of m stores, any error of the fit would count as m times as much spread.
+    moment_weight = robust_weight * (1 - leverage / MAX_LEVERAGE) * (rows.spread_share == 1)
+    moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), moment_weight)
+    spread = estimate_spread(*moments, previous)
+    return spread, estimate_factors(*moments, spread)
 
 
 def _compute_sampling_variance(rows: Observations, rate: FloatArray) -> FloatArray:

@@ -131,7 +131,8 @@ _AGE = _LogScale(1, 1e9)
 _COEFFICIENT_STEP = 1 / 64
 _SHARE_LEVEL_COUNT = 256
 _NUMBER_BYTES = 6
-_FIXED_COLUMN_COUNT = _NUMBER_BYTES + 11
+_PRIOR_COLUMN_END = _NUMBER_BYTES + 7
+_FIXED_COLUMN_COUNT = _PRIOR_COLUMN_END + 4
 
 _Variance = Annotated[float, Meta(ge=1e-9, le=10)]
 
@@ -208,9 +209,10 @@ def decode_model(data: bytes) -> SegmentModel:
     except (zlib.error, ValueError) as error:
         raise ProtocolError(f"invalid model: its columns do not describe {encoded.offer_count} offers") from error
     number_gaps = 256 ** np.arange(_NUMBER_BYTES) @ columns[:_NUMBER_BYTES, :-1]
-    rate_high, rate_low, mean_variance, store_variance, drift_variance, pending_share = columns[_NUMBER_BYTES:][:6]
-    traffic_slope = _decode_coefficients(columns[_NUMBER_BYTES + 6])
-    weight, run_length, deadline, age = columns[_NUMBER_BYTES + 7 : _FIXED_COLUMN_COUNT, :-1]
+    prior_columns = columns[_NUMBER_BYTES:_PRIOR_COLUMN_END]
+    rate_high, rate_low, mean_variance, store_variance, drift_variance, pending_share, slope = prior_columns
+    weight, run_length, deadline, age = columns[_PRIOR_COLUMN_END:_FIXED_COLUMN_COUNT, :-1]
+    traffic_slope = _decode_coefficients(slope)
     return SegmentModel(
         offer_numbers=np.cumsum(number_gaps + 1) - 1,
         prior=Prior(

@@ -1,4 +1,4 @@
-"""The pace: how freely the chain may spend its budget, from 1 (freely) down to `MIN_PACE`.
+"""The pace: a throttle on the chain's budget spending, from 1 (unthrottled) down to `MIN_PACE`.
 
 The price of an increment and the size of a round are steep functions of the pace (`demand`), so a chain that needs
 evidence all the time settles near `STEADY_PACE`.
@@ -15,7 +15,7 @@ DEFAULT_HORIZON_S = 28 * DAY_S
 MIN_PACE = 0.01
 STEADY_PACE = 0.5
 RECOVERY_EXPONENT = 0.7  # The part of a lower pace's log distance to `STEADY_PACE` that a large chain disregards.
-CHANGING_RESERVE = 0.35  # The part of the pace that a chain with changing rates withholds for later changes.
+CHANGING_RESERVE = 0.35  # The part of the pace that a chain with changing rates reserves for later changes.
 CHANGING_DRIFT_PER_DAY = 0.002  # The drift variance at which half of that applies.
 URGENT_LOSS = 0.02  # The relative regret at which the urgency is 63% of `MAX_URGENCY`.
 MAX_URGENCY = 0.6  # The part of the log pace that an urgent round disregards.
@@ -37,7 +37,7 @@ def compute_pace(chain: ChainDescription, fit: Fit) -> float:
     change_share = 1 - 1 / (1 + (fit.components.drift_variance_per_day / CHANGING_DRIFT_PER_DAY) ** 2)
     spendable_fraction = (1 - CHANGING_RESERVE * change_share) * chain.budget_left_fraction
     pace = float(np.clip(spendable_fraction / time_left_fraction, 1e-3, 1))
-    # After an expensive shift, a chain would otherwise ask for nothing for days, and miss the next one.
+    # After an expensive shift, a chain would otherwise demand no evidence for days, and miss the next one.
     exponent = RECOVERY_EXPONENT * (1 - compute_small_chain_weight(sum(chain.segment_store_counts)))
     return max(pace * float(max(STEADY_PACE / pace, 1) ** exponent), MIN_PACE)
 

@@ -17,11 +17,8 @@ SHIFTS_PER_DAY = 0.02  # The prior rate.
 MAX_OFFER_LOG_RATIO = 6.0  # Bounds one offer's evidence, so that no single offer confirms a shift.
 SUSPECTED_LOG_ODDS = -1.5
 CONFIRMED_LOG_ODDS = 5.0  # High, because a false shift costs as much as a launch.
-CONFIRMING_STORE_COUNTS = (
-    2.0,
-    7.0,
-)  # From no weight to full weight in a confirmation: the stores behind an offer's step.
-MIN_AGE_S = 300.0
+CONFIRMING_STORE_COUNTS = (2.0, 7.0)  # The `later_store_count` at which a step has no weight, and full weight.
+MIN_AGE_S = 300.0  # Added to the age of a shift.
 LARGE_VARIANCE = 0.08  # A shift with a smaller variance counts as an older one.
 
 
@@ -45,7 +42,7 @@ class Shifts:
         return float(odds / (1 + odds))
 
     def compute_age_s(self, knot_s: FloatArray) -> float:
-        """Return the time since the first evidence of the last suspected or confirmed shift, or infinity."""
+        """Return the lowest age of a suspected or confirmed shift, counted from its first evidence, or infinity."""
         age_s = (knot_s[-1] - knot_s[1:] + MIN_AGE_S) * np.maximum(LARGE_VARIANCE / self.variance, 1) ** 2
         return float(age_s[self.log_odds > SUSPECTED_LOG_ODDS].min(initial=np.inf))
 
@@ -87,7 +84,7 @@ def estimate_shifts(
     # Neighbouring intervals explain the same rows, so only the most probable one gets the shift.
     padded = np.pad(log_odds, 1, constant_values=-np.inf)
     is_peak = (log_odds > padded[:-2]) & (log_odds >= padded[2:])
-    # One faulty store's increment can make many offers look changed. That may raise a suspicion, but not confirm it.
+    # One faulty store's increment can make many offers look changed. That counts for `log_odds`, but not here.
     weight = np.interp(later_store_count, CONFIRMING_STORE_COUNTS, (0, 1))
     weighted_log_ratio = np.minimum(log_ratio, weight * log_ratio).sum(axis=1)
     is_confirmed = np.logaddexp.reduce(weighted_log_ratio + log_prior_odds, axis=0) > CONFIRMED_LOG_ODDS

@@ -20,8 +20,8 @@ def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, suppl
     comparison, outliers = inputs.comparison, inputs.outliers
     if inputs.store_count.sum() < SMALL_STORE_COUNT or outliers.presence_probability > STOP_PROBABILITIES[1]:
         return requirement
-    horizon_share = min(inputs.checkouts_per_s * inputs.remaining_s.max() / FULL_HORIZON, 1)
-    risk = outliers.presence_probability * horizon_share**2
+    horizon_weight = min(inputs.checkouts_per_s * inputs.remaining_s.max() / FULL_HORIZON, 1) ** 2
+    risk = outliers.presence_probability * horizon_weight
     missing_count = min(
         np.log(risk / STOP_PROBABILITIES[0] + 1e-12) / CANDIDATE_PROBABILITIES[1],
         outliers.remaining_row_count,
@@ -34,5 +34,5 @@ def add_survey_requirement(requirement: Requirement, inputs: DemandInputs, suppl
     row_count = settled_share * missing_count * share / share.sum()
     length = compute_decisive_count(supply.single_noise_variance) / comparison.contender_rate / inputs.eligibility
     # The loss sets only the speed. A survey that slowed as `risk` fell would find its outliers days late.
-    loss = SURVEY_LOSS * horizon_share**2 * settled_share
+    loss = SURVEY_LOSS * horizon_weight * settled_share
     return add_dense_rows(requirement, row_count, share > 0, loss, length, SURVEY_OFFER_COUNT)
