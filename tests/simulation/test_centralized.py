@@ -38,10 +38,9 @@ def test_discounted_evidence_does_not_collapse_the_store_variance():
     assert statistics["outlier_probability"] == DEFAULT_OUTLIER_PROBABILITY
 
 
-@pytest.mark.parametrize(
-    "seed", [1, 5]
-)  # Several offers compete. With one, the variance cannot be told from the level's.
+@pytest.mark.parametrize("seed", [1, 5])
 def test_small_store_variance_is_neither_lost_nor_taken_for_factors(seed):
+    """On these seeds several offers compete. With one, the store variance is confounded with the level variance."""
     workload = generate_workload("similar-stores", 4_000, seed)
     statistics = simulate_learner(workload, "centralized", Settings(end_s=12 * HOUR_S)).statistics
     true_variance = SCENARIOS["similar-stores"].store_offer_sd ** 2

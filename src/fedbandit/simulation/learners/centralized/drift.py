@@ -5,12 +5,12 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.protocol.clock import DAY_S
 
-JUMP_DEVIANCE = 19.0
-SUSPECTED_DEVIANCE = 7.0
+JUMP_DEVIANCE = 19.0  # A window with a larger deviance passes the jump test.
+SUSPECTED_DEVIANCE = 7.0  # After a first alarm, a rise with a larger deviance raises its cell's variance.
 MAX_SUSPECTED_VARIANCE = 0.5
-JUMP_PSEUDO_COUNT = 2.0
+JUMP_PSEUDO_COUNT = 2.0  # Added to the observed and the expected redemptions when a jump is sized.
 JUMP_WINDOW_REDEMPTIONS = (0.0, 0.4, 1.5, 6.0, 24.0)
-LARGE_JUMP = 0.45
+LARGE_JUMP = 0.45  # In log rate. A larger jump is excluded from the drift variance, and can raise an alarm.
 PRECISE_JUMP_VARIANCE = 0.02
 MIN_PRECISE_JUMP_COUNT = 10.0
 CERTAIN_JUMP_DEVIANCE = 40.0  # A jump raises the variances of the other cells in its row only from this deviance.

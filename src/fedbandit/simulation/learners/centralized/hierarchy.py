@@ -153,16 +153,16 @@ class Hierarchy:
         features = self._offer_features * [1.0, 0.5]
         prior_precision = np.linalg.inv(self._offer_variance * identity + features[offers] @ features[offers].T)
         chain_covariance = np.linalg.inv((identity - shrinkage).sum(axis=0) / between + prior_precision)
-        center = np.log(DEFAULT_MEAN_RATE)
-        chain_mean = chain_covariance @ (own_part.sum(axis=0) / between + center * prior_precision.sum(axis=1))
+        centre = np.log(DEFAULT_MEAN_RATE)
+        chain_mean = chain_covariance @ (own_part.sum(axis=0) / between + centre * prior_precision.sum(axis=1))
         log_mean = own_part + shrinkage @ chain_mean
         own_variance = np.einsum("gkk->gk", covariance)
 
         step = np.clip(log_mean - self.log_mean[:, offers], -1.0, 1.0)
-        pull = prior_precision @ (chain_mean - center)
+        pull = prior_precision @ (chain_mean - centre)
         unstarted = np.flatnonzero(self.mean_variance[0] >= INITIAL_OFFER_VARIANCE + INITIAL_SEGMENT_VARIANCE)
         updated = self.log_mean[:, offers] + step
-        self.log_mean[:, unstarted] = center + features[unstarted] @ (features[offers].T @ pull)
+        self.log_mean[:, unstarted] = centre + features[unstarted] @ (features[offers].T @ pull)
         self.log_mean[:, offers] = updated
         self.mean_variance[:, offers] = own_variance + ((shrinkage @ chain_covariance) * shrinkage).sum(axis=2)
 
@@ -256,12 +256,12 @@ class Hierarchy:
         """Step each offer's slope in log traffic, about the `offset` at which its segment means are most precise."""
         powers = (is_used * offset ** np.arange(3)[:, None]).astype(residuals.score.dtype)
         precision_moments, score_moments = powers @ residuals.precision, powers[:2] @ residuals.score
-        center = precision_moments[1] / (precision_moments[0] + 1e-9)
-        score = score_moments[1] - center * score_moments[0]
-        information = precision_moments[2] - center * precision_moments[1]
+        centre = precision_moments[1] / (precision_moments[0] + 1e-9)
+        score = score_moments[1] - centre * score_moments[0]
+        information = precision_moments[2] - centre * precision_moments[1]
         previous = self.traffic_slope[offers]
         self.traffic_slope[offers] = slope = step_slopes(previous, score, information)[0]
-        self.log_mean[:, offers] -= center * (slope - previous)
+        self.log_mean[:, offers] -= centre * (slope - previous)
 
 
 def _drop_small_variances(evidence: Evidence) -> Evidence:

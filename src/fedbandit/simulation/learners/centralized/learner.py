@@ -64,7 +64,8 @@ class CentralizedLearner(Learner):
         self._hierarchy = Hierarchy(self._spans, campaign.offer_value, self._rng)
         self._shape = shape = len(labels), campaign.offer_count
         # Change that is common to all offers, to one offer in all segments, and to one offer in one segment.
-        self._drift_filters = {(0, 1): DriftFilter((1, 1)), (0,): DriftFilter((1, shape[1])), (): DriftFilter(shape)}
+        self._offer_filter = DriftFilter((1, shape[1]))
+        self._drift_filters = {(0, 1): DriftFilter((1, 1)), (0,): self._offer_filter, (): DriftFilter(shape)}
         self._pending_probes = np.zeros(shape)
         self._decision_count = np.zeros(campaign.store_count)
         self._active = np.zeros(campaign.offer_count, bool)
@@ -104,7 +105,7 @@ class CentralizedLearner(Learner):
             "factor_variance": float((hierarchy.loadings[1:] ** 2).sum(axis=0).mean()),
             "traffic_slope_variance": float((hierarchy.traffic_slope**2).mean()),
             "store_drift_variance_per_day": self._store_drift_per_day,
-            "drift_variance_per_day": self._drift_filters[(0,)].drift_variance_per_day,
+            "drift_variance_per_day": self._offer_filter.drift_variance_per_day,
         }
 
     def _get_mean_variance(self) -> FloatArray:
@@ -148,7 +149,7 @@ class CentralizedLearner(Learner):
                 mean_rate=mean_rate[segment],
                 mean_variance=variance[segment],
                 store_variance=hierarchy.store_variance + self._store_drift_variance,
-                drift_variance_per_day=np.full(self._shape[1], self._drift_filters[(0,)].drift_variance_per_day),
+                drift_variance_per_day=np.full(self._shape[1], self._offer_filter.drift_variance_per_day),
                 loadings=hierarchy.loadings[1:],
                 level_variance=level_variance,
                 store_drift_variance_per_day=self._store_drift_per_day,
@@ -164,7 +165,7 @@ class CentralizedLearner(Learner):
         decisions_per_day = self._decision_count.sum() * DAY_S / step.end_s
         scale = MONITORING_SCALE_AFTER_ALARM if np.isfinite(self._alarm_time_s) else MONITORING_SCALE
         # In proportion to the likelihood ratio of a rise: a real one is confirmed soon, and a false one costs little.
-        likelihood_ratio = np.exp(np.minimum(self._drift_filters[(0,)].rise_deviance[0], MAX_MONITORING_DEVIANCE) / 2)
+        likelihood_ratio = np.exp(np.minimum(self._offer_filter.rise_deviance[0], MAX_MONITORING_DEVIANCE) / 2)
         monitoring_share = np.minimum(scale * likelihood_ratio / np.sqrt(decisions_per_day), MAX_MONITORING_SHARE)
         probes = []
         for segment, stores in enumerate(self._members):
@@ -208,7 +209,7 @@ class CentralizedLearner(Learner):
             total_shift += shift * (is_settled & step.active)
         hierarchy.log_mean += total_shift
         days = step.active * (step.end_s - step.start_s) / DAY_S
-        self._drift_variance += days * (self._drift_filters[(0,)].drift_variance_per_day + self._store_drift_per_day)
+        self._drift_variance += days * (self._offer_filter.drift_variance_per_day + self._store_drift_per_day)
         self._store_drift_variance += days * self._store_drift_per_day
         if any(drift_filter.has_alarm for drift_filter in self._drift_filters.values()):
             self._alarm_time_s, self._outcomes_since_change = step.end_s, 0
@@ -223,23 +224,20 @@ class CentralizedLearner(Learner):
         run_store_ranges(functools.partial(_gather_rows, tables, self._sorted_stores, rows), len(tables))
         redeemed, exposure, log_rate, rate, outlier_variance, misfit_variance, pending_count = rows
         likelihood = linearize_likelihood(redeemed, exposure, log_rate, rate)
-        had_alarm = self._population.state.vectors[self._sorted_stores, layout.ALARM_COUNT] > 0
-        self._hierarchy.refit(
-            Evidence(
-                redeemed,
-                exposure,
-                *likelihood,
-                outlier_variance,
-                misfit_variance,
-                had_alarm,
-                compute_traffic_offset(*self._measure_traffic(self._refit_time_s))[self._sorted_stores],
-                self._drift_variance[offers],
-                self._store_drift_variance[offers]
-                + TRACKING_LAG_DAYS * self._drift_filters[(0,)].drift_variance_per_day,
-                spans_jump=bool((self._campaign.offer_start_s[offers] < self._alarm_time_s).any()),
-            ),
-            offers,
+        lag_variance = TRACKING_LAG_DAYS * self._offer_filter.drift_variance_per_day
+        evidence = Evidence(
+            redeemed,
+            exposure,
+            *likelihood,
+            outlier_variance=outlier_variance,
+            misfit_variance=misfit_variance,
+            had_alarm=self._population.state.vectors[self._sorted_stores, layout.ALARM_COUNT] > 0,
+            traffic_offset=compute_traffic_offset(*self._measure_traffic(self._refit_time_s))[self._sorted_stores],
+            drift_variance=self._drift_variance[offers],
+            untracked_variance=self._store_drift_variance[offers] + lag_variance,
+            spans_jump=bool((self._campaign.offer_start_s[offers] < self._alarm_time_s).any()),
         )
+        self._hierarchy.refit(evidence, offers)
         self._pending_probes[:, offers] = [pending_count[span].sum(axis=0) for span in self._spans]
         self._store_drift_per_day = DAY_S * measure_store_drift(self._population.state.vectors)
 
