@@ -14,7 +14,6 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from types import SimpleNamespace
 
 import uvloop
 
@@ -59,6 +58,16 @@ def start_fedbandit(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
         yield Target(lambda: read_coordinator_totals(chain.admin_config), cluster)
 
 
+class NoCore:
+    """The `CoreLoad` of a worker that answers every request itself."""
+
+    def is_core_overloaded(self) -> bool:
+        return False
+
+    def get_held_count(self) -> int:
+        return 0
+
+
 @contextlib.contextmanager
 def start_empty_handler(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
     """The coordinator's HTTPS server, which reads each request and sends a constant reply."""
@@ -71,8 +80,7 @@ def start_empty_handler(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
     def handle_request(protocol, scope, body) -> None:
         protocol.write_bytes(200, headers, replies[scope.path])
 
-    no_load = SimpleNamespace(is_core_overloaded=lambda: False, get_held_count=lambda: 0)
-    with _run_workers(chain, cpu_sets, lambda listener: uvloop.run(serve_https(handle_request, listener, no_load))):
+    with _run_workers(chain, cpu_sets, lambda listener: uvloop.run(serve_https(handle_request, listener, NoCore()))):
         yield Target(None)
 
 

@@ -22,8 +22,8 @@ class SegmentInput(msgspec.Struct, frozen=True):
     recent: Totals
 
 
-class BudgetSummary(msgspec.Struct, frozen=True):
-    """Of a sample of the stores."""
+class BudgetSample(msgspec.Struct, frozen=True):
+    """The budgets of at most about `BUDGET_SAMPLE_SIZE` stores."""
 
     median_limit: int
     mean_left_fraction: float
@@ -37,10 +37,10 @@ class EstimationJob(msgspec.Struct, frozen=True):
     basis: EstimationBasis
     catalogue: Catalogue
     segments: list[SegmentInput]
-    budget: BudgetSummary
+    budget: BudgetSample
     is_aggregated: bool
     """Whether at least half of the increments are masked."""
-    excluded_store_indices: list[int]
+    excluded_store_indexes: list[int]
     new_evidence: bytes
     """The rows that the process has not received in an earlier job."""
 
@@ -53,19 +53,19 @@ class EstimationResult(msgspec.Struct, frozen=True):
 class JobBuilder:
     """Builds the successive jobs of one estimator process, in one epoch."""
 
-    def __init__(self, has_aggregator: bool = False) -> None:
+    def __init__(self, has_aggregator: bool) -> None:
         self._has_aggregator = has_aggregator
         self._sent_row_count = 0
         self._change_count = -1
         self._store_counts: Counter[str] = Counter()
-        self._excluded_store_indices: list[int] = []
+        self._excluded_store_indexes: list[int] = []
 
     def build_job(self, state: CoordinatorState) -> EstimationJob:
         if self._change_count != state.change_count:
             self._change_count = state.change_count
             accounts = state.accounts.values()
             self._store_counts = Counter([account.segment for account in accounts if not account.is_excluded])
-            self._excluded_store_indices = [account.index for account in accounts if account.is_excluded]
+            self._excluded_store_indexes = [account.index for account in accounts if account.is_excluded]
         new_bytes = (state.merged_row_count - self._sent_row_count) * EVIDENCE_ROW.size
         self._sent_row_count = state.merged_row_count
         return EstimationJob(
@@ -77,14 +77,14 @@ class JobBuilder:
                 SegmentInput(name, self._store_counts[name], segment.estimates.encoded, segment.recent.freeze())
                 for name, segment in state.segments.items()
             ],
-            _summarize_budget(state),
+            _sample_budgets(state),
             self._has_aggregator and 2 * state.aggregation.received_count >= state.merged_count,
-            self._excluded_store_indices,
+            self._excluded_store_indexes,
             bytes(memoryview(state.evidence)[max(0, len(state.evidence) - new_bytes) :]),
         )
 
 
-def _summarize_budget(state: CoordinatorState) -> BudgetSummary:
+def _sample_budgets(state: CoordinatorState) -> BudgetSample:
     step = len(state.accounts) // BUDGET_SAMPLE_SIZE + 1
     accounts = sorted(itertools.islice(state.accounts.values(), 0, None, step), key=lambda item: item.period_limit)
     median = accounts[len(accounts) // 2]
@@ -94,4 +94,4 @@ def _summarize_budget(state: CoordinatorState) -> BudgetSummary:
     ]
     period_end_s = state.get_period_end_ms(median.renewal_ms) / 1000 if median.renewal_ms else None
     period_start_s = period_end_s - median.renewal_ms / 1000 if period_end_s and median.renewal_ms else 0.0
-    return BudgetSummary(median.period_limit, statistics.fmean(left_fractions), period_end_s, period_start_s)
+    return BudgetSample(median.period_limit, statistics.fmean(left_fractions), period_end_s, period_start_s)

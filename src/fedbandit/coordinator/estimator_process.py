@@ -29,7 +29,7 @@ class JobRunner:
         self._evidence += job.new_evidence
         trim_evidence(self._evidence)
         rows = np.frombuffer(bytes(self._evidence), EVIDENCE_ROW_DTYPE)
-        rows = rows[~np.isin(rows["store_index"], job.excluded_store_indices)]
+        rows = rows[~np.isin(rows["store_index"], job.excluded_store_indexes)]
         columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name != "time_ms"}
         chain = ChainDescription(
             now_s=job.basis.time_ms / 1000,

@@ -11,7 +11,7 @@ from fedbandit.coordinator import changes
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.changes import Change, ChangeSummary, Enrolment
 from fedbandit.coordinator.commands import ApplyChange
-from fedbandit.coordinator.state import CoordinatorState, Segment
+from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
@@ -47,8 +47,7 @@ def apply_change(state: CoordinatorState, change: Change) -> ChangeSummary:
     plan = plan_change(state, change)
     for account in plan.accounts:
         state.accounts[account.store_id] = account
-        if account.segment not in state.segments:
-            state.segments[account.segment] = Segment(len(state.segments))
+        state.ensure_segment(account.segment)
     if plan.catalogue is not None and plan.catalogue != state.catalogue:
         state.offer_numbers.update((offer.offer_id, offer.number) for offer in plan.catalogue.offers)
         state.set_catalogue(plan.catalogue)
@@ -88,9 +87,11 @@ def plan_change(state: CoordinatorState, change: Change) -> Plan:
             if change.end_s is not None and change.end_s <= change.start_s:
                 raise InputError(f"the campaign's end_s {change.end_s} is not after its start_s {change.start_s}")
             catalogue = replace(state.catalogue, campaign_start_s=change.start_s, campaign_end_s=change.end_s)
-            return Plan(_summarize([(state.catalogue, catalogue)]), catalogue=catalogue)
+            return Plan(_count_changes([(state.catalogue, catalogue)]), catalogue=catalogue)
         case changes.SetAdminToken():
-            return Plan(_summarize([(state.admin_token_hash, change.token_hash)]), admin_token_hash=change.token_hash)
+            return Plan(
+                _count_changes([(state.admin_token_hash, change.token_hash)]), admin_token_hash=change.token_hash
+            )
         case _:
             assert_never(change)
 
@@ -137,14 +138,14 @@ def _update_account(state: CoordinatorState, account: Account, enrolment: Enrolm
 
 
 def _plan_accounts(state: CoordinatorState, accounts: Sequence[Account]) -> Plan:
-    return Plan(_summarize((state.accounts.get(account.store_id), account) for account in accounts), accounts)
+    return Plan(_count_changes((state.accounts.get(account.store_id), account) for account in accounts), accounts)
 
 
 def _plan_offers(state: CoordinatorState, upserted: Sequence[Offer], retired_ids: Iterable[str]) -> Plan:
     listed = {offer.offer_id: offer for offer in state.catalogue.offers}
     numbers = dict(state.offer_numbers)
     numbered = [replace(offer, number=numbers.setdefault(offer.offer_id, len(numbers))) for offer in upserted]
-    summary = _summarize((listed.get(offer.offer_id), offer) for offer in numbered)
+    summary = _count_changes((listed.get(offer.offer_id), offer) for offer in numbered)
     listed.update((offer.offer_id, offer) for offer in numbered)
     retired_count = sum(listed.pop(offer_id, None) is not None for offer_id in retired_ids)
     _check_limit("offers", len(listed), MAX_OFFER_COUNT)
@@ -152,7 +153,7 @@ def _plan_offers(state: CoordinatorState, upserted: Sequence[Offer], retired_ids
     return Plan(replace(summary, retired_count=retired_count), catalogue=replace(state.catalogue, offers=offers))
 
 
-def _summarize(old_and_new: Iterable[tuple[T | None, T]]) -> ChangeSummary:
+def _count_changes(old_and_new: Iterable[tuple[T | None, T]]) -> ChangeSummary:
     return ChangeSummary(
         **Counter(
             "added_count" if old is None else "unchanged_count" if old == new else "updated_count"

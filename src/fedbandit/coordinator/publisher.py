@@ -22,9 +22,8 @@ ACTIVE_INTERVAL_MS = 1_000
 IDLE_INTERVAL_MS = 60_000
 IDLE_INTERVAL_PER_DISTANCE = 0.1
 POLL_INTERVAL_S = 0.05
-FOLLOWER_POLL_INTERVAL_S = 0.25
 MAX_DUTY_CYCLE = 0.5
-MAX_REST_S = 10.0
+MAX_JOB_DELAY_S = 10.0
 MAX_LOGGED_BYTES_PER_S = 1_000_000
 JOB_TIMEOUT_S = 600.0
 RESTART_DELAY_S = 5.0
@@ -52,8 +51,7 @@ def _get_idle_interval_ms(state: CoordinatorState) -> float:
 
 async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool) -> None:
     while True:
-        while not group_commit.is_leading:
-            await asyncio.sleep(FOLLOWER_POLL_INTERVAL_S)
+        await group_commit.wait_for_leadership()
         results: asyncio.Queue[EstimationResult] = asyncio.Queue()
         channel = Channel(EstimationResult, results.put_nowait)
         try:
@@ -90,5 +88,5 @@ async def _run_jobs(
             with contextlib.suppress(LogUnavailableError):
                 await group_commit.commit(result.command)
         logged_bytes = sum(len(segment.estimates) for segment in result.command.segments)
-        rest_s = max(result.cpu_time_s * (1 / MAX_DUTY_CYCLE - 1), logged_bytes / MAX_LOGGED_BYTES_PER_S)
-        await asyncio.sleep(min(rest_s, MAX_REST_S))
+        delay_s = max(result.cpu_time_s * (1 / MAX_DUTY_CYCLE - 1), logged_bytes / MAX_LOGGED_BYTES_PER_S)
+        await asyncio.sleep(min(delay_s, MAX_JOB_DELAY_S))

@@ -120,6 +120,12 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         self.catalogue = catalogue
         self.catalogue_section = Section.from_bytes(encode_message(catalogue))
 
+    def ensure_segment(self, name: str) -> Segment:
+        """Return the segment `name`, after adding it if it is new."""
+        if name not in self.segments:
+            self.segments[name] = Segment(len(self.segments))
+        return self.segments[name]
+
     def get_period_index(self, renewal_ms: int | None) -> int:
         return 0 if renewal_ms is None else (self.logged_time.time_ms - self.created_ms) // renewal_ms
 

@@ -77,7 +77,7 @@ PARSERS: dict[str, RequestParser] = {
 
 
 def check_request(state: CoordinatorState, request: StoreRequest) -> Account | RetainedGrant | Refusal | None:
-    """Return the verdict on the request's command. For an authenticated download, return None."""
+    """Check the request's command, as in `uploads`. For an authenticated download, return None."""
     command = request.command
     if isinstance(command, Reserve):
         return check_reserve(state, command)
@@ -88,21 +88,21 @@ def check_request(state: CoordinatorState, request: StoreRequest) -> Account | R
 
 def answer_request(state: CoordinatorState, request: StoreRequest) -> Response | None:
     """Return the response, or None if the request's command must be applied first."""
-    verdict = check_request(state, request)
-    if isinstance(verdict, Account):
+    result = check_request(state, request)
+    if isinstance(result, Account):
         return None
-    if isinstance(verdict, Refusal):
-        return encode_refusal(verdict)
+    if isinstance(result, Refusal):
+        return encode_refusal(result)
     account = state.accounts[request.store_id]
     ledger = state.build_ledger(account)
     reply: messages.Message
-    if verdict is None:
+    if result is None:
         reply = messages.ViewReply(_build_view(state, account, request.known), ledger)
     elif request.known is None:
-        reply = messages.Grant(verdict.sequence, verdict.digest, state.version, ledger)
+        reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
     else:
-        assert verdict.merged_version is not None
-        acknowledgement = messages.Acknowledgement(verdict.sequence, verdict.digest, verdict.merged_version)
+        assert result.merged_version is not None
+        acknowledgement = messages.Acknowledgement(result.sequence, result.digest, result.merged_version)
         reply = messages.UploadReply(acknowledgement, _build_view(state, account, request.known), ledger)
     return Response(200, encode_message(reply))
 

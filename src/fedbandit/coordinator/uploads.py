@@ -26,7 +26,7 @@ SPENDING_HOUR_COUNT = 25
 
 UNAUTHENTICATED = Refusal(RefusalCode.UNAUTHENTICATED, "the store ID or the token is unknown or revoked")
 
-Verdict = Account | RetainedGrant | Refusal
+CheckResult = Account | RetainedGrant | Refusal
 
 
 def authenticate_store(state: CoordinatorState, store_id: str, token_hash: bytes) -> Account | None:
@@ -34,7 +34,7 @@ def authenticate_store(state: CoordinatorState, store_id: str, token_hash: bytes
     return account if account is not None and account.token_hash == token_hash else None
 
 
-def check_reserve(state: CoordinatorState, command: Reserve) -> Verdict:
+def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
     account = authenticate_store(state, command.store_id, command.token_hash)
     if account is None:
         return UNAUTHENTICATED
@@ -43,24 +43,26 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> Verdict:
         if grant := account.find_grant(sequence):
             if grant.digest == command.digest and grant.cost == command.cost:
                 return grant
-            return _refuse(state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes")
+            return _build_refusal(
+                state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes"
+            )
         if not (_is_resend(state, command) and account.is_in_gap(sequence)):
-            return _refuse_superseded(state, account, sequence)
+            return _build_superseded_refusal(state, account, sequence)
 
     period_index = state.get_period_index(account.renewal_ms)
     if account.renewal_ms and command.period_index > period_index:
         next_period_ms = state.get_period_end_ms(account.renewal_ms)
         message = f"budget period {command.period_index} has not started"
-        return _refuse(state, account, RefusalCode.TOO_EARLY, message, next_period_ms - state.time_ms)
+        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, next_period_ms - state.time_ms)
     _, period_cost = _charge_period(state, account, command)
     lifetime_limit = min(account.period_limit * (period_index + 1), MAX_LIFETIME_COST)
     if period_cost > account.period_limit or account.lifetime_cost + command.cost > lifetime_limit:
         message = f"cost {command.cost} exceeds what is left of the budget of {account.period_limit} nanoepsilon"
-        return _refuse(state, account, RefusalCode.BUDGET_EXHAUSTED, message)
+        return _build_refusal(state, account, RefusalCode.BUDGET_EXHAUSTED, message)
     wait_ms = account.next_grant_ms - state.logged_time.time_ms
     if wait_ms > 0 and not _is_exempt_resend(state, account, command):
         message = f"the upload interval of {state.upload_interval_ms} ms ends in {wait_ms} ms"
-        return _refuse(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
+        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
     return account
 
 
@@ -85,7 +87,7 @@ def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
             del spending[next(iter(spending))]
 
 
-def check_merge(state: CoordinatorState, command: Merge) -> Verdict:
+def check_merge(state: CoordinatorState, command: Merge) -> CheckResult:
     account = authenticate_store(state, command.store_id, command.token_hash)
     if account is None:
         return UNAUTHENTICATED
@@ -93,16 +95,16 @@ def check_merge(state: CoordinatorState, command: Merge) -> Verdict:
     grant = account.find_grant(sequence)
     if grant is None:
         if sequence > account.granted_sequence or account.is_in_gap(sequence):
-            return _refuse(state, account, RefusalCode.NOT_RESERVED, f"sequence {sequence} has no grant")
-        return _refuse_superseded(state, account, sequence)
+            return _build_refusal(state, account, RefusalCode.NOT_RESERVED, f"sequence {sequence} has no grant")
+        return _build_superseded_refusal(state, account, sequence)
     if grant.digest != command.digest:
-        return _refuse(state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes")
+        return _build_refusal(state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes")
     if grant.merged_version is not None:
         return grant
     cost = command.count_cost + command.sum_cost
     if cost != grant.cost:
         message = f"the increment's cost {cost} differs from the reserved cost {grant.cost}"
-        return _refuse(state, account, RefusalCode.MALFORMED, message)
+        return _build_refusal(state, account, RefusalCode.MALFORMED, message)
     if command.envelope and (refusal := _check_masked_increment(state, account, grant)):
         return refusal
     if not all(map(state.offer_numbers.__contains__, command.offer_ids)):
@@ -167,14 +169,14 @@ def record_merge(state: CoordinatorState, account: Account, sequence: int) -> No
 def _check_masked_increment(state: CoordinatorState, account: Account, grant: RetainedGrant) -> Refusal | None:
     if grant.is_rejected:
         message = "the aggregator cannot open the increment's envelope; check aggregator_key in store.toml"
-        return _refuse(state, account, RefusalCode.MALFORMED, message)
+        return _build_refusal(state, account, RefusalCode.MALFORMED, message)
     if pending := state.aggregation.pending.get(grant.digest):
         # The cohort may fill early or the aggregator may be down, so the waits grow with the delay so far.
         remaining_ms = state.get_cohort_deadline_ms(pending) - state.time_ms
         wait_ms = min(2 * (state.time_ms - pending.received_ms), abs(remaining_ms), MAX_RETRY_MS) + COHORT_MERGE_MS
-        return _refuse(state, account, RefusalCode.PENDING, "the increment waits for its cohort", wait_ms)
+        return _build_refusal(state, account, RefusalCode.PENDING, "the increment waits for its cohort", wait_ms)
     if len(state.aggregation.pending) >= MAX_PENDING_PER_STORE * len(state.accounts):
-        return _refuse(
+        return _build_refusal(
             state, account, RefusalCode.TOO_EARLY, "too many increments wait for their cohorts", MAX_RETRY_MS
         )
     return None
@@ -202,26 +204,26 @@ def _check_unlisted_offers(state: CoordinatorState, account: Account, command: M
     offer_ids = [offer_id for offer_id in command.offer_ids if offer_id not in state.offer_numbers]
     message = f"offer_id {offer_ids[0]!r} is not in the catalogue"
     if state.resend_allowance == 0:  # Never restored.
-        return _refuse(state, account, RefusalCode.MALFORMED, message)
+        return _build_refusal(state, account, RefusalCode.MALFORMED, message)
     if (
         account.unlisted_offer_count + len(offer_ids) > MAX_UNLISTED_OFFERS_PER_STORE
         or state.unlisted_offer_count + len(offer_ids) > MAX_UNLISTED_OFFER_COUNT
     ):
         message += "; the increment is accepted once the operator adds the offer again"
-        return _refuse(state, account, RefusalCode.TOO_EARLY, message, MAX_RETRY_MS)
+        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, MAX_RETRY_MS)
     return account
 
 
-def _refuse_superseded(state: CoordinatorState, account: Account, sequence: int) -> Refusal:
+def _build_superseded_refusal(state: CoordinatorState, account: Account, sequence: int) -> Refusal:
     """A store that resends takes `SUPERSEDED` as proof of a merge, so it is not the answer when that is unknown."""
     if sequence <= account.forgotten_sequence:
         message = f"sequence {sequence} is below too many unmerged sequence numbers to tell whether it was merged"
-        return _refuse(state, account, RefusalCode.CONFLICT, message)
+        return _build_refusal(state, account, RefusalCode.CONFLICT, message)
     message = f"sequence {sequence} has no retained grant and is below the highest grant, {account.granted_sequence}"
-    return _refuse(state, account, RefusalCode.SUPERSEDED, message)
+    return _build_refusal(state, account, RefusalCode.SUPERSEDED, message)
 
 
-def _refuse(
+def _build_refusal(
     state: CoordinatorState, account: Account, code: RefusalCode, message: str, retry_after_ms: int | None = None
 ) -> Refusal:
     retry_after_s = None if retry_after_ms is None else retry_after_ms / 1000

@@ -30,6 +30,7 @@ FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
 ENTRY_OVERHEAD_BYTES = 500
 """What an entry costs to store and replay, beyond its record."""
 SNAPSHOT_RETRY_DELAY_S = 1.0
+LEADERSHIP_POLL_INTERVAL_S = 0.25
 
 Callback = Callable[[bool], None]
 
@@ -101,6 +102,10 @@ class GroupCommit(Generic[MachineT]):
     async def wait_for_state(self) -> None:
         """Wait until the machine has loaded its first snapshot."""
         await self._wait_for_position(0)
+
+    async def wait_for_leadership(self) -> None:
+        while not self.is_leading:
+            await asyncio.sleep(LEADERSHIP_POLL_INTERVAL_S)
 
     async def wait_for_next_entry(self) -> None:
         await self._wait_for_position(self.replicated.position + 1)

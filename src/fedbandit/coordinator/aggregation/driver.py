@@ -27,7 +27,6 @@ from fedbandit.replication.log import LogUnavailableError
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.05
-FOLLOWER_POLL_INTERVAL_S = 0.25
 MAX_SCAN_DUTY_CYCLE = 0.02
 MIN_TIMEOUT_S = 3.0
 MAX_RETRY_DELAY_S = 5.0
@@ -51,11 +50,10 @@ class CohortDriver:
     async def run(self) -> None:
         try:
             while True:
+                await self._group_commit.wait_for_leadership()
                 start_s = time.monotonic()
                 try:
-                    if not self._group_commit.is_leading:
-                        await asyncio.sleep(FOLLOWER_POLL_INTERVAL_S)
-                    elif not await self._advance():
+                    if not await self._run_step():
                         await asyncio.sleep(POLL_INTERVAL_S)
                 except (TransportError, ProtocolError, LogUnavailableError) as error:
                     logger.warning("cannot merge cohorts with %s: %s", self._failover.replica_url, error)
@@ -64,7 +62,7 @@ class CohortDriver:
         finally:
             self._is_stopped.set()
 
-    async def _advance(self) -> bool:
+    async def _run_step(self) -> bool:
         """Take the next step, and return whether there was one."""
         state = self._machine.state
         batch = ClosedBatch(state.aggregation.batch_count + 1)

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.replication.group_commit import GroupCommit
@@ -16,39 +17,43 @@ MAX_HELD_COUNT = 6_000
 EXPIRY_CHECK_INTERVAL_S = 0.1
 
 
+class _Hold(NamedTuple):
+    end_s: float
+    digest: bytes
+    answer: Callable[[], None]
+
+
 class HeldUploads:
     def __init__(self, group_commit: GroupCommit[CoordinatorMachine], hold_s: float) -> None:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._hold_s = hold_s
-        self._held: list[tuple[float, bytes, Callable[[], None]]] = []
-        """The end of each hold, the digest of its increment, and the function that answers it."""
-        self._has_held = asyncio.Event()
+        self._holds: list[_Hold] = []
+        self._has_holds = asyncio.Event()
 
     def can_hold(self, digest: bytes) -> bool:
-        return digest in self._machine.state.aggregation.pending and len(self._held) < MAX_HELD_COUNT
+        return digest in self._machine.state.aggregation.pending and len(self._holds) < MAX_HELD_COUNT
 
     def hold_upload(self, digest: bytes, answer: Callable[[], None]) -> None:
         """Call `answer` when the increment is no longer pending, or after `hold_s`."""
-        self._held.append((time.monotonic() + self._hold_s, digest, answer))
-        self._has_held.set()
+        self._holds.append(_Hold(time.monotonic() + self._hold_s, digest, answer))
+        self._has_holds.set()
 
     async def run(self) -> None:
         while True:
-            await self._has_held.wait()
+            await self._has_holds.wait()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(min(EXPIRY_CHECK_INTERVAL_S, self._hold_s)):
                     await self._wait_for_merged_batch()
-            held, self._held = self._held, []
+            holds, self._holds = self._holds, []
             pending, now_s = self._machine.state.aggregation.pending, time.monotonic()
-            for item in held:
-                end_s, digest, answer = item
-                if end_s > now_s and digest in pending:
-                    self._held.append(item)
+            for hold in holds:
+                if hold.end_s > now_s and hold.digest in pending:
+                    self._holds.append(hold)
                 else:
-                    answer()
-            if not self._held:
-                self._has_held.clear()
+                    hold.answer()
+            if not self._holds:
+                self._has_holds.clear()
 
     async def _wait_for_merged_batch(self) -> None:
         batch_count = self._machine.state.aggregation.batch_count

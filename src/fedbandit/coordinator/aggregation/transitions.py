@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.commands import CloseCohorts, Cohort, DropIncrements, MergeCohorts
 from fedbandit.coordinator.evidence import EVIDENCE_ROW, trim_evidence
-from fedbandit.coordinator.state import CoordinatorState, Segment
+from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.coordinator.uploads import record_merge
 from fedbandit.protocol.increment import unpack_values
 
@@ -42,9 +42,7 @@ def apply_cohort_command(state: CoordinatorState, command: CloseCohorts | MergeC
 
 def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
     """After a restore, the cohort may name a segment or an offer that the backup lacked."""
-    if cohort.segment not in state.segments:
-        state.segments[cohort.segment] = Segment(len(state.segments))
-    segment, offer_numbers, evidence = state.segments[cohort.segment], state.offer_numbers, state.evidence
+    segment, offer_numbers, evidence = state.ensure_segment(cohort.segment), state.offer_numbers, state.evidence
     state.aggregation.spoiled_cohort_count += cohort.is_spoiled
     for row, (noised_count, noised_sum) in zip(cohort.rows, unpack_values(cohort.values), strict=True):
         number = offer_numbers.setdefault(row.offer_id, len(offer_numbers))
