@@ -43,9 +43,7 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
         if grant := account.find_grant(sequence):
             if grant.digest == command.digest and grant.cost == command.cost:
                 return grant
-            return _build_refusal(
-                state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes"
-            )
+            return _build_conflict_refusal(state, account, sequence)
         if not (_is_resend(state, command) and account.is_in_gap(sequence)):
             return _build_superseded_refusal(state, account, sequence)
 
@@ -98,7 +96,7 @@ def check_merge(state: CoordinatorState, command: Merge) -> CheckResult:
             return _build_refusal(state, account, RefusalCode.NOT_RESERVED, f"sequence {sequence} has no grant")
         return _build_superseded_refusal(state, account, sequence)
     if grant.digest != command.digest:
-        return _build_refusal(state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes")
+        return _build_conflict_refusal(state, account, sequence)
     if grant.merged_version is not None:
         return grant
     cost = command.count_cost + command.sum_cost
@@ -212,6 +210,10 @@ def _check_unlisted_offers(state: CoordinatorState, account: Account, command: M
         message += "; the increment is accepted once the operator adds the offer again"
         return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, MAX_RETRY_MS)
     return account
+
+
+def _build_conflict_refusal(state: CoordinatorState, account: Account, sequence: int) -> Refusal:
+    return _build_refusal(state, account, RefusalCode.CONFLICT, f"sequence {sequence} was granted to other bytes")
 
 
 def _build_superseded_refusal(state: CoordinatorState, account: Account, sequence: int) -> Refusal:
