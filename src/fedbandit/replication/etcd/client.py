@@ -52,22 +52,22 @@ class EtcdClient:
 
     async def put(self, key: bytes, value: bytes) -> Any:
         """Return the response header."""
-        return (await self._call("KV/Put", rpc.PutRequest(key=key, value=value))).header
+        return (await self._call_method("KV/Put", rpc.PutRequest(key=key, value=value))).header
 
     async def read(self, key: bytes, *, keys_only: bool = False) -> Any | None:
         """Return the current key-value pair, confirmed by a quorum."""
         request = rpc.RangeRequest(key=key, keys_only=keys_only)
         if time.monotonic() > self._read_index_recovery_time:
-            response = await self._call("KV/Range", request)
+            response = await self._call_method("KV/Range", request)
         else:
             # In etcd 3.4, one ReadIndex message that is lost in an election delays all later reads. A write does not.
             transaction = rpc.TxnRequest(success=[rpc.RequestOp(request_range=request), _EMPTY_WRITE])
-            response = (await self._call("KV/Txn", transaction)).responses[0].response_range
+            response = (await self._call_method("KV/Txn", transaction)).responses[0].response_range
         return response.kvs[0] if response.kvs else None
 
     async def read_local(self, key: bytes, revision: int = 0) -> Any | None:
         """Return this member's key-value pair as of `revision` (0: its latest), without a quorum."""
-        response = await self._call("KV/Range", rpc.RangeRequest(key=key, revision=revision, serializable=True))
+        response = await self._call_method("KV/Range", rpc.RangeRequest(key=key, revision=revision, serializable=True))
         return response.kvs[0] if response.kvs else None
 
     async def compare_and_put(
@@ -79,11 +79,11 @@ class EtcdClient:
             rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start, range_end=end))
             for start, end in deleted_ranges
         ]
-        response = await self._call("KV/Txn", rpc.TxnRequest(compare=[comparison], success=operations))
+        response = await self._call_method("KV/Txn", rpc.TxnRequest(compare=[comparison], success=operations))
         return bool(response.succeeded)
 
     async def compact(self, revision: int) -> None:
-        await self._call("KV/Compact", rpc.CompactionRequest(revision=revision))
+        await self._call_method("KV/Compact", rpc.CompactionRequest(revision=revision))
 
     def watch(self, key: bytes, start_revision: int) -> "Watch":
         self._require_open()
@@ -92,17 +92,17 @@ class EtcdClient:
 
     async def list_members(self) -> list[Any]:
         """Return the membership that this member has applied. It is current after a `read`."""
-        return list((await self._call("Cluster/MemberList", rpc.MemberListRequest())).members)
+        return list((await self._call_method("Cluster/MemberList", rpc.MemberListRequest())).members)
 
     async def add_learner(self, peer_url: str) -> list[Any]:
         request = rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
-        return list((await self._call("Cluster/MemberAdd", request)).members)
+        return list((await self._call_method("Cluster/MemberAdd", request)).members)
 
     async def promote_learner(self, member_id: int) -> None:
-        await self._call("Cluster/MemberPromote", rpc.MemberPromoteRequest(ID=member_id))
+        await self._call_method("Cluster/MemberPromote", rpc.MemberPromoteRequest(ID=member_id))
 
     async def remove_member(self, member_id: int) -> None:
-        await self._call("Cluster/MemberRemove", rpc.MemberRemoveRequest(ID=member_id))
+        await self._call_method("Cluster/MemberRemove", rpc.MemberRemoveRequest(ID=member_id))
 
     async def move_leader(self, member_id: int) -> None:
         await _await_reply(self._start_call("Maintenance/MoveLeader", rpc.MoveLeaderRequest(targetID=member_id)))
@@ -119,7 +119,7 @@ class EtcdClient:
         method = UnaryUnaryMethod(self._channel, f"/etcdserverpb.{name}", type(request), reply_type)
         return asyncio.create_task(method(request, timeout=self.timeout_s))
 
-    async def _call(self, name: str, request: Any) -> Any:
+    async def _call_method(self, name: str, request: Any) -> Any:
         call = self._start_call(name, request)
         self._open_calls.add(call)
         timer = asyncio.get_running_loop().call_later(BUSY_POLL_INTERVAL_S, self._has_slow_call.set)

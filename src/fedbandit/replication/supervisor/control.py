@@ -75,7 +75,7 @@ class ControlTransport:
                 async with asyncio.timeout(configuration.request_timeout_s):
                     envelope: Envelope = await _read_message(reader, Envelope)
                 try:
-                    self._validate(envelope)
+                    self._validate_envelope(envelope)
                     if not isinstance(envelope.request, Propose):
                         return await handle_request(envelope.epoch, envelope.request)
                     handle_proposal(envelope.epoch, envelope.request)
@@ -110,7 +110,7 @@ class ControlTransport:
     def _build_envelope(self, member: Member, epoch: int, request: Request | Propose) -> Envelope:
         return Envelope(cluster_id=self._configuration.cluster_id, epoch=epoch, recipient=member.name, request=request)
 
-    def _validate(self, envelope: Envelope) -> None:
+    def _validate_envelope(self, envelope: Envelope) -> None:
         expected = (PROTOCOL_VERSION, self._configuration.cluster_id, self._configuration.name)
         received = (envelope.version, envelope.cluster_id, envelope.recipient)
         if received != expected:

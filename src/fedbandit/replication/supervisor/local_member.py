@@ -49,7 +49,7 @@ class LocalMember:
         self.has_served = False
         self.failure_count = 0
         self.last_failure = ""
-        self._failure_time = 0.0
+        self._last_failure_s = 0.0
         self._process: EtcdProcess | None = None
         self._is_verified = False
         self._must_stop = False
@@ -104,7 +104,7 @@ class LocalMember:
         if client is self.client and not self._must_stop:
             logger.warning("%s: %s", self.configuration.name, cause)
             self.failure_count += MAX_FAILURE_COUNT if is_damage else 1
-            self.last_failure, self._failure_time = cause, time.monotonic()
+            self.last_failure, self._last_failure_s = cause, time.monotonic()
             self._is_verified, self._must_stop = False, True
 
     async def refresh(self) -> None:
@@ -120,10 +120,10 @@ class LocalMember:
             if self._must_stop:
                 await self._stop_process()
             if self._process is None:
-                await asyncio.to_thread(self._inspect)
+                await asyncio.to_thread(self._inspect_host)
             if (
                 self._process is None or self.is_available
-            ) and time.monotonic() > self._failure_time + FAILURE_MEMORY_S:
+            ) and time.monotonic() > self._last_failure_s + FAILURE_MEMORY_S:
                 self.failure_count = 0
 
     async def stop(self) -> None:
@@ -131,7 +131,7 @@ class LocalMember:
             await self._stop_process()
 
     async def close(self) -> None:
-        """Stop for good, even if a request to start is still being handled."""
+        """Stop permanently, even if a request to start is still being handled."""
         self._is_closed = True
         await self.stop()
 
@@ -164,7 +164,7 @@ class LocalMember:
 
     async def _require_token(self, start_token: str) -> None:
         if self._process is None:
-            await asyncio.to_thread(self._inspect)
+            await asyncio.to_thread(self._inspect_host)
         if start_token != self.start_token or self._process or self._host_problem or self._is_closed:
             raise LogUnavailableError("the member's state changed after it was reported")
 
@@ -190,7 +190,7 @@ class LocalMember:
         if is_joining or self._marker or self._raft_state is None:
             self.directory.remove_etcd_data()
 
-    def _inspect(self) -> None:
+    def _inspect_host(self) -> None:
         try:
             # The port is checked first: while it is in use, a previous etcd process may still write to the disk.
             problem = self._check_peer_port()

@@ -37,8 +37,8 @@ async def admit_member(
 
 async def _commit_barrier_after(client: EtcdClient, previous_term: int) -> int:
     """Return the barrier's term. The election cancels the first attempts, and a refusal would repeat the transfer."""
-    deadline = time.monotonic() + client.timeout_s
-    while time.monotonic() < deadline:
+    deadline_s = time.monotonic() + client.timeout_s
+    while time.monotonic() < deadline_s:
         with suppress(LogUnavailableError):
             if (term := await store.write_barrier(client, ADMISSION_BARRIER_NAME)) > previous_term:
                 return term

@@ -25,7 +25,7 @@ class Peers:
         self._local = local
         self._transport = transport
         self._polls: dict[str, asyncio.Task[None]] = {}
-        self._poll_times: dict[str, float] = {}
+        self._last_polls_s: dict[str, float] = {}
         self.reports: dict[str, Report] = {}
         self.errors: dict[str, str] = {}
 
@@ -83,12 +83,12 @@ class Peers:
 
     def poll(self) -> None:
         """Request the reports that are due, in the background, so that an unreachable peer delays nothing."""
-        now = time.monotonic()
+        now_s = time.monotonic()
         is_settled = self._local.is_available and self.leader_name is not None
         interval_s = IDLE_POLL_INTERVAL_S if is_settled else BUSY_POLL_INTERVAL_S
         for name in self.names:
-            if name not in self._polls and now >= self._poll_times.get(name, -interval_s) + interval_s:
-                self._poll_times[name] = now
+            if name not in self._polls and now_s >= self._last_polls_s.get(name, -interval_s) + interval_s:
+                self._last_polls_s[name] = now_s
                 self._polls[name] = asyncio.create_task(self._refresh_report(name))
 
     def close(self) -> None:

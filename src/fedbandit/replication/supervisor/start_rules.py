@@ -60,7 +60,7 @@ def plan_start(
     reports = [local, *peers]
     running_names = [report.name for report in reports if report.is_running]
     if len(running_names) >= get_majority(len(local.member_names)) and not has_election_timed_out:
-        return Wait(f"waiting for {_join(running_names)} to elect a leader")
+        return Wait(f"waiting for {_format_names(running_names)} to elect a leader")
     # Running members are stopped only for a start that can succeed: they may yet regain a quorum by themselves.
     if running_names:
         wait = _check_report_count(local, reports, has_grace_period_elapsed)
@@ -90,8 +90,8 @@ def plan_cold_start(local: Report, reports: Sequence[Report], *, has_grace_perio
         return Wait("the log has more voters than the configuration has members; list all replicas in members")
     if len(voter_names) < quorum_size:
         return Wait(
-            f"no quorum: {quorum_size} voters with a log are required, but only {_join(voter_names)} qualify. "
-            f"Reconnect or repair {_join(local.member_names - set(voter_names))}. {FORCE_ADVICE}"
+            f"no quorum: {quorum_size} voters with a log are required, but only {_format_names(voter_names)} qualify. "
+            f"Reconnect or repair {_format_names(local.member_names - set(voter_names))}. {FORCE_ADVICE}"
         )
     # An unreachable member may be running, which makes one of the started members dispensable for a quorum.
     # Therefore all but one of them must have the best logs.
@@ -135,27 +135,29 @@ def _check_report_count(local: Report, reports: Sequence[Report], has_grace_peri
         has_enough_reports = len(participants) >= majority
     elif not missing_names and (not log_names or (_is_bootstrap(participants) and len(log_names) < majority)):
         return Wait(
-            f"the disks of {_join(local.member_names - set(log_names))} are empty or damaged, and a cluster never "
-            f"restarts from its genesis by itself. {FORCE_ADVICE}"
+            f"the disks of {_format_names(local.member_names - set(log_names))} are empty or damaged, and a cluster "
+            f"never restarts from its genesis by itself. {FORCE_ADVICE}"
         )
     else:
         has_enough_reports = len(log_names) > majority
     if not missing_names or (has_enough_reports and has_grace_period_elapsed):
         return None
     if has_enough_reports:
-        return Wait(f"no quorum: waiting for {_join(missing_names)} until grace_period_s has elapsed")
+        return Wait(f"no quorum: waiting for {_format_names(missing_names)} until grace_period_s has elapsed")
     problems = "".join(_describe_exclusion(local, report) for report in reports if report.name in missing_names)
     alternative = f", or {majority + 1} with a log" if majority + 1 < len(local.member_names) else ""
     return Wait(
         f"no quorum: a safe start needs all {len(local.member_names)} replicas{alternative}, because one disk may be "
-        f"an old copy. {problems}Start or reconnect {_join(missing_names)}. {FORCE_ADVICE}"
+        f"an old copy. {problems}Start or reconnect {_format_names(missing_names)}. {FORCE_ADVICE}"
     )
 
 
 def _describe_exclusion(local: Report, report: Report) -> str:
     if report.host_problem:
         return f"{report.name}: {report.host_problem}. "
-    return f"{report.name} has the members {_join(report.member_names)}, not {_join(local.member_names)}. "
+    return (
+        f"{report.name} has the members {_format_names(report.member_names)}, not {_format_names(local.member_names)}. "
+    )
 
 
 def _find_voters(states: dict[str, RaftState]) -> tuple[list[str], int]:
@@ -178,5 +180,5 @@ def _count_links(reports: Iterable[Report], names: Collection[str]) -> int:
     return sum(len(report.reachable_names.intersection(names)) for report in reports if report.name in names)
 
 
-def _join(names: Iterable[str]) -> str:
+def _format_names(names: Iterable[str]) -> str:
     return ", ".join(sorted(names)) or "none"

@@ -38,15 +38,15 @@ class Supervisor:
         self._peers = peers
         self._wait_reason = "starting"
         self._admission_lock = asyncio.Lock()
-        self._quorum_time = time.monotonic()
+        self._last_quorum_s = time.monotonic()
         """When this replica or a peer last knew a leader."""
-        self._progress_time = time.monotonic()
+        self._last_progress_s = time.monotonic()
         """When this member last worked, or had no leader to follow."""
-        self._cold_start_time = float("-inf")
+        self._last_cold_start_s = float("-inf")
         self._cold_start_count = 0
         self._stall_count = 0
         self._admission_count = 0
-        self._next_admission_time = 0.0
+        self._next_admission_s = 0.0
 
     def get_wait_reason(self) -> str:
         details = [self._wait_reason or NO_LEADER_REASON, *self._peers.errors.values()]
@@ -76,10 +76,10 @@ class Supervisor:
                 return await self._stop_for_cold_start()
             case messages.RaiseTerm():
                 await local.raise_term(request.start_token, request.term)
-                self._cold_start_time = time.monotonic()
+                self._last_cold_start_s = time.monotonic()
             case messages.Start():
                 await local.start(request.start_token)
-                self._cold_start_time = time.monotonic()
+                self._last_cold_start_s = time.monotonic()
             case messages.Admit():
                 async with self._admission_lock:
                     members = local.configuration.members
@@ -121,7 +121,7 @@ class Supervisor:
 
     async def _execute_step(self) -> str:
         """Return what the replica waits for, or an empty string if it is available."""
-        local, now = self._local, time.monotonic()
+        local, now_s = self._local, time.monotonic()
         newest = max(self._peers.reports.values(), key=lambda report: report.epoch, default=None)
         if newest and newest.epoch > local.epoch:
             if local.has_served:
@@ -133,42 +133,40 @@ class Supervisor:
         peers = [report for report in self._peers.reports.values() if report.epoch == local.epoch]
         client = local.client
         if (client and client.leader_id) or any(peer.voter_id for peer in peers):
-            self._quorum_time, self._cold_start_count = now, 0
+            self._last_quorum_s, self._cold_start_count = now_s, 0
         leader_name = next((peer.name for peer in peers if peer.is_leader), None)
         if client is None or local.is_available or not (client.leader_id or leader_name):
-            self._progress_time = now
+            self._last_progress_s = now_s
         if client is None:
             return await self._advance_stopped_member(peers)
         return await self._advance_running_member(client, leader_name)
 
     async def _advance_stopped_member(self, peers: list[Report]) -> str:
-        now, report = time.monotonic(), self._get_report()
+        now_s, report = time.monotonic(), self._get_report()
         election_wait_s = _compute_backoff_s(INITIAL_ELECTION_WAIT_S, self._cold_start_count)
         cold_start_interval_s = _compute_backoff_s(INITIAL_COLD_START_INTERVAL_S, self._cold_start_count)
         step = start_rules.plan_start(
             report,
             peers,
             has_grace_period_elapsed=self._has_grace_period_elapsed(),
-            has_election_timed_out=now > max(self._quorum_time, self._cold_start_time) + election_wait_s,
+            has_election_timed_out=now_s > max(self._last_quorum_s, self._last_cold_start_s) + election_wait_s,
         )
         match step:
             case start_rules.Wait():
                 return step.reason
             case start_rules.RequestAdmission():
-                if now < self._next_admission_time:
+                if now_s < self._next_admission_s:
                     return self._wait_reason
-                self._next_admission_time = now + _compute_backoff_s(
-                    INITIAL_ADMISSION_INTERVAL_S, self._admission_count
-                )
+                self._next_admission_s = now_s + _compute_backoff_s(INITIAL_ADMISSION_INTERVAL_S, self._admission_count)
                 self._admission_count += 1
                 await self._request_admission(report, step.leader_name)
-            case start_rules.CoordinateColdStart() if now > self._cold_start_time + cold_start_interval_s:
+            case start_rules.CoordinateColdStart() if now_s > self._last_cold_start_s + cold_start_interval_s:
                 await self._coordinate_cold_start(step.names)
         return "starting"
 
     async def _advance_running_member(self, client: EtcdClient, leader_name: str | None) -> str:
         stall_timeout_s = _compute_backoff_s(INITIAL_STALL_TIMEOUT_S, self._stall_count)
-        if time.monotonic() > self._progress_time + stall_timeout_s:
+        if time.monotonic() > self._last_progress_s + stall_timeout_s:
             self._stall_count += 1
             cause = f"etcd did not catch up with a running quorum in {stall_timeout_s:.0f} s"
             self._local.record_failure(client, cause, is_damage=False)
@@ -186,7 +184,7 @@ class Supervisor:
         return ""
 
     def _has_grace_period_elapsed(self) -> bool:
-        return time.monotonic() > self._quorum_time + self._local.configuration.grace_period_s
+        return time.monotonic() > self._last_quorum_s + self._local.configuration.grace_period_s
 
     async def _request_admission(self, report: Report, leader_name: str) -> None:
         member_id = report.raft_state.member_id if report.raft_state and not report.marker else None
@@ -200,11 +198,13 @@ class Supervisor:
             await self._local.start(report.start_token)
 
     async def _coordinate_cold_start(self, names: tuple[str, ...]) -> None:
-        reports = await asyncio.gather(*(self._send(name, messages.Stop(), Report) for name in names))
+        reports = await asyncio.gather(*(self._send_request(name, messages.Stop(), Report) for name in names))
         # Unchanged tokens prove that all were stopped at the same time, and that no other coordinator's `Start` can
         # still succeed on any of them.
         tokens = {report.name: report.start_token for report in reports}
-        confirmations = await asyncio.gather(*(self._send(name, messages.GetReport(), Report) for name in names))
+        confirmations = await asyncio.gather(
+            *(self._send_request(name, messages.GetReport(), Report) for name in names)
+        )
         if any(report.start_token != tokens[report.name] or report.is_running for report in confirmations):
             raise LogUnavailableError("another replica began a start at the same time")
         plan = start_rules.plan_cold_start(
@@ -214,11 +214,13 @@ class Supervisor:
             raise LogUnavailableError(plan.reason)
         logger.info("%s: no quorum is running; starting %s", self._local.configuration.name, ", ".join(plan.names))
         for term in plan.raised_terms:
-            await asyncio.gather(*(self._send(name, messages.RaiseTerm(tokens[name], term), Done) for name in names))
-        await asyncio.gather(*(self._send(name, messages.Start(tokens[name]), Done) for name in plan.names))
-        self._cold_start_time = time.monotonic()
+            await asyncio.gather(
+                *(self._send_request(name, messages.RaiseTerm(tokens[name], term), Done) for name in names)
+            )
+        await asyncio.gather(*(self._send_request(name, messages.Start(tokens[name]), Done) for name in plan.names))
+        self._last_cold_start_s = time.monotonic()
 
-    async def _send(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
+    async def _send_request(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
         if name != self._local.configuration.name:
             return await self._peers.send(name, request, reply_type)
         return cast(ReplyType, await self.handle_request(self._local.epoch, request))
@@ -226,7 +228,7 @@ class Supervisor:
     async def _stop_for_cold_start(self) -> Report:
         if self._get_report().voter_id:
             raise LogUnavailableError("a quorum is running")
-        self._cold_start_time = time.monotonic()
+        self._last_cold_start_s = time.monotonic()
         self._cold_start_count += 1
         await self._local.stop()
         await self._local.refresh()
@@ -240,7 +242,7 @@ class Supervisor:
         if genesis_state is not None and await store.read_commit_position(client) == 0:
             await store.save_snapshot(client, Snapshot(0, genesis_state))
         await store.write_barrier(client, name)
-        self._progress_time = time.monotonic()
+        self._last_progress_s = time.monotonic()
         expected = messages.Fingerprint(await store.read_fingerprint(client, name))
         majority = start_rules.get_majority(sum(not member.isLearner for member in await client.list_members()))
         replies = await self._peers.collect_replies(

@@ -41,7 +41,7 @@ from fedbandit.simulation.fleet.messages import (
 
 ACCEPT_TIMEOUT_S = 0.5
 MAX_STORES_PER_LOCAL_LAUNCHER = 1_000
-"""All forks of one process share a kernel lock for reverse page mappings, which makes a larger family slow to fork."""
+"""All forks of one process share a kernel lock for reverse page mappings, so more children fork slowly."""
 
 
 @dataclass
@@ -105,7 +105,7 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
         raise FedbanditError(f"a launcher exited with code {exited[0].returncode} before it joined")
 
     def assign_stores(self, plans: Sequence[StorePlan]) -> None:
-        """Deal `plans` to the launchers in turn, which fork them in the background until `is_ready`."""
+        """Distribute `plans` round-robin to the launchers, which fork them in the background until `is_ready`."""
         self._listener.close()
         for index, machine in enumerate(self._machines):
             share = plans[index :: len(self._machines)]
@@ -140,8 +140,9 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
         return {history.store_id: history for machine in self._machines for history in machine.histories}
 
     def _send_plans(self, machine: _Machine, plans: Sequence[StorePlan]) -> None:
+        launcher_count = len(self._local_launchers) or 1
         try:
-            machine.channel.send_message(Share(2, len(plans), len(self._local_launchers) or 1))
+            machine.channel.send_message(Share(format_version=2, store_count=len(plans), launcher_count=launcher_count))
             self._receive_update(machine)  # `Accepted`, or a failed capacity check.
             for plan in plans:
                 machine.channel.send_message(plan)

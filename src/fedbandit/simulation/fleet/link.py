@@ -59,7 +59,7 @@ class SimulatedLink:
         start_s = self._clock.get_time_s()
         try:
             self._wait_for_link(timeout_s, on_wait)
-            reply = self._exchange(replica_url, path, body, timeout_s, on_wait)
+            reply = self._exchange_request(replica_url, path, body, timeout_s, on_wait)
         except TransportError:
             self.failing_since_s = self.failing_since_s or start_s
             self.close()
@@ -80,7 +80,7 @@ class SimulatedLink:
             time.sleep(min(ON_WAIT_INTERVAL_S, self._clock.to_real_s(outage_end_s - now_s)))
             on_wait()
 
-    def _exchange(
+    def _exchange_request(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]
     ) -> tuple[int, bytes]:
         self._recorder.record_request(path, body, self._clock.get_time_s())

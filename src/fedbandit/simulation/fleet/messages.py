@@ -16,7 +16,7 @@ from fedbandit.simulation.fleet.history import StoreHistory
 class Share(msgspec.Struct, frozen=True):
     format_version: Literal[2]
     store_count: int
-    launcher_count: int = 1
+    launcher_count: int
     """How many launchers share this machine's cores."""
 
 
