@@ -117,9 +117,9 @@ def read_records(path: Path, tables: Iterable[Table], pragma: str = "PRAGMA quer
                 return records
             if version != FORMAT_VERSION:
                 raise StorageError(f"{path} has format version {version}, and only {FORMAT_VERSION} is supported")
-            (verdict,) = connection.execute("PRAGMA quick_check(1)").fetchone()
-            if verdict != "ok":
-                raise StorageError(f"{path} is damaged: {verdict}")
+            (check_result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
+            if check_result != "ok":
+                raise StorageError(f"{path} is damaged: {check_result}")
             for table in tables:
                 for row_id, checksum, body in connection.execute(f"SELECT id, checksum, body FROM {table}"):
                     if not isinstance(body, bytes) or _compute_checksum(row_id, body) != checksum:

@@ -149,7 +149,7 @@ class Decider:
     def advance_plan(
         self, now_s: float, budget_left: int, earliest_seal_s: float
     ) -> tuple[Seal, list[SharedDecision]] | None:
-        """Return the planner's order to seal, with every unreleased shared decision. None of them is kept."""
+        """If the planner returns a `Seal`, remove every unreleased shared decision, and return both."""
         with self._lock:
             offset_s = self._timeline.campaign_offset_s
             status = SharingStatus(

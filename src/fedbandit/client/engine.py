@@ -280,10 +280,10 @@ class Engine:
     def _advance_plan(self, now_s: float) -> None:
         budget_left = 0 if self._database is None else self._accountant.remaining_cost
         earliest_seal_s = self._get_earliest_seal_s()
-        order = self.decider.advance_plan(now_s, budget_left, earliest_seal_s)
-        if order is None:
+        planned_seal = self.decider.advance_plan(now_s, budget_left, earliest_seal_s)
+        if planned_seal is None:
             return
-        seal, decisions = order
+        seal, decisions = planned_seal
         if now_s >= earliest_seal_s and seal.count_cost + seal.sum_cost <= budget_left:
             self._seal_increment(seal, decisions, now_s)
 

@@ -44,7 +44,7 @@ class Failover:
         limit_s = max(SHORT_OUTAGE_BACKOFF_S, min(self._max_backoff_s, self._outage_s * BACKOFF_PER_OUTAGE_S))
         limit_s = min(limit_s, FIRST_BACKOFF_S * 2 ** min(self.failure_count, _MAX_DOUBLING_COUNT))
         delay_s = self._random_source.uniform(0, limit_s)
-        if self.failure_count + 1 >= len(self._replica_urls):  # Retry-After speaks for one replica only.
+        if self.failure_count + 1 >= len(self._replica_urls):  # Retry-After applies to one replica only.
             delay_s += retry_after_s * self._random_source.uniform(1, 1.5)
         self.failure_count += 1
         self._outage_s += duration_s + delay_s

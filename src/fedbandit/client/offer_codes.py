@@ -23,9 +23,7 @@ class OfferCodes:
 
     def __init__(self, saved: Records) -> None:
         record = saved.decode_section(Section.OFFER_CODES, _CodesRecord) or _CodesRecord()
-        self.codes = record.codes
-        """In the order of the last `set_offers`."""
-        self.offer_ids = {code: offer_id for offer_id, code in self.codes.items()}
+        self._set_codes(record.codes)
         self._issued_count = self._saved_issued_count = record.issued_count
 
     @property
@@ -34,13 +32,17 @@ class OfferCodes:
         return min(self._issued_count, MAX_CODE) + 1
 
     def set_offers(self, offer_ids: Sequence[str]) -> None:
-        self.codes = {offer_id: self.codes.get(offer_id) or self._issue_code() for offer_id in offer_ids}
-        self.offer_ids = {code: offer_id for offer_id, code in self.codes.items()}
+        self._set_codes({offer_id: self.codes.get(offer_id) or self._issue_code() for offer_id in offer_ids})
 
     def save_state(self, unsaved: Records) -> None:
         if self._issued_count != self._saved_issued_count:
             unsaved.put_section(Section.OFFER_CODES, _CodesRecord(self.codes, self._issued_count))
             self._saved_issued_count = self._issued_count
+
+    def _set_codes(self, codes: dict[str, int]) -> None:
+        self.codes = codes
+        """In the order of the last `set_offers`."""
+        self.offer_ids = {code: offer_id for offer_id, code in codes.items()}
 
     def _issue_code(self) -> int:
         while True:

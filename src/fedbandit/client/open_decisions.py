@@ -34,10 +34,11 @@ MAX_BLOCK_COUNT = 16_384
 BLOCK_ENTRY_COUNT = 256
 """A block is complete when it is saved with this many entries or more, which bounds the size of the next write."""
 MAX_SCANNED_BLOCK_COUNT = 16
+"""Bounds the work of one `close_windows` call."""
 MAX_UNANSWERED_FRACTION = 0.25
 MIN_UNANSWERED_COUNT = 8
 _END_SLACK_S = 1.0
-"""Spares most checkouts of a busy store the update of their block's end."""
+"""Added to `_Block.end_s`, so that most checkouts of a busy store need not update it."""
 _RECORDED = OutcomeResult.RECORDED  # Looking up an enum's member takes 2% of a decision.
 _ENTRY = struct.Struct("<Hf")
 _ENTRY_DTYPE = np.dtype([("offer_code", "<u2"), ("deadline_s", "<f4")])
@@ -66,6 +67,7 @@ class _Block(msgspec.Struct, array_like=True, gc=False):
     """The save of the learner that `learned_states` refers to. A later save includes all of `states`."""
 
     def get_age_s(self, time_s: float) -> float:
+        """Return the whole seconds from `start_s` to `time_s`."""
         return (time_s - self.start_s) // 1.0
 
 
@@ -211,6 +213,7 @@ class OpenDecisions:
             self._current = None
 
     def update_holding(self) -> None:
+        """Hold outcomes while over `MAX_UNANSWERED_FRACTION` of the decisions in the last two blocks have none."""
         recent_states = b"".join(block.states for block in itertools.islice(reversed(self._blocks.values()), 2))
         decision_count = len(recent_states) - recent_states.count(_ABSENT)
         max_unanswered_count = max(MIN_UNANSWERED_COUNT, MAX_UNANSWERED_FRACTION * decision_count)
@@ -239,7 +242,7 @@ class OpenDecisions:
             self._watermarks_s[block.prefix] = watermark_s
 
     def _advance_watermarks(self, watermarks_s: dict[str, float]) -> None:
-        """Give the learner the held outcomes of the windows that this closes. No outcome counts as not redeemed."""
+        """Give the learner the outcomes of the windows that this closes. A missing one counts as not redeemed."""
         if not watermarks_s:
             return
         blocks = [self._blocks[prefix] for prefix in watermarks_s]

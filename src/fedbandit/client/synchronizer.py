@@ -1,4 +1,4 @@
-"""The store's side of the conversation with the coordinator, without I/O: what to send when, and what a reply means.
+"""The store's side of the protocol with the coordinator, without I/O: what to send when, and what a reply means.
 
 Invariants:
 - Requests and their times depend only on replies, the clock, the random source and the sealed bytes.

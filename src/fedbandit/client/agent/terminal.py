@@ -110,7 +110,8 @@ class TerminalClient:
             try:
                 if (connection := self._decision_connection) is not None:
                     self._last_use_s = time.monotonic()
-                    return self._call(connection, api.DECISIONS_PATH, api.Checkout(offer_ids, customer_key), Decision)
+                    checkout = api.Checkout(offer_ids, customer_key)
+                    return self._send_request(connection, api.DECISIONS_PATH, checkout, Decision)
             except AgentError as error:
                 self._last_error = str(error)
                 self._replace_connection(None)
@@ -184,11 +185,12 @@ class TerminalClient:
         start_s = time.monotonic()
         try:
             if self._background_connection is None:
-                self._background_connection = self._connect_agent(BACKGROUND_TIMEOUT_S)
+                self._background_connection = self._connect_agent()
             self._send_reports(self._background_connection)
             if start_s >= self._next_refresh_s:
                 self._next_refresh_s = start_s + REFRESH_INTERVAL_S
-                self._ranking = (self._call(self._background_connection, api.RANKING_PATH, None, api.Ranking), start_s)
+                ranking = self._send_request(self._background_connection, api.RANKING_PATH, None, api.Ranking)
+                self._ranking = (ranking, start_s)
                 self._renew_connection()
                 self._last_error = None
         except AgentError as error:
@@ -205,7 +207,7 @@ class TerminalClient:
         while self._queued_reports:
             with self._queue_lock:
                 reports = list(itertools.islice(self._queued_reports, api.MAX_REPORT_COUNT))
-            self._call(connection, api.REPORTS_PATH, api.Reports(reports), dict)
+            self._send_request(connection, api.REPORTS_PATH, api.Reports(reports), dict)
             self._recent_reports.append((time.monotonic(), reports))
             with self._queue_lock:
                 for report in reports:
@@ -216,8 +218,8 @@ class TerminalClient:
         """Open the connection for decisions if there is none, or before the agent closes it as idle."""
         if self._decision_connection is not None and time.monotonic() - self._last_use_s < api.IDLE_TIMEOUT_S / 2:
             return
-        connection = self._connect_agent(BACKGROUND_TIMEOUT_S)
-        self._call(connection, api.STATUS_PATH, None, dict)  # The agent closes a connection that stays silent.
+        connection = self._connect_agent()
+        self._send_request(connection, api.STATUS_PATH, None, dict)  # The agent closes a connection that stays silent.
         connection.sock.settimeout(self._timeout_s)
         with self._lock:
             self._replace_connection(connection)
@@ -235,19 +237,23 @@ class TerminalClient:
         with self._lock:
             self._replace_connection(None)
 
-    def _connect_agent(self, timeout_s: float) -> http.client.HTTPConnection:
+    def _connect_agent(self) -> http.client.HTTPConnection:
         try:
             if self._tls_context is None:
-                connection = http.client.HTTPConnection(self._address, timeout=timeout_s)
+                connection = http.client.HTTPConnection(self._address, timeout=BACKGROUND_TIMEOUT_S)
             else:
-                connection = http.client.HTTPSConnection(self._address, timeout=timeout_s, context=self._tls_context)
+                connection = http.client.HTTPSConnection(
+                    self._address, timeout=BACKGROUND_TIMEOUT_S, context=self._tls_context
+                )
             connection.auto_open = 0
             connection.connect()
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise AgentError(f"cannot connect to the agent at {self._address}: {error}") from error
         return connection
 
-    def _call(self, connection: http.client.HTTPConnection, path: str, message: object, reply_type: type[T]) -> T:
+    def _send_request(
+        self, connection: http.client.HTTPConnection, path: str, message: object, reply_type: type[T]
+    ) -> T:
         try:
             body = None if message is None else msgspec.json.encode(message)
             connection.request("GET" if body is None else "POST", path, body, self._headers)
