@@ -283,7 +283,7 @@ def record_step_calls(directory, offer_ids, redeemed):
 @pytest.mark.parametrize(
     ("offer_ids", "redeemed"),
     [(["cheese"], None), (OFFER_IDS, None), (OFFER_IDS, True), (["apple"], False), (["unknown"], None)],
-    ids=["long windows", "mixed windows", "held redemptions", "held refusals", "nothing eligible"],
+    ids=["long windows", "mixed windows", "held redemptions", "held non-redemptions", "nothing eligible"],
 )
 def test_steps_make_the_same_calls_for_all_offers_outcomes_and_eligibility(tmp_path, offer_ids, redeemed):
     record_step_calls(tmp_path / "warm-up", ["apple"], None)  # Fills the caches of decoders.

@@ -55,10 +55,15 @@ def test_only_a_small_chain_searches_without_evidence():
     assert large < NEGLIGIBLE_PROBABILITY
 
 
-def test_chain_searches_on_an_upper_bound_once_its_survey_ends_undecided():
+def draw_table_with_poor_offers(store_count):
+    """All offers but the first three are poor."""
     sample = SampleChain.create(OFFER_COUNT)
     sample.rates[:] = np.where(np.arange(OFFER_COUNT) < 3, 0.1, 0.02)
-    table = sample.draw_rows(2400, decision_count=RUN_LENGTH)
+    return sample.draw_rows(store_count, decision_count=RUN_LENGTH)
+
+
+def test_chain_searches_on_an_upper_bound_once_its_survey_ends_undecided():
+    table = draw_table_with_poor_offers(2400)
     for offer_number in (4, 5):
         table["noised_sum"][np.flatnonzero(table["offer_number"] == offer_number)[0]] = 0.3 * RUN_LENGTH
     # The table holds more than `MAX_SURVEY_ROWS_PER_STORE` decisive rows per store only for the smaller chain.
@@ -67,9 +72,7 @@ def test_chain_searches_on_an_upper_bound_once_its_survey_ends_undecided():
 
 
 def test_survey_asks_for_long_runs_of_poor_offers_until_outliers_are_ruled_out():
-    sample = SampleChain.create(OFFER_COUNT)
-    sample.rates[:] = np.where(np.arange(OFFER_COUNT) < 3, 0.1, 0.02)
-    table = sample.draw_rows(4000, decision_count=RUN_LENGTH)
+    table = draw_table_with_poor_offers(4000)
     is_good = table["offer_number"] < 3
     unsurveyed = table[is_good | (table["store_index"] < 100)]
     chain = describe_chain(OFFER_COUNT, 3600.0)

@@ -9,6 +9,7 @@ import pytest
 from scipy.stats import chisquare, dlaplace
 
 from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool, create_unit_measurement, draw_unit_noise, rescale_noise
+from fedbandit.privacy.server_noise import SERVER_BLOCK_SIZE, ServerNoisePool
 from fedbandit.protocol.increment import pack_values, unpack_values
 
 INHERITED_POOL = NoisePool()
@@ -27,10 +28,11 @@ def test_rescaled_noise_is_exactly_discrete_laplace(factor):
         assert probabilities[noise == value].sum() == pytest.approx(dlaplace.pmf(value, 0.1 * factor), rel=1e-9, abs=0)
 
 
+@pytest.mark.parametrize("pool_class", [NoisePool, ServerNoisePool])
 @pytest.mark.parametrize("epsilon", [0.08, 0.92])
-def test_pool_adds_discrete_laplace_noise_of_the_cost(epsilon):
+def test_pool_adds_discrete_laplace_noise_of_the_cost_across_blocks(epsilon, pool_class):
     """The sampler cannot be seeded, so the test fails wrongly with a probability of about 1e-8."""
-    noise = np.array(NoisePool().add_noise([5] * 20_000, round(epsilon * 1e9))) - 5
+    noise = np.array(pool_class().add_noise([5] * (SERVER_BLOCK_SIZE + 1), round(epsilon * 1e9))) - 5
     edges = np.concatenate([[-np.inf], np.arange(-4, 5) * math.ceil(0.9 / epsilon) + 0.5, [np.inf]])
     expected_counts = len(noise) * np.diff(dlaplace.cdf(edges, epsilon))
     assert chisquare(np.histogram(noise, edges)[0], expected_counts).pvalue > 1e-8
