@@ -67,20 +67,20 @@ def _measure_replica(cluster: LocalCluster, index: int) -> dict[str, float]:
     }
 
 
-def _time_start(cluster: LocalCluster, indices: Sequence[int]) -> float:
+def _time_start(cluster: LocalCluster, indexes: Sequence[int]) -> float:
     start_s = time.monotonic()
-    for index in indices:
+    for index in indexes:
         cluster.start_replica(index)
     cluster.wait_until_ready()
     return time.monotonic() - start_s
 
 
 def _run_stage(deployment: Deployment, cluster: LocalCluster, sequences: range) -> dict[str, float]:
-    indices, leader = range(len(cluster.configs)), cluster.find_leader()
-    stopped = [index for index in indices if index != leader][:1]
+    indexes, leader = range(len(cluster.configs)), cluster.find_leader()
+    stopped = [index for index in indexes if index != leader][:1]
     for index in stopped:
         cluster.kill_replica(index)
-    urls = [cluster.configs[index].url for index in indices if index not in stopped]
+    urls = [cluster.configs[index].url for index in indexes if index not in stopped]
     configs, start_s = list(deployment.store_configs.values()), time.monotonic()
     with ProcessPoolExecutor(GENERATOR_COUNT) as executor:
         shares = [configs[offset::GENERATOR_COUNT] for offset in range(GENERATOR_COUNT)]
@@ -91,9 +91,9 @@ def _run_stage(deployment: Deployment, cluster: LocalCluster, sequences: range) 
         **_measure_replica(cluster, leader),
         "catch_up_s": _time_start(cluster, stopped),
     }
-    for index in indices:
+    for index in indexes:
         cluster.kill_replica(index)
-    figures["restart_s"] = _time_start(cluster, indices)
+    figures["restart_s"] = _time_start(cluster, indexes)
     merged_count = AdminClient(deployment.admin_config).get_totals().merged_count
     if merged_count != figures["increment_count"]:
         raise AssertionError(f"{figures['increment_count']} increments were acknowledged, and {merged_count} merged")

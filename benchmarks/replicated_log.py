@@ -33,11 +33,11 @@ def measure_cpu_ms(cluster: Cluster, run) -> dict[str, float]:
 def measure_failover_s(cluster: Cluster, is_paused: bool) -> float:
     leader = cluster.wait_for_leader()
     processes = [cluster.processes[leader], *cluster.get_etcd_processes(leader)]
-    start_time = time.monotonic()
+    start_s = time.monotonic()
     for process in reversed(processes):
         process.suspend() if is_paused else process.kill()
     cluster.append(next(name for name in cluster.members if name != leader))
-    elapsed_s = time.monotonic() - start_time
+    elapsed_s = time.monotonic() - start_s
     cluster.kill(leader)
     cluster.start(leader)
     cluster.assert_acknowledged_records()
@@ -47,10 +47,10 @@ def measure_failover_s(cluster: Cluster, is_paused: bool) -> float:
 
 def measure_restart_s(cluster: Cluster) -> float:
     cluster.kill(*cluster.members)
-    start_time = time.monotonic()
+    start_s = time.monotonic()
     cluster.start(*cluster.members)
     cluster.assert_acknowledged_records()
-    return time.monotonic() - start_time
+    return time.monotonic() - start_s
 
 
 def print_times(label: str, times_s: list[float]) -> None:
@@ -90,17 +90,17 @@ def report_large_snapshots(cluster: Cluster) -> None:
     times_s = []
     for _ in range(8):
         cluster.append("a")
-        start_time = time.monotonic()
+        start_s = time.monotonic()
         cluster.save_snapshot("a", 100_000_000)
-        times_s.append(time.monotonic() - start_time)
+        times_s.append(time.monotonic() - start_s)
     print_times("save a 100 MB snapshot", times_s)
     print_footprint("after 8 of them", cluster)
     cluster.kill("c")
     cluster.wipe_disk("c")
-    start_time = time.monotonic()
+    start_s = time.monotonic()
     cluster.start("c")
     cluster.assert_acknowledged_records()
-    print_times("replace a replica", [time.monotonic() - start_time])
+    print_times("replace a replica", [time.monotonic() - start_s])
 
 
 REPORTS = {

@@ -49,7 +49,7 @@ def run_verifier(case: Case) -> str:
 
 
 def check_case(case: Case) -> bool:
-    start_time = time.monotonic()
+    start_s = time.monotonic()
     output = run_verifier(case)
     if "assertion violated" in output:
         result = "violated"
@@ -61,7 +61,7 @@ def check_case(case: Case) -> bool:
     state_count = "".join(re.findall(r"(\S+) states, stored", output))
     print(
         f"{'ok  ' if is_expected else 'FAIL'} {case.replica_count} replicas, {case.max_term} terms, "
-        f"{case.weakening or 'all rules'}: {result} ({state_count} states, {time.monotonic() - start_time:.0f} s)",
+        f"{case.weakening or 'all rules'}: {result} ({state_count} states, {time.monotonic() - start_s:.0f} s)",
         flush=True,
     )
     return is_expected

@@ -45,7 +45,7 @@ def estimate_bound(trials: Sequence[Sequence[Features]], error_probability: floa
     """`trials` holds equally many independent trials of each input. The bound is wrong with `error_probability`."""
     training_count = round(TRAINING_FRACTION * len(trials[0]))
     training, held_out = [each[:training_count] for each in trials], [each[training_count:] for each in trials]
-    _, event = max(_rate_events(training, error_probability), key=lambda rated: rated[0])
+    _, event = max(_score_events(training, error_probability), key=lambda scored: scored[0])
     counts = [_count_events(each, event.feature, event.sign, np.array([event.threshold])) for each in held_out]
     (epsilon,) = compute_epsilon_bounds(
         counts[event.likelier_index], counts[1 - event.likelier_index], len(held_out[0]), error_probability
@@ -53,7 +53,7 @@ def estimate_bound(trials: Sequence[Sequence[Features]], error_probability: floa
     return Bound(float(epsilon), event.feature)
 
 
-def _rate_events(trials: Sequence[Sequence[Features]], error_probability: float) -> Iterator[tuple[float, Event]]:
+def _score_events(trials: Sequence[Sequence[Features]], error_probability: float) -> Iterator[tuple[float, Event]]:
     """Yield the best threshold of each feature and direction, with its bound on `trials`."""
     all_trials = [*trials[0], *trials[1]]
     for feature in sorted(set().union(*all_trials)):

@@ -36,8 +36,9 @@ class Results:
 
     def get_ratios(self, workload: str, other: str, key: str = REGRET, **setting) -> list[float]:
         """Return `federated` over `other`, for each seed that both have."""
-        ours, theirs = (self.get_records(workload, learner, **setting) for learner in ("federated", other))
-        return [ours[seed].figures[key] / theirs[seed].figures[key] for seed in ours.keys() & theirs.keys()]
+        federated, comparator = (self.get_records(workload, learner, **setting) for learner in ("federated", other))
+        seeds = federated.keys() & comparator.keys()
+        return [federated[seed].figures[key] / comparator[seed].figures[key] for seed in seeds]
 
     def get_mean_ratio(self, other: str, **setting) -> float:
         ratios = (self.get_ratios(workload, other, **setting) for workload in STANDARD_SCENARIOS)

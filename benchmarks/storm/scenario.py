@@ -104,16 +104,16 @@ def _measure_storm(
 ) -> dict[str, object]:
     monitor, is_finished = ServerMonitor({cpu for cpus in cpu_sets for cpu in cpus}), threading.Event()
     leader = cluster.find_leader() if cluster else None
-    replica_indices = range(scenario.replica_count)
+    replica_indexes = range(scenario.replica_count)
     if scenario.fault == "restart-all":
-        for index in replica_indices:
+        for index in replica_indexes:
             cluster.kill_replica(index)
 
     def inject_fault_and_sample() -> float:
         """Return the time of the fault."""
         if scenario.fault == "restart-all":
             time.sleep(OUTAGE_S)
-            for index in replica_indices:
+            for index in replica_indexes:
                 cluster.start_replica(index)
         elif scenario.fault in ("kill-leader", "freeze-leader"):
             time.sleep(scenario.window_s / 2)

@@ -63,9 +63,9 @@ class Chain:
         self.cluster.config_paths = find_replica_configs(self.directory)
         self.cluster.configs = list(map(load_replica_config, self.cluster.config_paths))
 
-    def restart_replicas(self, indices):
+    def restart_replicas(self, indexes):
         """The documented rolling restart."""
-        for index in indices:
+        for index in indexes:
             self.cluster.stop_replica(index)
             self.cluster.start_replica(index)
             self.cluster.wait_until_ready([index])

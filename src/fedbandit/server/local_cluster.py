@@ -112,23 +112,23 @@ class LocalCluster:
         return [index for index, process in self._processes.items() if process.poll() is not None]
 
     def check_running(self) -> None:
-        if indices := self.list_exited_replicas():
-            name, code = self.configs[indices[0]].name, self._processes[indices[0]].returncode
-            raise ClusterError(f"{name} exited with code {code}. The end of its log:\n{self._read_log(indices[0])}")
+        if indexes := self.list_exited_replicas():
+            name, code = self.configs[indexes[0]].name, self._processes[indexes[0]].returncode
+            raise ClusterError(f"{name} exited with code {code}. The end of its log:\n{self._read_log(indexes[0])}")
 
-    def wait_until_ready(self, indices: Collection[int] | None = None) -> None:
-        """Wait for the replicas in `indices`, by default for all that were started."""
-        for index in list(self._processes) if indices is None else indices:
+    def wait_until_ready(self, indexes: Collection[int] | None = None) -> None:
+        """Wait for the replicas in `indexes`, by default for all that were started."""
+        for index in list(self._processes) if indexes is None else indexes:
             self._wait_for_readiness([index], lambda text: text.startswith("ready"))
 
     def find_leader(self) -> int:
         return self._wait_for_readiness(list(self._processes), lambda text: text == LEADER_READY_TEXT)
 
-    def _wait_for_readiness(self, indices: Sequence[int], is_expected: Callable[[str], bool]) -> int:
+    def _wait_for_readiness(self, indexes: Sequence[int], is_expected: Callable[[str], bool]) -> int:
         deadline_s, answers = time.monotonic() + READY_TIMEOUT_S, {}
         while time.monotonic() < deadline_s:
             self.check_running()
-            for index in indices:
+            for index in indexes:
                 answers[index] = self._probe_readiness(index)
                 if is_expected(answers[index]):
                     return index

@@ -72,12 +72,12 @@ def read_table(path: Path, columns: Sequence[Column], encoding: str, max_row_cou
     header_index, delimiter = _find_header(path, lines, columns)
     records = _read_records(path, lines, header_index, delimiter)
     header_line_number, header = next(records)
-    indices = _map_columns(header, columns)
-    for name, column_indices in indices.items():
-        if len(column_indices) > 1:
-            titles = " and ".join(repr(header[index]) for index in column_indices)
+    indexes = _map_columns(header, columns)
+    for name, column_indexes in indexes.items():
+        if len(column_indexes) > 1:
+            titles = " and ".join(repr(header[index]) for index in column_indexes)
             raise InputError(f"{path}, line {header_line_number}: columns {titles} both mean {name}; keep one")
-    used = {name: column_indices[0] for name, column_indices in indices.items()}
+    used = {name: column_indexes[0] for name, column_indexes in indexes.items()}
     table = Table(path, ignored_columns=[title for i, title in enumerate(header) if title and i not in used.values()])
     titled_count = max(index for index, title in enumerate(header) if title) + 1
     for line_number, cells in records:
@@ -134,16 +134,16 @@ def _find_header(path: Path, lines: Sequence[str], columns: Sequence[Column]) ->
 
 
 def _map_columns(titles: Sequence[str], columns: Sequence[Column]) -> dict[str, list[int]]:
-    """Return the indices of each column's titles, ignoring case and punctuation. An exact name overrides an alias."""
+    """Return the indexes of each column's titles, ignoring case and punctuation. An exact name overrides an alias."""
     keys = [_normalize_title(title) for title in titles]
-    indices = {}
+    indexes = {}
     for column in columns:
         for names in ((column.name,), column.aliases):
             accepted_keys = set(map(_normalize_title, names))
             if matches := [index for index, key in enumerate(keys) if key in accepted_keys]:
-                indices[column.name] = matches
+                indexes[column.name] = matches
                 break
-    return indices
+    return indexes
 
 
 def _normalize_title(title: str) -> str:
