@@ -68,6 +68,39 @@ Not changed:
 - The publisher and the aggregation driver each define `FOLLOWER_POLL_INTERVAL_S` and poll for leadership.
   `privacy.budget.FloatOrArray` equals `learning.arrays.Number`, which the layers do not let it import.
 
+## Third review: the changes after commit 235f431
+
+Those changes added shifts, pacing and the traffic effect to the learner, watermarks to the client, and held uploads to
+the coordinator. Another model that wrote none of them read the whole diff. It also read `client/`, `coordinator/`,
+`admin/`, `cli/`, the supervisor, the demo, the fleet and the benchmarks, which earlier reviews had mostly only searched.
+It did not read the unchanged tests, and found no bug. Six runs of `experiments/sharing_variants.py` (three workloads,
+both privacy modes and `centralized`) printed identical figures before and after its edits.
+
+| Assumption | Check | Result |
+|---|---|---|
+| With `wal_autocheckpoint = 0`, only a checkpoint and the commit after it sync | `strace` on SQLite 3.40.1 | Holds: no sync in 600 non-durable commits, two in the checkpoint, one in the next commit |
+| OpenDP takes an `int64` array | `_convert.py` of 0.17.0 | Holds |
+| OpenDP's Laplace sampler also drops a negative zero | `sample_discrete_laplace` in public copies of its source, of unknown version | Holds |
+| numba's data model can replace `_getvalue` | `StructModel.get` and `set` of 0.68.1 | Holds. The field name `meminfo` is still internal to numba |
+
+| Finding | Change |
+|---|---|
+| `fit._run_pass` did five steps inline | Two are functions |
+| Two loops polled for leadership; two commands each created a segment; the conflict refusal was built twice | One function each |
+| The two noise pools had the same distribution test | One parametrized test |
+| A docstring in `open_decisions` could be read as the opposite of the code | Rewritten |
+| The coordinator had two classes named `BudgetSummary` | One is `BudgetSample` |
+| A timeout parameter with one value, and two defaults that no caller used | Removed |
+| `view_share`, `verdict`, `order`, `rest_s`, `_join`, `_call`; times without a unit in the supervisor | `view_revenue_ratio`, `result`, `planned_seal`, `delay_s`, `_format_names`, `_send_request`; `_s` |
+| The table of format versions had no column for version 3 | Added; every entry matches its constant |
+
+Not changed:
+
+- The learner gained 45 constants, most of them tuned. Removing any needs new measurements.
+- The store's transport and the supervisor's each name the TLS curve. `batches` repeats the layout of a value pair as a
+  numpy type.
+- `Ledger.next_grant_s` is read only by the fault tests' checker. Removing it would change the wire format.
+
 ## Left by the first review
 
 - Four modules open an HTTPS connection and four open SQLite. They look alike, but differ in pooling, locking and what
