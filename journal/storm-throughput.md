@@ -220,6 +220,9 @@ check; it now waits for the last store.
 
 ## What is left
 
+On commit `02b5dfb`, the `baseline` tag has a lower p99 at 12,000 stores than the product (162 against 237 ms), although it uses 11% more CPU
+time. The earlier series showed no difference (345 against 347 ms). This has not been investigated.
+
 The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different series, so that target had no margin. The last profile found
 one avoidable cost: the supervisors' polls used the host's default TLS group, P-384. With P-256, their handshakes take 19 ms of a
 storm instead of 78, which is 15 µs an exchange. On the idle machine the rate at 4,000 stores went from 1,048 (973-1,086) to
