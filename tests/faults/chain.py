@@ -28,9 +28,9 @@ from tests.faults import events
 
 AGGREGATOR_KEY_FILE_NAME = "aggregator.key"
 """Only a fault run has this file. The checkers open the envelopes with it."""
-CLOCK_SCALE = 200.0
-UPLOAD_INTERVAL_S = 20.0
-"""In campaign time. Only the coordinator enforces it: the stores' own interval is 0."""
+DEFAULT_CLOCK_SCALE = 200.0
+UPLOAD_INTERVAL_REAL_S = 0.1
+"""Only the coordinator enforces it: the stores' own interval is 0."""
 SNAPSHOT_INTERVAL_BYTES = 300_000
 OFFER_COUNT = 12
 SEGMENT_COUNT = 3
@@ -65,8 +65,12 @@ def has_small_budget(store: events.StoreEnrolled) -> bool:
     return SMALL_BUDGET.epsilon in (store.store_epsilon, store.coordinator_epsilon)
 
 
-def create_clock() -> Clock:
-    return Clock(CLOCK_SCALE, time.time())
+def create_clock(scale: float) -> Clock:
+    return Clock(scale, time.time())
+
+
+def get_upload_interval_s(clock: Clock) -> float:
+    return UPLOAD_INTERVAL_REAL_S * clock.scale
 
 
 def create_cluster_options(
@@ -89,7 +93,7 @@ def create_chain(
     options = DeploymentOptions(
         catalogue=create_catalogue(cluster_options.clock.origin_s),
         privacy=LARGE_BUDGET,
-        upload_interval_s=UPLOAD_INTERVAL_S,
+        upload_interval_s=get_upload_interval_s(cluster_options.clock),
         aggregator=aggregator and aggregator.link,
         **vars(cluster_options),
     )

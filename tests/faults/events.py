@@ -15,6 +15,7 @@ from typing import Literal
 
 import msgspec
 
+from fedbandit.client.results import OutcomeResult
 from fedbandit.protocol.view import ViewVersion
 
 FILE_SUFFIX = ".history"
@@ -72,6 +73,14 @@ class DecisionMade(_Event):
     is_budget_exhausted: bool
     has_finished_uploading: bool
     """Less than the smallest cost is left of the budget, and no increment is pending."""
+
+
+class OutcomeReported(_Event):
+    """`record_outcome` returned `result`: for a recorded decision, or again after a restart."""
+
+    decision_id: str
+    result: OutcomeResult
+    is_repeated: bool
 
 
 class CallRaised(_Event):
@@ -158,6 +167,7 @@ Event = (
     | ReplyReceived
     | CallReturned
     | DecisionMade
+    | OutcomeReported
     | CallRaised
     | RunStarted
     | StoreEnrolled

@@ -154,7 +154,10 @@ class SimulatedStore:
     def crash_process(self) -> None:
         source = self.copy_state()
         self.stop_process()
+        first_outcome = next((event for event in self._file if isinstance(event, events.OutcomeReported)), None)
         self._start_process(source)
+        if first_outcome is not None:
+            self._recorder.repeat_outcome(first_outcome.decision_id)
 
     def stop_process(self) -> None:
         self._delivery = Delivery.NORMAL
@@ -185,7 +188,7 @@ class SimulatedStore:
         simulation, store = self._simulation, self
         self._directory = simulation.directory / str(next(simulation.ids))
         shutil.copytree(source, self._directory) if source else self._directory.mkdir()
-        file = [events.FileHeader(simulation.read_time_s(), 3, "", self.enrolment.store_id, self._lineage)]
+        file = self._file = [events.FileHeader(simulation.read_time_s(), 3, "", self.enrolment.store_id, self._lineage)]
         simulation.files.append(file)
         self._recorder = Recorder(file.append, simulation.read_time_s)
 

@@ -169,6 +169,13 @@ def _merge_cohorts_twice() -> None:
     transitions._add_cohort = lambda state, cohort: [add_cohort(state, cohort) for _ in range(2)]
 
 
+def _omit_noise_signs() -> None:
+    """Both servers add only the magnitude of their noise."""
+    from fedbandit.privacy import server_noise
+
+    server_noise.sign_magnitudes = lambda magnitudes, _: magnitudes
+
+
 @dataclass(frozen=True)
 class PlantedBug:
     fault_name: str
@@ -205,6 +212,7 @@ PLANTED_BUGS = {
         "request_overlapping_cohort", "check_overlapping_cohorts_are_refused", _unmask_overlapping_cohorts
     ),
     "wrong-mask": CohortBug("link_lost_replies", "check_cohorts_are_noised_sums", _expand_a_wrong_mask),
+    "unsigned-noise": CohortBug("link_lost_replies", "check_cohort_noise_is_unbiased", _omit_noise_signs),
     "cohort-merged-twice": CohortBug("link_lost_replies", "check_cohort_totals", _merge_cohorts_twice),
 }
 

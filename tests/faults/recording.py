@@ -49,8 +49,12 @@ class Recorder:
     def record_exception(self) -> None:
         self._write_event(events.CallRaised(self._get_time_s(), traceback.format_exc()))
 
-    def serve_checkouts(self, checkout_count: int, is_redeemed: Callable[[str], bool]) -> events.DecisionMade:
-        """Make decisions with immediate outcomes, and return the last one."""
+    def repeat_outcome(self, decision_id: str) -> None:
+        result = self.client.record_outcome(decision_id, redeemed=False)
+        self._write_event(events.OutcomeReported(self._get_time_s(), decision_id, result, is_repeated=True))
+
+    def serve_checkouts(self, checkout_count: int, is_redeemed: Callable[[str], bool | None]) -> events.DecisionMade:
+        """Make decisions, and return the last one. Each outcome is reported at once, or never if it is None."""
         status_time_s, status = self._get_time_s(), self.client.get_status()
         has_finished_uploading = status.remaining_cost < 2 and status.pending_sequence is None
         state = (status.view_version, status.acknowledged_sequence, status.is_budget_exhausted, has_finished_uploading)
@@ -61,12 +65,15 @@ class Recorder:
             event = events.DecisionMade(self._get_time_s(), start_s, *view, status_time_s, *state)
             if decision.offer_id is None:
                 raise AssertionError("select_offer returned no offer although every offer is active")
-            result = self.client.record_outcome(decision.decision_id, is_redeemed(decision.offer_id))
-            if result is not OutcomeResult.RECORDED:
-                raise AssertionError(f"the first outcome of the new decision {decision.decision_id} is {result.value}")
+            decision_id, redeemed = decision.decision_id, is_redeemed(decision.offer_id)
+            result = None if redeemed is None else self.client.record_outcome(decision_id, redeemed)
+            if result not in (None, OutcomeResult.RECORDED):
+                raise AssertionError(f"the first outcome of the new decision {decision_id} is {result.value}")
             self.decision_count += 1
             if (decision.view_version, state) != self._last_state or start_s >= self._next_decision_record_s:
                 self._write_event(event)
+                if result is not None:
+                    self._write_event(events.OutcomeReported(self._get_time_s(), decision_id, result, False))
                 self._last_state = (decision.view_version, state)
                 self._next_decision_record_s = start_s + DECISION_RECORD_INTERVAL_S
         return event

@@ -42,6 +42,7 @@ class RunOptions:
     """Empty for all faults."""
     planted_bug: str | None = None
     is_storm_test: bool = False
+    clock_scale: float = chain.DEFAULT_CLOCK_SCALE
 
 
 def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dict[str, list[str]]]:
@@ -77,7 +78,8 @@ def start_stores(
     os.environ["no_proxy"] = "*"  # The client honours HTTPS_PROXY for every host except loopback.
     history_directory.mkdir(parents=True, exist_ok=True)
     writer = events.EventWriter(history_directory, time.time())
-    writer.write(events.RunStarted(time.time(), load.clock.scale, load.clock.origin_s, chain.UPLOAD_INTERVAL_S))
+    clock = load.clock
+    writer.write(events.RunStarted(time.time(), clock.scale, clock.origin_s, chain.get_upload_interval_s(clock)))
     for store in stores:
         writer.write(store)
     configs = [chain.load_store_config(deployment_directory, store) for store in stores]
@@ -133,7 +135,7 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
 @contextlib.contextmanager
 def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
     """Run replicas, stores and, under distributed privacy, an aggregator on this machine."""
-    clock = chain.create_clock()
+    clock = chain.create_clock(options.clock_scale)
 
     def plan_cluster(network_index: int):
         network = sandbox.Network(network_index, options.replica_count) if sandbox.is_in_sandbox() else None

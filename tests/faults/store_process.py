@@ -16,7 +16,7 @@ from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import StoreConfig
 from tests.faults.controls import CrashStep, open_control
-from tests.faults.events import EventWriter
+from tests.faults.events import EventWriter, OutcomeReported, read_events
 from tests.faults.links import FaultyTransport
 from tests.faults.planner import MAX_DECISIONS_PER_OFFER, MAX_PLAN_OFFER_COUNT, EagerPlanner
 from tests.faults.planted_bugs import create_client_class
@@ -24,6 +24,7 @@ from tests.faults.recording import Recorder
 
 STORE_NICENESS = 10
 """Real stores do not compete with the replicas for cores."""
+MAX_REPEATED_OUTCOME_COUNT = 200
 
 
 @dataclass(frozen=True)
@@ -75,10 +76,22 @@ def run_store(assignment: StoreAssignment) -> None:
     control = open_control(assignment.controls_path, assignment.slot_index)
     try:
         recorder.client = _open_client(assignment, control, recorder)
-        _serve_checkouts(assignment.load, control, recorder)
+        for decision_id in _read_reported_decision_ids(assignment)[-MAX_REPEATED_OUTCOME_COUNT:]:
+            recorder.repeat_outcome(decision_id)
+        _serve_checkouts(assignment, control, recorder)
     except Exception:
         recorder.record_exception()
         time.sleep(1)  # The fleet restarts the process.
+
+
+def _read_reported_decision_ids(assignment: StoreAssignment) -> list[str]:
+    """Return the decisions whose outcomes earlier processes of this state directory have recorded, oldest first."""
+    outcomes = []
+    for path in assignment.history_directory.glob(f"{assignment.config.store_id}-*"):
+        file = read_events(path)
+        if (header := next(file, None)) and header.lineage == assignment.lineage:
+            outcomes += [event for event in file if isinstance(event, OutcomeReported) and not event.is_repeated]
+    return [outcome.decision_id for outcome in sorted(outcomes, key=lambda outcome: outcome.time_s)]
 
 
 def _open_client(assignment: StoreAssignment, control: np.void, recorder: Recorder):
@@ -112,8 +125,10 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
     )
 
 
-def _serve_checkouts(load: Load, control: np.void, recorder: Recorder) -> None:
-    random_source, parent = random.Random(), multiprocessing.parent_process()
+def _serve_checkouts(assignment: StoreAssignment, control: np.void, recorder: Recorder) -> None:
+    """Every other store reports only redemptions, so that its outcome windows close unanswered."""
+    load, random_source, parent = assignment.load, random.Random(), multiprocessing.parent_process()
+    unredeemed_outcome = None if assignment.slot_index % 2 else False
     for index in itertools.count():
         if index % 20 == 0 and not parent.is_alive():
             return
@@ -122,7 +137,7 @@ def _serve_checkouts(load: Load, control: np.void, recorder: Recorder) -> None:
             control["is_held"] = False
             recorder.client.request_sync()
         state = recorder.serve_checkouts(
-            MAX_PLAN_OFFER_COUNT * MAX_DECISIONS_PER_OFFER, lambda _: random_source.random() < 0.2
+            MAX_PLAN_OFFER_COUNT * MAX_DECISIONS_PER_OFFER, lambda _: random_source.random() < 0.2 or unredeemed_outcome
         )
         control["view_epoch"], control["view_position"] = state.view_version or (0, 0)
         control["has_finished_uploading"] = state.has_finished_uploading

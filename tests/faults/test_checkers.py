@@ -253,6 +253,18 @@ def answer_without_a_body(history):
     history.exchanges[0].bare_status = 500
 
 
+@corrupt_for("check_outcomes_are_durable")
+def lose_an_outcome(history):
+    outcomes = history.processes[-1].outcomes
+    outcomes.append(replace(outcomes[0], time_s=outcomes[-1].time_s, is_repeated=True))
+
+
+@corrupt_for("check_decision_ids_are_unique")
+def reuse_a_decision_id(history):
+    outcomes = history.processes[-1].outcomes
+    outcomes[-1] = replace(outcomes[-1], decision_id=outcomes[0].decision_id)
+
+
 @corrupt_for("check_recovery")
 def stay_unavailable(history):
     history.add_harness_event(events.FaultsHealed(1, 0, ("kill_replica",), ("kill_replica",), None))

@@ -53,12 +53,14 @@ class CohortAudit:
 
     The coordinator's totals must equal the sum of these, as they equal the sum of local increments.
     """
+    noise_samples: list[tuple[int, int]] = field(default_factory=list)
+    """The two servers' noise in each count and sum, and its cost."""
     violations: list[str] = field(default_factory=list)
 
 
 def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key: X25519PrivateKey) -> CohortAudit:
     """Check that no increment is in two cohorts, and that each sum is its members' plus two noise draws."""
-    audit, samples = CohortAudit(), []
+    audit = CohortAudit()
     for cohort in cohorts:
         if cohort.is_spoiled or not all(digest in sealed for digest in cohort.digests):
             audit.violations.append(f"the cohort of {cohort.digests[0].hex()} is spoiled or has an unknown member")
@@ -68,7 +70,7 @@ def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key:
         costs = min(member.count_cost for member in members), min(member.sum_cost for member in members)
         for offer_id, pair in noise.items():
             for value, cost in zip(pair, costs, strict=True):
-                samples.append((value, cost))
+                audit.noise_samples.append((value, cost))
                 if abs(value) > compute_noise_bound(cost, COHORT_NOISE_DRAW_COUNT):
                     audit.violations.append(f"a cohort's sum for {offer_id} differs from its members' by {value}")
         for digest, member in zip(cohort.digests, members, strict=True):
@@ -77,8 +79,8 @@ def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key:
             added = [noise.pop(offer_id, (0, 0)) for offer_id in member.offer_ids]
             pairs = [(a + c, b + d) for (a, b), (c, d) in zip(member.unpack_values(), added, strict=True)]
             audit.contributions[digest] = replace(member, noised_values=pack_values(pairs))
-    if len(samples) >= MIN_NOISE_SAMPLE_SIZE:
-        audit.violations += _check_noise_variance(samples)
+    if len(audit.noise_samples) >= MIN_NOISE_SAMPLE_SIZE:
+        audit.violations += _check_noise_variance(audit.noise_samples)
     return audit
 
 

@@ -2,7 +2,18 @@
 
 from dataclasses import dataclass
 
-from tests.faults.checkers import changes, cohorts, decisions, delivery, exhaustion, noise, privacy, totals, views
+from tests.faults.checkers import (
+    changes,
+    cohorts,
+    decisions,
+    delivery,
+    exhaustion,
+    noise,
+    outcomes,
+    privacy,
+    totals,
+    views,
+)
 from tests.faults.history import History
 
 CHECKERS = {
@@ -36,6 +47,7 @@ CHECKERS = {
         cohorts.check_batch_has_one_reply,
         cohorts.check_overlapping_cohorts_are_refused,
         cohorts.check_cohorts_are_noised_sums,
+        cohorts.check_cohort_noise_is_unbiased,
     ),
     "P4": (
         decisions.check_decisions_never_wait,
@@ -43,6 +55,7 @@ CHECKERS = {
         decisions.check_view_age,
         decisions.check_view_age_is_not_overstated,
     ),
+    "Outcomes": (outcomes.check_outcomes_are_durable, outcomes.check_decision_ids_are_unique),
     "Operations": (changes.check_offer_changes_are_durable, delivery.check_errors_carry_a_refusal),
     "Recovery": (delivery.check_recovery,),
 }

@@ -4,15 +4,19 @@ import bisect
 import itertools
 from collections.abc import Iterator
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, interpret_reply
 from fedbandit.coordinator.commands import Cohort
+from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT
+from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import UploadReply
 from fedbandit.simulation.cohort_audit import CohortAudit, audit_cohorts
 from tests.faults import events
+from tests.faults.checkers.noise import MIN_SAMPLE_COUNT, compute_tolerance
 from tests.faults.checkers.totals import TotalsEncoder, collect_views
 from tests.faults.history import History, group_by
 
@@ -39,6 +43,16 @@ def check_overlapping_cohorts_are_refused(history: History) -> Iterator[str]:
 def check_cohorts_are_noised_sums(history: History) -> Iterator[str]:
     """No increment is in two cohorts, and each cohort's sum is its members' sum plus each party's noise."""
     yield from _audit_batches(history, _open_batches(history)).violations
+
+
+def check_cohort_noise_is_unbiased(history: History) -> Iterator[str]:
+    """The servers' noise has the mean 0. A wrong sign would leave its second moment unchanged."""
+    samples = _audit_batches(history, _open_batches(history)).noise_samples
+    if len(samples) >= MIN_SAMPLE_COUNT:
+        noise, costs = np.array(samples, dtype=float).T
+        mean = np.mean(noise / np.sqrt(COHORT_NOISE_DRAW_COUNT * compute_noise_variance(costs)))
+        if abs(mean) > compute_tolerance(len(samples)):
+            yield f"the servers' noise in {len(samples)} values has a mean of {mean:.3f} standard deviations"
 
 
 def check_cohort_totals(history: History) -> Iterator[str]:

@@ -41,7 +41,7 @@ def check_noise_is_fresh(history: History) -> Iterator[str]:
     if len(ratios) >= MIN_SAMPLE_COUNT:
         yield from _check_magnitude("counts", ratios[:, 0])
         yield from _check_magnitude("sums", ratios[:, 1])
-        if abs(correlation := np.sign(ratios).prod(axis=1).mean()) > _compute_tolerance(len(ratios)):
+        if abs(correlation := np.sign(ratios).prod(axis=1).mean()) > compute_tolerance(len(ratios)):
             yield f"the signs of the noise in {len(ratios)} counts and sums have the correlation {correlation:.3f}"
 
 
@@ -76,11 +76,11 @@ def _normalize_noise(increments: list[Increment], variance_share: float) -> np.n
     return noise * np.sinh(2 * np.arcsinh(np.sinh(1e-9 * costs / 2) / math.sqrt(variance_share)))
 
 
-def _compute_tolerance(sample_count: int) -> float:
+def compute_tolerance(sample_count: int) -> float:
     """For the mean of samples whose standard deviation is about 1."""
     return MAX_STANDARD_ERROR_COUNT / math.sqrt(sample_count)
 
 
 def _check_magnitude(name: str, ratios: np.ndarray) -> Iterator[str]:
-    if abs((mean := np.abs(ratios).mean()) - 1) > _compute_tolerance(len(ratios)):
+    if abs((mean := np.abs(ratios).mean()) - 1) > compute_tolerance(len(ratios)):
         yield f"the noise in {len(ratios)} {name} has {mean:.3f} times the mean magnitude that was paid for"

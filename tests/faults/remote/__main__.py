@@ -38,12 +38,15 @@ def main() -> None:
 @click.option("--stores", "store_count", default=48)
 @click.option("--workers", "worker_count", default=1, help="Ingress processes per replica.")
 @click.option("--base-port", default=7400)
-def create_deployment(deployment_directory, hosts, aggregator_hosts, store_count, worker_count, base_port) -> None:
+@click.option("--clock-scale", default=chain.DEFAULT_CLOCK_SCALE)
+def create_deployment(
+    deployment_directory, hosts, aggregator_hosts, store_count, worker_count, base_port, clock_scale
+) -> None:
     """Create a deployment with the offers, stores and clock that `load` expects.
 
     The aggregator's replicas are in the directory DEPLOYMENT_DIRECTORY-aggregator.
     """
-    clock, aggregator = chain.create_clock(), None
+    clock, aggregator = chain.create_clock(clock_scale), None
     if aggregator_hosts:
         port = base_port + PORTS_PER_REPLICA * len(hosts)
         options = chain.create_cluster_options(clock, len(aggregator_hosts), aggregator_hosts, worker_count, port)
