@@ -16,6 +16,8 @@ from fedbandit.learning.store_planner import Seal, SharingStatus, StorePlanner
 
 BASE_COST = 41_000_000
 """In nanoepsilon. The noise has a standard deviation of 34."""
+MAX_INCREMENT_COST = 5 * BASE_COST
+"""The last increment of a budget costs less than two ordinary ones."""
 MAX_PLAN_OFFER_COUNT = 3
 MAX_DECISIONS_PER_OFFER = 2
 

@@ -172,6 +172,12 @@ def report_exhaustion_two_increments_early(history):
 
 
 @corrupt_for("check_exhaustion_is_reported")
+def report_exhaustion_after_the_last_reservation(history):
+    time_s = history.exchanges[-1].sent.time_s + 1
+    replace_last_decision(history, status_time_s=time_s, time_s=time_s, is_budget_exhausted=True)
+
+
+@corrupt_for("check_exhaustion_is_reported")
 def hide_exhaustion(history):
     leave_budget(history, 1)
     replace_last_decision(history, status_time_s=history.exchanges[-1].sent.time_s + 1)

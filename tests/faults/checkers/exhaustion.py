@@ -3,7 +3,6 @@
 import bisect
 import functools
 import itertools
-import math
 from collections.abc import Iterator
 
 from fedbandit.learning.model import decode_model
@@ -15,6 +14,7 @@ from fedbandit.protocol.view import Estimates
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.checkers.totals import collect_views
 from tests.faults.history import History, ProcessRecord
+from tests.faults.planner import MAX_INCREMENT_COST
 
 MIN_INCREMENT_COST = 2
 """One nanoepsilon for the counts and one for the sums."""
@@ -55,7 +55,8 @@ def _find_wrong_flags(processes: list[ProcessRecord], limit: int, min_costs: dic
         if isinstance(exchange.request, ReserveRequest):
             reservations.setdefault(exchange.request.sequence, exchange)
     times_s = [exchange.sent.time_s for exchange in reservations.values()]
-    spent_costs = [0, *itertools.accumulate(exchange.request.cost for exchange in reservations.values()), math.inf]
+    costs = [*(exchange.request.cost for exchange in reservations.values()), MAX_INCREMENT_COST]
+    spent_costs = [0, *itertools.accumulate(costs)]
     for process in processes:
         for decision in process.decisions:
             max_left = limit - spent_costs[bisect.bisect(times_s, decision.status_time_s)]
