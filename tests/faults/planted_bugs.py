@@ -170,10 +170,14 @@ def _merge_cohorts_twice() -> None:
 
 
 def _omit_noise_signs() -> None:
-    """Both servers add only the magnitude of their noise."""
-    from fedbandit.privacy import server_noise
+    """The coordinator adds only the magnitude of its noise. The same bias at the aggregator would cancel it."""
+    from fedbandit.coordinator.aggregation import driver
 
-    server_noise.sign_magnitudes = lambda magnitudes, _: magnitudes
+    class UnsignedNoisePool(driver.ServerNoisePool):
+        def _draw_noise(self, count, cost):
+            return abs(super()._draw_noise(count, cost))
+
+    driver.ServerNoisePool = UnsignedNoisePool
 
 
 @dataclass(frozen=True)

@@ -272,6 +272,11 @@ def reuse_a_decision_id(history):
 
 
 @corrupt_for("check_recovery")
+def stop_during_a_storm(history):
+    history.add_harness_event(events.StormStarted(1, 1))
+
+
+@corrupt_for("check_recovery")
 def stay_unavailable(history):
     history.add_harness_event(events.FaultsHealed(1, 0, ("kill_replica",), ("kill_replica",), None))
 

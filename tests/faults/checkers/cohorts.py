@@ -46,7 +46,7 @@ def check_cohorts_are_noised_sums(history: History) -> Iterator[str]:
 
 
 def check_cohort_noise_is_unbiased(history: History) -> Iterator[str]:
-    """The servers' noise has the mean 0. A wrong sign would leave its second moment unchanged."""
+    """The servers' noise has the mean 0. One server's missing sign would leave its second moment unchanged."""
     samples = _audit_batches(history, _open_batches(history)).noise_samples
     if len(samples) >= MIN_SAMPLE_COUNT:
         noise, costs = np.array(samples, dtype=float).T

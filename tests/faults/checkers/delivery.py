@@ -73,6 +73,9 @@ def check_recovery(history: History) -> Iterator[str]:
     for event in history.get_events(events.FaultsHealed):
         if event.recovered_s is None:
             yield f"no recovery after {'; '.join(event.descriptions)}: {event.detail}"
-    for event in history.get_events(events.RunSettled):
+    storms, settlements = history.get_events(events.StormStarted), history.get_events(events.RunSettled)
+    if len(storms) > len(settlements):
+        yield f"the load was stopped during a storm: {len(storms)} started, and {len(settlements)} ended"
+    for event in settlements:
         for store_id in event.stuck_store_ids:
             yield f"{store_id} made no progress after the last fault was healed"
