@@ -130,10 +130,59 @@ The check on separate machines ran both deployments on the same six machines, so
 partitions served both. A rehearsal on loopback addresses found the only mistake, a missing file in the copied packages,
 before any machine was started.
 
+## Third review
+
+A third model listed the promises from the requirements and the user docs, before it read docs/promises.md or a checker.
+The aggregation path and the client's outcome windows had been rewritten since the second review. It found no bug in the
+product, by reading or in the runs of docs/promises.md, and five gaps in the tests.
+
+| Gap in the tests | What could pass | Change |
+|---|---|---|
+| The load reported every outcome at once, and no checker read outcomes | A lost outcome, a reused ID, or an exception when windows close unanswered | Every other store reports only redemptions. A restarted store repeats up to 200 earlier outcomes. On separate machines, 28,316 repeats had to be duplicates, and were; 250 others were of outcomes that a crash may lose, and had been lost |
+| The servers' noise had a check of its second moment only | One server's new sampler without its sign | `check_cohort_noise_is_unbiased`. No other checker reports the planted `unsigned-noise` |
+| The clock always ran 200 times faster | Any fault of a held upload, which lasted 20 ms | `--clock-scale` |
+| `check_exhaustion_is_reported` gave the sealed, unreserved increment an infinite cost | A false report of exhaustion after a store's last reservation. The checker that it replaced caught that below 1% of the budget | The cost is bounded by the test planner's largest. The new corruption failed first |
+| A history that stopped during a storm had no `RunSettled` | Stores that were never acknowledged | `check_recovery` counts the storms that ended |
+
+The fourth gap is the only respect in which the second review's checkers were looser than their predecessors. Its fixes
+of bugs 6, 7 and 8 were read and are right.
+
+What went wrong in this review:
+
+- `unsigned-noise` first removed the sign in both servers, and the new checker saw nothing. The aggregator's noise is
+  subtracted with the masks, so equal biases cancel. The bug is now planted in the coordinator alone.
+- Two storms of 4,000 were scheduled 70 s apart, on the guess that a cohort's deadline was at most 50 s. It is a quarter
+  of the offers' age, and each new model moves it for cohorts that already wait: one store was told to wait 10 s, then
+  38 s, then 24 s. Two machines missed the second storm, and the machines' time ran out before its last deadline.
+  Create a deployment just before a distributed storm, or allow a third of its age.
+- One load seemed to hang for 60 s after a power loss of every replica. The stores had recovered after 7 s. The simulated
+  operator's command was in flight, and the admin client's timeout for a response is 60 s. It then succeeded.
+  docs/operations.md named only the 15 s, and now has both.
+
+The subsets in docs/promises.md pass `--fault NAME` for each of these:
+
+| Subset | Names |
+|---|---|
+| Aggregation faults | `aggregator_*`, `kill_*`, `pause_*`, `partition_*`, `restart_all_replicas`, `overload_core`, `fill_store_disk`, `replay_batch_request`, `request_overlapping_cohort`, `change_catalogue` |
+| Store faults | `kill_store*`, `fill_store_disk`, `restore_store`, `wipe_store`, `clone_store`, `jump_store_clock`, `start_store_without_coordinator`, `change_catalogue` |
+
+On separate machines, each of the three store machines ran one `load`, with its own `--first-store`:
+
+```sh
+python -m tests.faults.remote init chain --host c1 --host c2 --host c3 --stores 4000 --clock-scale 1 \
+  --aggregator-host a1 --aggregator-host a2 --aggregator-host a3
+python -m tests.faults.remote load chain state history --first-store 0 --stores 1334 --storm-at T1 --storm-at T2
+python -m tests.faults.remote check history-1 history-2 history-3
+```
+
+1,334 stores took 21 GiB, and 65 s to start on 7 cores. The steady runs used `--seed` and `--duration` instead of
+`--storm-at`, and `check --faults`. All runs on separate machines took 5.6 core-hours.
+
 ## Earlier published runs
 
 | Commit | Runs | Result |
 |---|---|---|
 | `45308d7`, discrete Gaussian noise and one etcd write per replica | 12 on one machine | 2,224 faults, 566,421 increments, no violation |
 | `45308d7` and `76e6de7` | Separate machines, local privacy | 638 faults, 98,742 increments, no violation |
+| `2dfccf8` | 7 on one machine, and both privacy modes on separate machines | 1,433 faults, 186,532 increments, no violation |
 | `4bf636b` | 4,000 `StoreClient` processes on eight machines, all uploading within a second | p99 1.0 s after an outage of the links, and 12.3 s at the instant at which every replica was started again |
