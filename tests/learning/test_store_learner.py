@@ -217,9 +217,9 @@ def test_store_leaves_a_favourite_that_collapses():
 
 
 @pytest.mark.parametrize(
-    ("drift_per_day", "mean_variance", "expected"), [(0.05, 0.001, "1"), (0.0, 0.001, "1"), (0.0, 0.2, "0")]
+    ("drift_per_day", "mean_variance", "expected"), [(0.05, 0.001, "1"), (0.0, 0.001, "0"), (0.0, 0.2, "0")]
 )
-def test_view_change_moves_local_evidence_only_when_it_is_drift_or_a_jump(drift_per_day, mean_variance, expected):
+def test_view_change_moves_local_evidence_only_when_it_is_drift(drift_per_day, mean_variance, expected):
     changes = {"drift_variance_per_day": np.full(2, drift_per_day), "mean_variance": np.full(2, mean_variance)}
     learner = create_learner([0.1, 0.08], **changes)
     add_evidence(learner, "0", 50_000, 5000)
@@ -228,17 +228,6 @@ def test_view_change_moves_local_evidence_only_when_it_is_drift_or_a_jump(drift_
     changes["mean_variance"] = np.full(2, 0.001)
     learner.set_offers(create_offers(2), DAY_S, create_prior([0.1, 0.13], DAY_S, **changes))
     assert learner.select_offer() == expected
-
-
-def test_a_fall_that_the_store_saw_before_the_view_does_not_hide_the_offer():
-    changes = {"drift_variance_per_day": np.full(2, 0.05), "mean_variance": np.full(2, 0.001)}
-    learner = create_learner([0.15, 0.08], **changes)
-    add_evidence(learner, "0", 50_000, 2500)
-    add_evidence(learner, "1", 50_000, 4000)
-    learner.advance(1.0)
-    for day, rate in enumerate([0.05, 0.15], 1):
-        learner.set_offers(create_offers(2), day * DAY_S, create_prior([rate, 0.08], day * DAY_S, **changes))
-    assert learner.select_offer() == "0"
 
 
 def test_loadings_transfer_evidence_between_offers():

@@ -15,11 +15,6 @@ PRIOR_BLOCK_WEIGHT = 1.0  # The weight of the prior of no drift, in exactly meas
 REPORTED_DRIFT_MARGIN = 1.5  # Measured drift counts only beyond this multiple of the view's,
 NOISE_DRIFT_PER_S = 5e-4 / DAY_S  # plus this allowance for sampling noise.
 
-VIEW_JUMP_SD = 2.5  # A view's mean that moves by more standard errors than this reports a change of the rate.
-VIEW_VARIANCE_MARGIN = 1.5  # So does an error variance that grows by a larger factor than this.
-LARGE_VIEW_CHANGE = 0.1  # In log rate.
-LARGE_CHANGE_VARIANCE_SCALE = 0.5  # The variance that a larger change adds to the evidence, per squared change.
-
 CUSUM_LOG_RATIO = 0.4  # The change in log rate that the test is designed for.
 ALARM_PSEUDO_COUNT = 3.0  # Redemptions added to the observed and the expected count when a change is sized.
 OWN_ALARM_VARIANCE = 0.2  # The variance that an alarm adds to its offer's evidence.
@@ -44,35 +39,27 @@ def discount_evidence(
 
     A change of the view's mean is either a better estimate of the same rate, which leaves local evidence valid,
     or a change of the rate, which local evidence must follow. The Kalman gain between the two is the chain-wide
-    drift since the evidence over the previous view's error variance. A view that changes by more than the two explain
-    reports a jump, which counts as drift.
+    drift since the evidence over the previous view's error variance.
     """
     chain_drift_per_s = prior[layout.PRIOR_CHAIN_DRIFT_PER_S]
-    view_age_s = max(now_s - prior[layout.PRIOR_TIME_S, 0], 0.0)
-    view_variance = np.minimum(prior[layout.PRIOR_MEAN_VARIANCE] + chain_drift_per_s * view_age_s, layout.MAX_VARIANCE)
+    predicted_variance = table[layout.VIEW_VARIANCE] + chain_drift_per_s * elapsed_s
     view_change = tuning.carry_over * (prior[layout.PRIOR_LOG_MEAN] - table[layout.VIEW_LOG_MEAN])
-    steady_variance = table[layout.VIEW_VARIANCE] + chain_drift_per_s * elapsed_s
-    jump_variance = np.maximum(view_change**2 - VIEW_JUMP_SD**2 * steady_variance, 0.0)
-    jump_variance += np.maximum(view_variance - VIEW_VARIANCE_MARGIN * steady_variance, 0.0)
-    jump_variance *= tuning.carry_over
-    predicted_variance = steady_variance + jump_variance
     information = table[layout.EXPOSURE] * table[layout.RATE] + 1e-9
-    chain_loss = information * (chain_drift_per_s * elapsed_s + jump_variance)
+    chain_loss = information * chain_drift_per_s * elapsed_s
     loss = 1.0 + chain_loss + information * store_drift_per_s * elapsed_s
     share = (table[layout.CHAIN_DRIFT_SHARE] + chain_loss) / loss
 
+    view_age_s = max(now_s - prior[layout.PRIOR_TIME_S, 0], 0.0)
+    view_variance = np.minimum(prior[layout.PRIOR_MEAN_VARIANCE] + chain_drift_per_s * view_age_s, layout.MAX_VARIANCE)
     gain = np.minimum(share * loss / (information * predicted_variance), 1.0)
     resolved = np.maximum(1.0 - view_variance / predicted_variance, 0.0)
     recovery = 1.0 - share * gain * resolved
     shift = np.exp(gain * view_change)
-    # The newest evidence may already show a large change. Moving it again would hide the offer from the store.
-    large_change_variance = LARGE_CHANGE_VARIANCE_SCALE * gain * np.maximum(view_change**2 - LARGE_VIEW_CHANGE**2, 0.0)
-    divisor = loss * recovery + information * large_change_variance
-    table[layout.REDEEMED] /= divisor
-    table[layout.EXPOSURE] /= divisor * shift
+    table[layout.REDEEMED] /= loss * recovery
+    table[layout.EXPOSURE] /= loss * recovery * shift
     table[layout.RATE] *= shift
     table[layout.LOG_RATE] += gain * view_change
-    table[layout.CHAIN_DRIFT_SHARE] = share * (1.0 - resolved) * loss / divisor
+    table[layout.CHAIN_DRIFT_SHARE] = share * (1.0 - resolved) / recovery
     table[layout.VIEW_LOG_MEAN] = prior[layout.PRIOR_LOG_MEAN]
     table[layout.VIEW_VARIANCE] = view_variance
 
