@@ -19,7 +19,7 @@ because the time of a detection is random, so only the large differences mean an
 | `novelty`: 129 increments in 20 minutes, and none named the new offer with the best rate | The deadline, 0.07 × age / gap², was 47 s for a run of 112 decisions. It had been tuned at launch, when the busiest stores still have budget |
 | `novelty`: later new offers waited three hours for a first row | At a pace of 0.45, the supply forced ten runs into each plan, in the quiet stores that were left |
 | `weekends`: one increment in three hours, with 26% of the budget left | One shift spent 30%, and the price is the pace to the power −7.5 |
-| `weekends`: the view was right, and stores still lost nine times as much as `centralized` | Probably stores that saw a fall before the view moved their evidence a second time. We reproduced that in a unit test, not in the trace |
+| `weekends`: the view was right, and stores still lost nine times as much as `centralized` | Probably stores that saw a fall before the view moved their evidence a second time. We did not confirm that, and the remedy was removed (see below) |
 
 ## What each change gained
 
@@ -49,6 +49,17 @@ not change either (836 and 905 before; 763 to 806 and 883 to 910 after). The res
   rows stopped looking like outliers, and regret rose from 217 to 376. One dense increment is enough for that, because the test
   adds up offers as if they were independent. Confirmation now weighs an offer by the number of stores behind it, and rounds are
   smaller after a shift. Ten seeds then matched the earlier learner.
+
+## A store must not infer jumps from the view
+
+Stores first treated a view that moved by 2.5 standard errors, or whose variance grew by half, as a change of the rates, and
+gave their evidence less weight after a large change. Switching the first part off cost nothing measurable (1.80 against 1.77 over
+the three workloads), and we kept it because it seemed right. We had checked it at 500 stores on five seeds, but not at 50.
+
+The benchmark on the report seeds then gave `unrelated-stores` at 50 stores a median of 2.29 times `local-only` and a worst run of
+8.51, and `faulty-stores` 3.78. Tuning seed 5 showed the same: 778 with these rules, 394 without them, and 327 alone. A small
+chain's view is less precise than it says, so stores moved good evidence for no reason. Both rules are removed, and every
+`federated` run of the benchmark was repeated. The table above still includes them.
 
 ## What failed
 
