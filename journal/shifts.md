@@ -61,6 +61,19 @@ The benchmark on the report seeds then gave `unrelated-stores` at 50 stores a me
 chain's view is less precise than it says, so stores moved good evidence for no reason. Both rules are removed, and every
 `federated` run of the benchmark was repeated. The table above still includes them.
 
+Removing them had a price that our three seeds had not shown. On the report seeds at 12,000 stores, `sudden-change` had 0.11 times
+the regret of `local-only` with the rules and 0.16 without, against 0.18 before all of this work. A field in the model that
+announces a confirmed shift would let stores use the rules safely. It is not built.
+
+## On the report seeds
+
+Against `local-only`, `novelty` fell from 0.36 to 0.30, and the worst run of `rotation` from 0.54 to 0.40. `weekends` rose from 0.31
+to 0.34, `daily-cycles` from 0.33 to 0.39, and `sudden-change` at 500 stores from 0.76 to 0.98. These include the changes of
+never-worse.md, which also lowered the demand for checks.
+
+The standard workloads did not gain: against the earlier `centralized`, the geometric mean went from 1.21 to 1.23. It is 1.31 against
+the present one, which is stronger (centralized.md).
+
 ## What failed
 
 | Idea | Result |
