@@ -46,7 +46,7 @@ MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It excludes stores with too few c
 SMALL_PLAN_TIME_FACTOR = 0.3  # Multiplies `MAX_PLAN_TIME_SHARE`.
 
 INCREMENT_PRICE = 10.0  # The value of one increment's budget, in checkouts at the best revenue.
-PRICE_PACE_EXPONENT = 7.5  # The price is inversely proportional to the pace to this power.
+PRICE_PACE_EXPONENT = 7.5  # The price is inversely proportional to `round_pace` to this power.
 PRICE_STORE_COUNT = 12_000.0  # The chain size at which `INCREMENT_PRICE` holds. The price is inverse to the size.
 MAX_TYPICAL_RUN_COUNT = 18.0  # The most runs per plan that the price alone can justify.
 PLAN_EXTENSION = 1.35  # The offers that a plan names, over those that a typical store serves.

@@ -9,7 +9,7 @@ from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, compute_decision_cost
 from fedbandit.protocol.clock import DAY_S
 
-PACE_RUN_EXPONENT = 0.8  # A run's length is inversely proportional to the pace to this power.
+PACE_RUN_EXPONENT = 0.8  # A run's length is inversely proportional to `round_pace` to this power.
 RUN_SCALE = 0.7  # Multiplies the run length at which privacy noise equals the spread between stores.
 ROW_OVERHEAD_VARIANCE = 8.0  # A row's share of a budget lengthens its run as this much more noise would.
 SMALL_RUN_FACTOR = 0.42  # Multiplies `RUN_SCALE` in a small chain.
