@@ -27,7 +27,7 @@ class _Event(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
 
 
 class FileHeader(_Event):
-    format_version: Literal[3]
+    format_version: Literal[4]
     host: str
     store_id: str
     """Empty in the harness's own file."""
@@ -75,6 +75,12 @@ class DecisionMade(_Event):
     """Less than the smallest cost is left of the budget, and no increment is pending."""
 
 
+class DecisionsIssued(_Event):
+    """The IDs of all decisions since the previous such event."""
+
+    decision_ids: tuple[str, ...]
+
+
 class OutcomeReported(_Event):
     """`record_outcome` returned `result`: for a recorded decision, or again after a restart."""
 
@@ -93,6 +99,8 @@ class RunStarted(_Event):
     clock_scale: float
     clock_origin_s: float
     upload_interval_s: float
+    may_lose_power: bool = False
+    """Whether the stores' disks can lose the writes that were not synced."""
 
 
 class StoreEnrolled(_Event):
@@ -156,9 +164,10 @@ class StormStarted(_Event):
 
 
 class RunSettled(_Event):
-    """The stores that made no progress after the last fault was healed."""
+    """The stores that made no progress after the last fault was healed, or after a storm."""
 
     stuck_store_ids: tuple[str, ...]
+    storm_start_s: float | None = None
 
 
 Event = (
@@ -167,6 +176,7 @@ Event = (
     | ReplyReceived
     | CallReturned
     | DecisionMade
+    | DecisionsIssued
     | OutcomeReported
     | CallRaised
     | RunStarted
@@ -192,7 +202,7 @@ class EventWriter:
         descriptor, path = tempfile.mkstemp(FILE_SUFFIX, f"{store_id or 'harness'}-", directory)
         os.close(descriptor)
         self._descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
-        self.write(FileHeader(time_s, 3, socket.gethostname(), store_id, lineage))
+        self.write(FileHeader(time_s, 4, socket.gethostname(), store_id, lineage))
 
     def write(self, event: Event) -> None:
         data = msgspec.msgpack.encode(event)

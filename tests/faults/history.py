@@ -81,6 +81,7 @@ class ProcessRecord:
     header: events.FileHeader
     exchanges: list[Exchange] = field(default_factory=list)
     decisions: list[events.DecisionMade] = field(default_factory=list)
+    decision_ids: list[str] = field(default_factory=list)
     outcomes: list[events.OutcomeReported] = field(default_factory=list)
     errors: list[events.CallRaised] = field(default_factory=list)
 
@@ -116,6 +117,8 @@ class History:
                     exchanges[event.exchange_id].returned = event
                 case events.DecisionMade():
                     process.decisions.append(event)
+                case events.DecisionsIssued():
+                    process.decision_ids += event.decision_ids
                 case events.OutcomeReported():
                     process.outcomes.append(event)
                 case events.CallRaised():

@@ -20,7 +20,7 @@ from fedbandit.server.http import hash_token
 from tests.faults import chain, events
 from tests.faults.history import History
 from tests.faults.planner import EagerPlanner
-from tests.faults.recording import Recorder
+from tests.faults.recording import Recorder, list_reported_decision_ids
 
 START_S = 1.8e9
 UPLOAD_INTERVAL_S = 600.0
@@ -50,7 +50,7 @@ class Simulation:
         self.is_planner_eager = is_planner_eager
         self.time_s = START_S
         self.catalogue = chain.create_catalogue(START_S)
-        self.files = [[events.FileHeader(0, 3, "", "", ""), events.RunStarted(0, 1, 0, UPLOAD_INTERVAL_S), *stores]]
+        self.files = [[events.FileHeader(0, 4, "", "", ""), events.RunStarted(0, 1, 0, UPLOAD_INTERVAL_S), *stores]]
         self.delayed_requests = []
         self.ids = itertools.count(1)
         enrolments = [
@@ -154,10 +154,10 @@ class SimulatedStore:
     def crash_process(self) -> None:
         source = self.copy_state()
         self.stop_process()
-        first_outcome = next((event for event in self._file if isinstance(event, events.OutcomeReported)), None)
+        decision_ids = list_reported_decision_ids(self._file)
         self._start_process(source)
-        if first_outcome is not None:
-            self._recorder.repeat_outcome(first_outcome.decision_id)
+        for decision_id in decision_ids:
+            self._recorder.repeat_outcome(decision_id)
 
     def stop_process(self) -> None:
         self._delivery = Delivery.NORMAL
@@ -188,7 +188,7 @@ class SimulatedStore:
         simulation, store = self._simulation, self
         self._directory = simulation.directory / str(next(simulation.ids))
         shutil.copytree(source, self._directory) if source else self._directory.mkdir()
-        file = self._file = [events.FileHeader(simulation.read_time_s(), 3, "", self.enrolment.store_id, self._lineage)]
+        file = self._file = [events.FileHeader(simulation.read_time_s(), 4, "", self.enrolment.store_id, self._lineage)]
         simulation.files.append(file)
         self._recorder = Recorder(file.append, simulation.read_time_s)
 

@@ -7,10 +7,14 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import replace
 
+from fedbandit.client.engine import Engine
+from fedbandit.client.open_decisions import OpenDecisions
 from fedbandit.client.store_client import StoreClient
 from fedbandit.client.uploader import Uploader
+from fedbandit.privacy.masking import CohortLayout
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -180,6 +184,37 @@ def _omit_noise_signs() -> None:
     driver.ServerNoisePool = UnsignedNoisePool
 
 
+def _share_noise_draws() -> None:
+    """Each server adds one draw to both a count and its sum."""
+    sum_with_noise = CohortLayout.sum_with_noise
+
+    def sum_with_shared_noise(self, member_values, sampler) -> list[bytes]:
+        noise = [sampler([0], min(costs)) for costs in self.costs]
+        cohort_sums = sum_with_noise(self, member_values, lambda values, _: values)
+        return [
+            (np.frombuffer(sums, "<i4") + np.int32(draw)).tobytes()
+            for sums, draw in zip(cohort_sums, noise, strict=True)
+        ]
+
+    CohortLayout.sum_with_noise = sum_with_shared_noise
+
+
+def _skip_periodic_writes() -> None:
+    """A store writes its outcomes only with a seal or a reply."""
+    Engine._persist_if_due = lambda self, now_s: None
+
+
+def _number_blocks_sequentially() -> None:
+    """A store derives decision IDs from its saved state, which lacks the last decisions before a crash."""
+    create_block = OpenDecisions._create_block
+
+    def create_numbered_block(self, prefix, now_s):
+        store_prefix = next(iter(self._blocks), prefix)[:8]
+        return create_block(self, f"{store_prefix}{self._last_row_id:08x}", now_s)
+
+    OpenDecisions._create_block = create_numbered_block
+
+
 @dataclass(frozen=True)
 class PlantedBug:
     fault_name: str
@@ -187,6 +222,7 @@ class PlantedBug:
     checker_name: str
     """The checker that must report it."""
     substitute_in_replica: Callable[[], None] = lambda: None
+    substitute_in_store: Callable[[], None] = lambda: None
     uploader_class: type[Uploader] = Uploader
     replica_count: int = 1
     """The fewest that expose the bug."""
@@ -211,12 +247,19 @@ PLANTED_BUGS = {
     "ungated-start": PlantedBug(
         "start_majority_without_newest_log", "check_totals", _start_without_gate, replica_count=3
     ),
+    "outcomes-written-late": PlantedBug(
+        "kill_offline_store", "check_outcomes_are_durable", substitute_in_store=_skip_periodic_writes
+    ),
+    "decision-id-reused": PlantedBug(
+        "kill_store", "check_decision_ids_are_unique", substitute_in_store=_number_blocks_sequentially
+    ),
     "batch-noised-again": CohortBug("replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
     "overlap-unmasked": CohortBug(
         "request_overlapping_cohort", "check_overlapping_cohorts_are_refused", _unmask_overlapping_cohorts
     ),
     "wrong-mask": CohortBug("link_lost_replies", "check_cohorts_are_noised_sums", _expand_a_wrong_mask),
     "unsigned-noise": CohortBug("link_lost_replies", "check_cohort_noise_is_unbiased", _omit_noise_signs),
+    "noise-shared": CohortBug("link_lost_replies", "check_cohort_noise_is_unbiased", _share_noise_draws),
     "cohort-merged-twice": CohortBug("link_lost_replies", "check_cohort_totals", _merge_cohorts_twice),
 }
 
@@ -224,6 +267,11 @@ PLANTED_BUGS = {
 def plant_replica_bug(name: str) -> None:
     if name:
         PLANTED_BUGS[name].substitute_in_replica()
+
+
+def plant_store_bug(name: str | None) -> None:
+    if name:
+        PLANTED_BUGS[name].substitute_in_store()
 
 
 def create_client_class(name: str | None) -> type[StoreClient]:

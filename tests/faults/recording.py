@@ -3,7 +3,7 @@
 import itertools
 import threading
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from fedbandit.client.results import OutcomeResult
 from tests.faults import events
@@ -58,6 +58,7 @@ class Recorder:
         status_time_s, status = self._get_time_s(), self.client.get_status()
         has_finished_uploading = status.remaining_cost < 2 and status.pending_sequence is None
         state = (status.view_version, status.acknowledged_sequence, status.is_budget_exhausted, has_finished_uploading)
+        decision_ids = []
         for _ in range(checkout_count):
             start_s = self._get_time_s()
             decision = self.client.select_offer()
@@ -70,10 +71,18 @@ class Recorder:
             if result not in (None, OutcomeResult.RECORDED):
                 raise AssertionError(f"the first outcome of the new decision {decision_id} is {result.value}")
             self.decision_count += 1
+            decision_ids.append(decision_id)
             if (decision.view_version, state) != self._last_state or start_s >= self._next_decision_record_s:
                 self._write_event(event)
                 if result is not None:
                     self._write_event(events.OutcomeReported(self._get_time_s(), decision_id, result, False))
                 self._last_state = (decision.view_version, state)
                 self._next_decision_record_s = start_s + DECISION_RECORD_INTERVAL_S
+        self._write_event(events.DecisionsIssued(self._get_time_s(), tuple(decision_ids)))
         return event
+
+
+def list_reported_decision_ids(recorded_events: Iterable[events.Event]) -> list[str]:
+    """Return the decisions whose first outcome is among `recorded_events`, oldest first."""
+    outcomes = (each for each in recorded_events if isinstance(each, events.OutcomeReported) and not each.is_repeated)
+    return [outcome.decision_id for outcome in sorted(outcomes, key=lambda outcome: outcome.time_s)]

@@ -79,7 +79,8 @@ def start_stores(
     history_directory.mkdir(parents=True, exist_ok=True)
     writer = events.EventWriter(history_directory, time.time())
     clock = load.clock
-    writer.write(events.RunStarted(time.time(), clock.scale, clock.origin_s, chain.get_upload_interval_s(clock)))
+    interval_s = chain.get_upload_interval_s(clock)
+    writer.write(events.RunStarted(time.time(), clock.scale, clock.origin_s, interval_s, load.must_survive_power_loss))
     for store in stores:
         writer.write(store)
     configs = [chain.load_store_config(deployment_directory, store) for store in stores]

@@ -111,7 +111,7 @@ def run_storm(system: System, release_s: float) -> None:
     system.writer.write(events.StormStarted(release_s, int(controls["is_held"].sum())))
     wait_until(lambda: (controls["acknowledged_count"] > initial_counts).all(), RECOVERY_TIMEOUT_S)
     stuck_stores = itertools.compress(system.fleet.stores, controls["acknowledged_count"] == initial_counts)
-    system.writer.write(events.RunSettled(time.time(), tuple(store.store_id for store in stuck_stores)))
+    system.writer.write(events.RunSettled(time.time(), tuple(store.store_id for store in stuck_stores), release_s))
 
 
 def run_reconnect_storms(system: System) -> None:

@@ -100,6 +100,16 @@ def kill_store(system, random_source):
         yield _name_stores(stores)
 
 
+@define_store_fault()
+def kill_offline_store(system, random_source):
+    """Kill stores at the end of an outage, during which no reply has caused a write."""
+    stores = _choose_stores(system, random_source)
+    with _enable_link_fault(system, LinkFault.DOWN, [store.index for store in stores]):
+        yield _name_stores(stores)
+        with enter_all(map(system.fleet.stop_store, stores)):
+            pass
+
+
 def _replace_state(system, store, source_directory) -> None:
     with system.fleet.stop_store(store):
         system.writer.write(events.StateCopied(time.time(), store.store_id))

@@ -7,6 +7,7 @@ import os
 import random
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,11 +17,11 @@ from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import StoreConfig
 from tests.faults.controls import CrashStep, open_control
-from tests.faults.events import EventWriter, OutcomeReported, read_events
+from tests.faults.events import Event, EventWriter, read_events
 from tests.faults.links import FaultyTransport
 from tests.faults.planner import MAX_DECISIONS_PER_OFFER, MAX_PLAN_OFFER_COUNT, EagerPlanner
-from tests.faults.planted_bugs import create_client_class
-from tests.faults.recording import Recorder
+from tests.faults.planted_bugs import create_client_class, plant_store_bug
+from tests.faults.recording import Recorder, list_reported_decision_ids
 
 STORE_NICENESS = 10
 """Real stores do not compete with the replicas for cores."""
@@ -74,9 +75,10 @@ def run_store(assignment: StoreAssignment) -> None:
     recorder = Recorder(writer.write, time.time)
     recorder.decision_thread = threading.current_thread()
     control = open_control(assignment.controls_path, assignment.slot_index)
+    plant_store_bug(assignment.load.planted_bug)
     try:
         recorder.client = _open_client(assignment, control, recorder)
-        for decision_id in _read_reported_decision_ids(assignment)[-MAX_REPEATED_OUTCOME_COUNT:]:
+        for decision_id in list_reported_decision_ids(_read_lineage_events(assignment))[-MAX_REPEATED_OUTCOME_COUNT:]:
             recorder.repeat_outcome(decision_id)
         _serve_checkouts(assignment, control, recorder)
     except Exception:
@@ -84,14 +86,12 @@ def run_store(assignment: StoreAssignment) -> None:
         time.sleep(1)  # The fleet restarts the process.
 
 
-def _read_reported_decision_ids(assignment: StoreAssignment) -> list[str]:
-    """Return the decisions whose outcomes earlier processes of this state directory have recorded, oldest first."""
-    outcomes = []
+def _read_lineage_events(assignment: StoreAssignment) -> Iterator[Event]:
+    """Yield what the processes of this state directory have recorded."""
     for path in assignment.history_directory.glob(f"{assignment.config.store_id}-*"):
         file = read_events(path)
         if (header := next(file, None)) and header.lineage == assignment.lineage:
-            outcomes += [event for event in file if isinstance(event, OutcomeReported) and not event.is_repeated]
-    return [outcome.decision_id for outcome in sorted(outcomes, key=lambda outcome: outcome.time_s)]
+            yield from file
 
 
 def _open_client(assignment: StoreAssignment, control: np.void, recorder: Recorder):

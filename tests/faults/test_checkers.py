@@ -265,15 +265,22 @@ def lose_an_outcome(history):
     outcomes.append(replace(outcomes[0], time_s=outcomes[-1].time_s, is_repeated=True))
 
 
+@corrupt_for("check_outcomes_are_durable")
+def lose_an_outcome_without_a_new_view(history):
+    history.processes[-1].decisions.clear()
+    lose_an_outcome(history)
+
+
 @corrupt_for("check_decision_ids_are_unique")
 def reuse_a_decision_id(history):
-    outcomes = history.processes[-1].outcomes
-    outcomes[-1] = replace(outcomes[-1], decision_id=outcomes[0].decision_id)
+    decision_ids = history.processes[-1].decision_ids
+    decision_ids[-2] = decision_ids[1]
 
 
 @corrupt_for("check_recovery")
 def stop_during_a_storm(history):
     history.add_harness_event(events.StormStarted(1, 1))
+    history.add_harness_event(events.RunSettled(2, ()))  # From another load, which had no storm.
 
 
 @corrupt_for("check_recovery")

@@ -16,7 +16,7 @@ from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import UploadReply
 from fedbandit.simulation.cohort_audit import CohortAudit, audit_cohorts
 from tests.faults import events
-from tests.faults.checkers.noise import MIN_SAMPLE_COUNT, compute_tolerance
+from tests.faults.checkers.noise import MIN_SAMPLE_COUNT, check_sign_correlation, compute_tolerance
 from tests.faults.checkers.totals import TotalsEncoder, collect_views
 from tests.faults.history import History, group_by
 
@@ -46,13 +46,17 @@ def check_cohorts_are_noised_sums(history: History) -> Iterator[str]:
 
 
 def check_cohort_noise_is_unbiased(history: History) -> Iterator[str]:
-    """The servers' noise has the mean 0. One server's missing sign would leave its second moment unchanged."""
+    """The servers' noise has the mean 0, and is independent between a count and its sum.
+
+    Neither a missing sign nor one draw for both values would change the second moment.
+    """
     samples = _audit_batches(history, _open_batches(history)).noise_samples
     if len(samples) >= MIN_SAMPLE_COUNT:
         noise, costs = np.array(samples, dtype=float).T
         mean = np.mean(noise / np.sqrt(COHORT_NOISE_DRAW_COUNT * compute_noise_variance(costs)))
         if abs(mean) > compute_tolerance(len(samples)):
             yield f"the servers' noise in {len(samples)} values has a mean of {mean:.3f} standard deviations"
+        yield from check_sign_correlation(noise.reshape(-1, 2))
 
 
 def check_cohort_totals(history: History) -> Iterator[str]:

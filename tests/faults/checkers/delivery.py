@@ -1,6 +1,7 @@
 """P1: retries of one increment, from the grant to the acknowledgement."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator
 
 from fedbandit.protocol.messages import Grant, ReserveRequest
@@ -73,9 +74,10 @@ def check_recovery(history: History) -> Iterator[str]:
     for event in history.get_events(events.FaultsHealed):
         if event.recovered_s is None:
             yield f"no recovery after {'; '.join(event.descriptions)}: {event.detail}"
-    storms, settlements = history.get_events(events.StormStarted), history.get_events(events.RunSettled)
-    if len(storms) > len(settlements):
-        yield f"the load was stopped during a storm: {len(storms)} started, and {len(settlements)} ended"
+    settlements = history.get_events(events.RunSettled)
+    start_counts = Counter(event.time_s for event in history.get_events(events.StormStarted))
+    for start_s, load_count in (start_counts - Counter(event.storm_start_s for event in settlements)).items():
+        yield f"{load_count} of {start_counts[start_s]} loads were stopped during the storm at {start_s:.3f}"
     for event in settlements:
         for store_id in event.stuck_store_ids:
             yield f"{store_id} made no progress after the last fault was healed"

@@ -41,8 +41,7 @@ def check_noise_is_fresh(history: History) -> Iterator[str]:
     if len(ratios) >= MIN_SAMPLE_COUNT:
         yield from _check_magnitude("counts", ratios[:, 0])
         yield from _check_magnitude("sums", ratios[:, 1])
-        if abs(correlation := np.sign(ratios).prod(axis=1).mean()) > compute_tolerance(len(ratios)):
-            yield f"the signs of the noise in {len(ratios)} counts and sums have the correlation {correlation:.3f}"
+        yield from check_sign_correlation(ratios)
 
 
 def check_distributed_increments_are_masked(history: History) -> Iterator[str]:
@@ -79,6 +78,12 @@ def _normalize_noise(increments: list[Increment], variance_share: float) -> np.n
 def compute_tolerance(sample_count: int) -> float:
     """For the mean of samples whose standard deviation is about 1."""
     return MAX_STANDARD_ERROR_COUNT / math.sqrt(sample_count)
+
+
+def check_sign_correlation(noise: np.ndarray) -> Iterator[str]:
+    """Each row of `noise` belongs to one count and its sum."""
+    if abs(correlation := np.sign(noise).prod(axis=1).mean()) > compute_tolerance(len(noise)):
+        yield f"the signs of the noise in {len(noise)} counts and sums have the correlation {correlation:.3f}"
 
 
 def _check_magnitude(name: str, ratios: np.ndarray) -> Iterator[str]:

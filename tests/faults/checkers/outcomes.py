@@ -1,18 +1,26 @@
 """A store's recorded outcomes survive its crashes, and its decision IDs are never reused."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 
 from fedbandit.client.results import OutcomeResult
-from tests.faults.history import History, ProcessRecord, group_by
+from tests.faults import events
+from tests.faults.history import History, ProcessRecord
+
+MAX_WRITE_DELAY_S = 1.0
+"""The promised time from `record_outcome` to the write."""
 
 
 def check_outcomes_are_durable(history: History) -> Iterator[str]:
-    """An outcome is still a duplicate after a crash, if the store had requested and used a view since recording it."""
+    """An outcome is still a duplicate after a crash if it was written, and after a power loss if it was synced."""
+    may_lose_power = any(run.may_lose_power for run in history.get_events(events.RunStarted))
     for processes in history.lineages.values():
         durable_ids = set()
         for process in processes:
-            durable_until_s = _find_last_commit_bound_s(process)
+            durable_until_s = _find_synced_until_s(process)
+            if not may_lose_power:
+                durable_until_s = max(durable_until_s, _find_written_until_s(process))
             for outcome in process.outcomes:
                 if not outcome.is_repeated:
                     if outcome.time_s < durable_until_s:
@@ -25,15 +33,15 @@ def check_outcomes_are_durable(history: History) -> Iterator[str]:
 
 
 def check_decision_ids_are_unique(history: History) -> Iterator[str]:
-    """No two recorded decisions have the same ID, across restarts, restores and clones."""
-    outcomes = (outcome for process in history.processes for outcome in process.outcomes if not outcome.is_repeated)
-    for decision_id, group in group_by(outcomes, lambda outcome: outcome.decision_id).items():
-        if len(group) > 1:
-            yield f"the decision ID {decision_id} was issued {len(group)} times"
+    """No two decisions have the same ID, across restarts, restores and clones."""
+    counts = Counter(decision_id for process in history.processes for decision_id in process.decision_ids)
+    for decision_id, count in counts.items():
+        if count > 1:
+            yield f"the decision ID {decision_id} was issued {count} times"
 
 
-def _find_last_commit_bound_s(process: ProcessRecord) -> float:
-    """A new view is used only after the commit of the whole state, which follows the request for that view."""
+def _find_synced_until_s(process: ProcessRecord) -> float:
+    """A new view is used only after a synced commit of the whole state, which follows the request for that view."""
     new_versions = {decision.view_version for decision in process.decisions}
     new_versions -= {None, *(decision.view_version for decision in process.decisions[:1])}
     first_sent_times_s = {}
@@ -41,3 +49,12 @@ def _find_last_commit_bound_s(process: ProcessRecord) -> float:
         if exchange.version in new_versions:
             first_sent_times_s.setdefault(exchange.version, exchange.sent.time_s)
     return max(first_sent_times_s.values(), default=-math.inf)
+
+
+def _find_written_until_s(process: ProcessRecord) -> float:
+    """The step of a request, answered or not, writes what is due, and no request follows a failed write.
+
+    Unlike a deadline before the crash, this bound also holds on a full disk and for a thread that gets no CPU time.
+    """
+    sent_times_s = [exchange.sent.time_s for exchange in process.exchanges if exchange.sent.charged_cost is not None]
+    return sent_times_s[-2] - MAX_WRITE_DELAY_S if len(sent_times_s) >= 2 else -math.inf
