@@ -19,10 +19,12 @@ from typing import NoReturn
 
 import psutil
 
+from fedbandit.client.transport import HttpsTransport
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.simulation.fleet.channel import Channel, ChannelClosedError
 from fedbandit.simulation.fleet.counters import create_shared_counters
+from fedbandit.simulation.fleet.fragmentation import fill_allocator_gaps
 from fedbandit.simulation.fleet.history import StoreHistory
 from fedbandit.simulation.fleet.immortality import immortalize_objects
 from fedbandit.simulation.fleet.messages import (
@@ -86,8 +88,9 @@ class Launcher:
         for index in range(self._store_count):
             encoded_plan = self._channel.receive_frame()
             if index == 0:
-                preload_store_code(decode_message(encoded_plan, StorePlan).config)
+                preload_store_code(decode_message(encoded_plan, StorePlan))
                 immortalize_objects()
+                fill_allocator_gaps()
                 gc.freeze()  # A collection in a store would otherwise write to, and so copy, every inherited object.
             if pid := os.fork():
                 self._index_by_pid[pid] = index
@@ -104,9 +107,11 @@ class Launcher:
             os.close(self._start_writer)
             os.read(self._start_reader, 1)
             if os.getppid() == self._pid and (self._directory / "start").exists():
+                plan = decode_message(encoded_plan, StorePlan)
                 store = SimulatedStore(
-                    decode_message(encoded_plan, StorePlan),
+                    plan,
                     decode_message((self._directory / "start").read_bytes(), Start),
+                    HttpsTransport(plan.config),
                     self._counters[index],
                     self._batch_interval_s,
                     self._pid,

@@ -1,24 +1,26 @@
 """Prepares a parent process to fork many stores that share its memory.
 
-A child copies every page that it writes, and CPython writes a reference count in each object that it uses. Most of
-a store's private memory is therefore pages that hold one used object each. `preload_store_code` runs a temporary
-store, which fills the lazy caches, and then copies the code that it ran to adjacent pages.
-journal/store-process-cost.md has the gain of each step.
+A child copies every page that it writes, and CPython writes reference counts and inline caches in the objects and the
+code that it uses. Most of a store's private memory is therefore pages that hold one used object each.
+`preload_store_code` runs a temporary store, which fills the lazy caches, and then copies the code that it ran to
+adjacent pages. journal/store-process-cost.md has the gain of each step.
 """
 
 import gc
 import marshal
+import os
 import sys
 import tempfile
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from http import HTTPStatus
 from pathlib import Path
 from types import CodeType, FrameType, FunctionType
 
 import numpy as np
+from msgspec.structs import replace
 
-from fedbandit.client.store_client import StoreClient
 from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import EVIDENCE_DTYPE, ChainDescription
@@ -29,47 +31,57 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.refusals import Refusal
+from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import Estimates, KnownSections, Totals, View, ViewVersion
+from fedbandit.simulation.fleet.counters import create_shared_counters
+from fedbandit.simulation.fleet.fragmentation import fill_allocator_gaps
+from fedbandit.simulation.fleet.messages import Start, StorePlan
+from fedbandit.simulation.fleet.store import SimulatedStore
 
-_STEP_COUNT = 20
+_OFFER_COUNT = 8
 _CHAIN_STORE_COUNT = 1_000
+_TIME_SCALE = 1_000.0
+_DURATION_S = 200.0
 _CONNECT_TIMEOUT_S = 0.3
-_FILLER_SIZES = range(15, 480, 16)
-"""One length of `bytes` for each size class of CPython's small-object allocator."""
-_FILLER_COUNT = 3_000
+_SPECIALIZING_RUN_COUNT = 3
+"""The interpreter specializes code that runs once per store only in a later run."""
 
 _retained_objects: list[object] = []
 
 
 class _ViewTransport:
-    """Answers every request with one view."""
+    """Answers every download with one view. It refuses every reservation, so that no upload is open at the end."""
 
-    def __init__(self, budget: int) -> None:
-        now_s, catalogue = Clock().get_time_s(), Catalogue(tuple(Offer(str(number), number) for number in range(8)))
+    def __init__(self, catalogue: Catalogue, budget: int) -> None:
+        now_s = Clock().get_time_s()
         chain = ChainDescription(now_s, catalogue, [_CHAIN_STORE_COUNT], budget)
         estimates = Estimates(0, Totals(), estimate_models(np.zeros(0, EVIDENCE_DTYPE), chain).models[0])
         view = View(ViewVersion(1, 0), now_s, encode_message(catalogue), encode_message(estimates), Totals())
-        self._reply = encode_message(messages.ViewReply(view, messages.Ledger(0, b"", 0, 0, 0, 0, 0, budget, 0.0)))
+        ledger = messages.Ledger(0, b"", 0, 0, 0, 0, 0, budget, 0.0)
+        self._reply = encode_message(messages.ViewReply(view, ledger))
+        self._refusal = Refusal(RefusalCode.TOO_EARLY, "this store is temporary", _DURATION_S, view.version, ledger)
 
     def post(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]
     ) -> tuple[int, bytes]:
-        return 200, self._reply
+        if path == messages.VIEW_PATH:
+            return HTTPStatus.OK, self._reply
+        return self._refusal.code.http_status, encode_message(self._refusal)
 
     def close(self) -> None:
         pass
 
 
-def preload_store_code(config: StoreConfig) -> None:
+def preload_store_code(plan: StorePlan) -> None:
     """Call it in a process with one thread, and `gc.freeze` after it. It sends view requests to one replica."""
-    budget = convert_to_nanoepsilon(config.privacy.epsilon)
-    transport = _ViewTransport(budget)
+    budget = convert_to_nanoepsilon(plan.config.privacy.epsilon)
+    catalogue = Catalogue(tuple(Offer(str(number), number) for number in range(_OFFER_COUNT)))
+    transport = _ViewTransport(catalogue, budget)
 
     def run_store() -> None:
-        _run_store(config, transport)
-        _request_view(config)
+        _run_store(plan, catalogue, transport)
+        _request_view(plan.config)
         NoisePool().add_noise([0], budget)
 
     for message_type in (messages.Grant, messages.UploadReply, Refusal):
@@ -77,21 +89,25 @@ def preload_store_code(config: StoreConfig) -> None:
             decode_message(b"", message_type)
     run_store()
     _compact_code(_trace_functions(run_store))
-    run_store()  # Lets the interpreter specialize the copies here, and not in every child.
+    for _ in range(_SPECIALIZING_RUN_COUNT):  # Every child would otherwise write to the code and its functions.
+        run_store()
 
 
-def _run_store(config: StoreConfig, transport: _ViewTransport) -> None:
-    clock = Clock(scale=1e4, origin_s=Clock().get_time_s())
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        StoreClient(config, Path(directory), clock=clock, transport=transport) as client,
-    ):
-        for index in range(_STEP_COUNT):
-            client.request_sync()
-            client.run_step()
-            for _ in range(_STEP_COUNT):
-                client.record_outcome(client.select_offer().decision_id, index % 2 == 0)
-            client.get_status()
+def _run_store(plan: StorePlan, catalogue: Catalogue, transport: _ViewTransport) -> None:
+    plan = replace(
+        plan,
+        config=replace(plan.config, min_download_interval_s=0.0),
+        hourly_decisions_per_s=(2.0,),
+        phase_start_s=(0.0,),
+        redemption_rates=np.full(_OFFER_COUNT, 0.2, "<f4").tobytes(),
+        outages=(),
+        reply_loss=0.0,
+    )
+    now_s = Clock().get_time_s()
+    start = decode_message(encode_message(Start(_TIME_SCALE, now_s, now_s, _DURATION_S, catalogue)), Start)
+    store = SimulatedStore(plan, start, transport, create_shared_counters(1)[0], 0.0, os.getppid())
+    with tempfile.TemporaryDirectory() as directory:
+        encode_message(store.run_campaign(Path(directory)))
 
 
 def _request_view(config: StoreConfig) -> None:
@@ -119,9 +135,7 @@ def _trace_functions(run: Callable[[], None]) -> list[FunctionType]:
 
 
 def _compact_code(functions: list[FunctionType]) -> None:
-    gc.collect()
-    # Fills the allocator's partly used pages, so that the copies and each child's objects go to new ones.
-    _retained_objects.extend(bytes(size) for size in _FILLER_SIZES for _ in range(_FILLER_COUNT))
+    fill_allocator_gaps()
     for function in functions:
         _retained_objects.append(function.__code__)
         function.__code__ = marshal.loads(marshal.dumps(function.__code__))

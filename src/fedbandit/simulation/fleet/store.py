@@ -11,7 +11,7 @@ import numpy as np
 
 from fedbandit.client.audit import read_releases
 from fedbandit.client.store_client import StoreClient
-from fedbandit.client.transport import HttpsTransport
+from fedbandit.client.transport import Transport
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.simulation.fleet.checkouts import (
@@ -34,7 +34,13 @@ AGE_TOLERANCE_S = 1e-3
 
 class SimulatedStore:
     def __init__(
-        self, plan: StorePlan, start: Start, counters: np.void, batch_interval_s: float, parent_pid: int
+        self,
+        plan: StorePlan,
+        start: Start,
+        transport: Transport,
+        counters: np.void,
+        batch_interval_s: float,
+        parent_pid: int,
     ) -> None:
         self._plan = plan
         self._start = start
@@ -47,7 +53,7 @@ class SimulatedStore:
         self._random_source = random.Random(plan.seed)
         self._recorder = Recorder(StoreHistory(plan.config.store_id), start.start_s)
         self._summary = self._recorder.history.decisions
-        self._link = SimulatedLink(HttpsTransport(self._config), self._recorder, plan, start, self._cursor)
+        self._link = SimulatedLink(transport, self._recorder, plan, start, self._cursor)
         self._view_version = ViewVersion(0, 0)
         self._outage_end_s = self._link.get_outage_end_s(-math.inf)
         self._next_maintenance_s = 0.0
