@@ -48,6 +48,7 @@ class SampleChain:
     loadings: np.ndarray | None = None
     eligibility: np.ndarray | float = 1.0
     traffic_slope: np.ndarray | None = None
+    zero_share: float = 0.0
     next_store: int = 0
 
     @classmethod
@@ -76,6 +77,8 @@ class SampleChain:
         checkouts_per_day = np.broadcast_to(checkouts_per_day, store_count)[store]
         if self.traffic_slope is not None:
             effect += self.traffic_slope[offer] * np.log(checkouts_per_day / TYPICAL_CHECKOUTS_PER_DAY)
+        if self.zero_share:
+            effect[self.random_source.random(len(store)) < self.zero_share] = -np.inf
         count = self.random_source.binomial(decision_count, np.broadcast_to(self.eligibility, offer_count)[offer])
         total = self.random_source.binomial(
             count, np.minimum(self.rates[store % SEGMENT_COUNT, offer] * np.exp(effect), 1)

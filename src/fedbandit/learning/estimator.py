@@ -9,6 +9,7 @@ from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand import compute_demand, create_empty_demand
 from fedbandit.learning.demand_inputs import build_demand_inputs
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
+from fedbandit.learning.faulty_stores import find_faulty_rows
 from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
@@ -35,6 +36,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     offers = _list_offers(chain)
     store_count = chain.get_store_counts()
     rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
+    rows = rows.select_rows(~find_faulty_rows(rows))
     fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
     outliers = estimate_outliers(remove_traffic_effect(rows, fit.traffic_effect), fit, offers, store_count.sum())
     interval_s = _suggest_download_interval_s(offers, chain.now_s, fit.shift_age_s)
@@ -86,7 +88,7 @@ def _build_priors(
             level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
             store_drift_variance_per_day=STORE_DRIFT_SHARE * components.drift_variance_per_day,
             outlier_probability=outlier_probability,
-            misfit_probability=spread.misfit_probability,
+            misfit_probability=spread.compute_misfit_probability(factors.unexplained_variance),
             pending_variance=np.append(segment_pending, 0),
             traffic_slope=np.append(traffic_effect.slope, 0),
             reference_checkouts_per_day=traffic_effect.reference_checkouts_per_day,

@@ -13,7 +13,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.components import MIN_LOG_RATE, Components, update_components, update_variance
-from fedbandit.learning.factors import Factors, estimate_factors
+from fedbandit.learning.factors import Factors, create_empty_factors, estimate_factors
 from fedbandit.learning.jumps import JUMP_VARIANCE, compute_jump_factors, compute_jump_odds, sum_after_intervals
 from fedbandit.learning.observations import Observations, find_indexes, sum_by_index
 from fedbandit.learning.shifts import Shifts, create_empty_shifts, estimate_shifts
@@ -176,7 +176,7 @@ def _create_start(
         shifts=create_empty_shifts(len(knot_s) - 1),
         components=components,
         spread=previous.spread if previous else Spread(),
-        factors=Factors(np.zeros((0, offer_count)), np.zeros(offer_count), 0.0, 0.0, np.zeros(offer_count)),
+        factors=create_empty_factors(offer_count),
         traffic_effect=TrafficEffect(np.zeros(offer_count), np.zeros(offer_count), reference_checkouts_per_day),
     )
     if previous:
@@ -247,7 +247,7 @@ def _estimate_store_structure(
     moment_weight = robust_weight * (1 - leverage / MAX_LEVERAGE) * (rows.spread_share == 1)
     moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), moment_weight)
     spread = estimate_spread(*moments, previous)
-    return spread, estimate_factors(*moments, spread)
+    return spread, estimate_factors(*moments, spread, other_rate)
 
 
 def _compute_sampling_variance(rows: Observations, rate: FloatArray) -> FloatArray:

@@ -1,10 +1,11 @@
 """Turns the evidence table into observations of rates: validated rows, with eligibility pooled over the stores."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, replace
+from typing import Self
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable
 from fedbandit.privacy.budget import compute_noise_bound, compute_noise_variance
 
@@ -42,6 +43,10 @@ class Observations:
     checkouts_per_day: FloatArray
     eligibility: FloatArray
 
+    def select_rows(self, is_kept: BoolArray) -> Self:
+        columns = {field.name: getattr(self, field.name) for field in fields(self) if field.name != "eligibility"}
+        return replace(self, **{name: column[is_kept] for name, column in columns.items()})
+
 
 def find_indexes(numbers: IntArray, queries: IntArray) -> IndexArray:
     """Return the index of each query in the ascending `numbers`, or -1 where it is missing."""
@@ -51,6 +56,23 @@ def find_indexes(numbers: IntArray, queries: IntArray) -> IndexArray:
 
 def sum_by_index(indexes: IndexArray, values: FloatArray, length: int = 0) -> FloatArray:
     return np.bincount(indexes, values, length).astype(np.float64, copy=False)
+
+
+def compute_poisson_density(
+    noised_sum: FloatArray, expected: FloatArray, noise_variance: FloatArray, dispersion: FloatArray | float = 1.0
+) -> FloatArray:
+    """Return the density of a Poisson count plus Laplace noise, with `dispersion` times their variance.
+
+    Counts plus `noise_variance` are about Poisson. Limiting the tilt of its saddlepoint approximation gives it the
+    noise's exponential tails.
+    """
+    count, mean = noised_sum + noise_variance, expected + noise_variance
+    max_tilt = np.sqrt(2 / noise_variance)
+    tilt = np.clip(np.log(np.maximum(count, 1e-3) / mean), -max_tilt, max_tilt)
+    tilted_mean = mean * np.exp(tilt)
+    exponent = (tilted_mean - mean - count * tilt) / dispersion
+    density: FloatArray = np.exp(exponent) / np.sqrt(2 * np.pi * dispersion * tilted_mean)
+    return density
 
 
 def extract_observations(

@@ -12,7 +12,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IndexArray, Number
 from fedbandit.learning.fit import Fit, OfferColumns
-from fedbandit.learning.observations import Observations, sum_by_index
+from fedbandit.learning.observations import Observations, compute_poisson_density, sum_by_index
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
 from fedbandit.learning.small_chain import compute_small_chain_weight, compute_spread_margin
 from fedbandit.learning.spread import TYPICAL_STORE_VARIANCE
@@ -170,14 +170,10 @@ def compute_count_density(
 ) -> FloatArray:
     """Return the density of Poisson counts at a lognormal rate, plus Laplace noise.
 
-    Counts plus `noise_variance` are about Poisson. Limiting the tilt of its saddlepoint approximation gives it the
-    noise's exponential tails. Each quadrature node is widened to fill the gap to the next.
+    Each quadrature node is widened to fill the gap to the next.
     """
     expected = exposure * np.exp(np.minimum(log_median + np.sqrt(log_variance) * NODES[:, None], 0))
-    count, mean = noised_sum + noise_variance, expected + noise_variance
-    max_tilt = np.sqrt(2 / noise_variance)
-    tilt = np.clip(np.log(np.maximum(count, 1e-3) / mean), -max_tilt, max_tilt)
-    tilted_mean, dispersion = mean * np.exp(tilt), 1 + NODE_VARIANCE * log_variance * expected**2 / mean
-    densities = np.exp((tilted_mean - mean - count * tilt) / dispersion) / np.sqrt(2 * np.pi * dispersion * tilted_mean)
+    dispersion = 1 + NODE_VARIANCE * log_variance * expected**2 / (expected + noise_variance)
+    densities = compute_poisson_density(noised_sum, expected, noise_variance, dispersion)
     density: FloatArray = NODE_WEIGHTS @ densities + MIN_DENSITY
     return density

@@ -33,10 +33,9 @@ class Spread:
     def total_variance(self) -> float:
         return self.store_variance + self.level_variance
 
-    @property
-    def misfit_probability(self) -> float:
-        """A wide or uncertain spread may be due to a minority of stores that are unlike their segment."""
-        probability = (self.store_variance / MISFIT_VARIANCE) ** 2 + MISFIT_PER_ERROR * self.store_variance_error
+    def compute_misfit_probability(self, unexplained_variance: float) -> float:
+        """A wide or uncertain spread that no factor explains may be due to a few stores unlike their segment."""
+        probability = (unexplained_variance / MISFIT_VARIANCE) ** 2 + MISFIT_PER_ERROR * self.store_variance_error
         return min(max(probability, DEFAULT_MISFIT_PROBABILITY), MAX_MISFIT_PROBABILITY)
 
 
