@@ -1,9 +1,12 @@
 """The storm benchmark against designs that the coordinator does not use (journal/storm-throughput.md).
 
-python -m experiments.storm_variants [--state-per-worker] [--round-interval S] [--election-timeout S] [OPTIONS]
+python -m experiments.storm_variants [--state-per-worker] [--round-interval S] [--read-duration S]
+    [--election-timeout S] [OPTIONS]
 
 With --state-per-worker, each ingress worker has its own state machine, group commit and etcd connection, and answers
 without the hop to the core. The core keeps the supervisor and the estimator.
+
+With --read-duration 0.02, a whole round, the workers' callback threads never sleep between batches.
 """
 
 import asyncio
@@ -40,11 +43,13 @@ CONFIG_VARIABLE = "STORM_REPLICA_CONFIG"
 class Variant(msgspec.Struct):
     has_state_per_worker: bool
     round_interval_s: float
+    read_duration_s: float
 
 
 def load_variant() -> Variant:
     variant = msgspec.json.decode(os.environ[VARIANT_VARIABLE], type=Variant)
     group_commit.ROUND_INTERVAL_S = https.ROUND_INTERVAL_S = variant.round_interval_s
+    https.READ_DURATION_S = variant.read_duration_s
     return variant
 
 
@@ -114,9 +119,10 @@ def serve_replica() -> None:
 @click.command(context_settings={"ignore_unknown_options": True, "show_default": True})
 @click.option("--state-per-worker", "has_state_per_worker", is_flag=True)
 @click.option("--round-interval", "round_interval_s", default=group_commit.ROUND_INTERVAL_S)
+@click.option("--read-duration", "read_duration_s", default=https.READ_DURATION_S)
 @click.option("--election-timeout", "election_timeout_s", type=float)
 @click.argument("storm_arguments", nargs=-1, type=click.UNPROCESSED)
-def main(has_state_per_worker, round_interval_s, election_timeout_s, storm_arguments) -> None:
+def main(election_timeout_s, storm_arguments, **options) -> None:
     @contextlib.contextmanager
     def start_variant(chain, cpu_sets):
         for path in chain.replica_config_paths if election_timeout_s else ():
@@ -127,7 +133,7 @@ def main(has_state_per_worker, round_interval_s, election_timeout_s, storm_argum
         with LocalCluster(chain.replica_config_paths, command, cpu_sets) as cluster:
             yield targets.Target(lambda: targets.read_coordinator_totals(chain.admin_config), cluster)
 
-    os.environ[VARIANT_VARIABLE] = msgspec.json.encode(Variant(has_state_per_worker, round_interval_s)).decode()
+    os.environ[VARIANT_VARIABLE] = msgspec.json.encode(Variant(**options)).decode()
     os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
     targets.TARGETS["fedbandit"] = start_variant
     run_storm(storm_arguments)
