@@ -122,3 +122,10 @@ def test_no_process_outlives_a_killed_cluster_command(deployment):
             process.kill()
     assert len(descendants) >= 2
     wait_for_processes(descendants)
+
+
+def test_cluster_command_refuses_a_running_deployment(deployment, cluster):
+    command = [sys.executable, "-m", "fedbandit", "cluster", "up", str(deployment.directory)]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert (process.returncode, process.stdout) == (1, "")
+    assert "cannot listen" in process.stderr

@@ -12,7 +12,7 @@ from typing import Any, Protocol
 
 import uvloop
 
-from fedbandit.protocol.errors import ConfigurationError, FedbanditError
+from fedbandit.protocol.errors import FedbanditError
 from fedbandit.replication.configuration import Member
 from fedbandit.replication.lifecycle import open_log
 from fedbandit.replication.log import Log
@@ -21,15 +21,13 @@ from fedbandit.server.channel import Channel
 from fedbandit.server.children import run_child
 from fedbandit.server.config import ReplicaConfig, load_replica_config
 from fedbandit.server.http import HttpRequest, Respond, Response
-from fedbandit.server.https import Listener, check_listener
+from fedbandit.server.https import wait_for_listener
 from fedbandit.server.overload import reduce_garbage_collection
 from fedbandit.server.routes import PROBE_ROUTES, RouteContext, Routes, dispatch_request
 
 logger = logging.getLogger(__name__)
 
 WORKER_RESTART_DELAY_S = 0.5
-PORT_RETRY_COUNT = 10
-PORT_RETRY_DELAY_S = 0.1
 
 
 class Service(RouteContext, Protocol):
@@ -75,7 +73,7 @@ async def _run_replica(config_path: Path, create_service: ServiceFactory) -> Non
     assert main_task is not None
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
-    await _wait_for_listener(config.listener)
+    await wait_for_listener(config.listener)
     async with open_log(config.replication, load_members) as log, asyncio.TaskGroup() as tasks:
         service = create_service(config, log)
         tasks.create_task(service.group_commit.run())
@@ -84,15 +82,6 @@ async def _run_replica(config_path: Path, create_service: ServiceFactory) -> Non
         for _ in range(settings.worker_count):
             tasks.create_task(_supervise_worker(service, settings, tasks))
         logger.info("%s listens at %s", config.name, config.url)
-
-
-async def _wait_for_listener(listener: Listener) -> None:
-    """The workers of a core that was just killed hold the port until they have exited."""
-    for _ in range(PORT_RETRY_COUNT):
-        with contextlib.suppress(ConfigurationError):
-            return check_listener(listener)
-        await asyncio.sleep(PORT_RETRY_DELAY_S)
-    check_listener(listener)
 
 
 async def _supervise_worker(service: Service, settings: ingress.IngressSettings, tasks: asyncio.TaskGroup) -> None:

@@ -7,6 +7,7 @@ request costs more than handling it.
 
 import asyncio
 import collections
+import contextlib
 import functools
 import os
 import resource
@@ -32,6 +33,8 @@ HEADER_TIMEOUT_MS = 30_000
 BODY_TIMEOUT_S = 60.0
 BODY_TIMEOUT_CHECK_INTERVAL_S = 5.0
 MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
+PORT_RETRY_COUNT = 10
+PORT_RETRY_DELAY_S = 0.1
 BATCH_LEAD_S = 0.003
 """How long before a round the batch is handled."""
 READ_DURATION_S = 0.002
@@ -62,6 +65,15 @@ def check_listener(listener: Listener) -> None:
         socket.create_server((listener.address, listener.port), family=family).close()
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {listener.address} port {listener.port}: {error}") from error
+
+
+async def wait_for_listener(listener: Listener) -> None:
+    """The workers of a core that was just killed hold the port until they have exited."""
+    for _ in range(PORT_RETRY_COUNT):
+        with contextlib.suppress(ConfigurationError):
+            return check_listener(listener)
+        await asyncio.sleep(PORT_RETRY_DELAY_S)
+    check_listener(listener)
 
 
 def raise_file_limit() -> int:

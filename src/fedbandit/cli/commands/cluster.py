@@ -1,5 +1,6 @@
 """`fedbandit cluster`: run all replicas on this machine."""
 
+import asyncio
 import contextlib
 import signal
 import time
@@ -8,6 +9,7 @@ from pathlib import Path
 import click
 
 from fedbandit.server.deployment import find_replica_configs
+from fedbandit.server.https import wait_for_listener
 from fedbandit.server.local_cluster import LOG_FILE_NAME, ClusterError, LocalCluster
 
 CHECK_INTERVAL_S = 1.0
@@ -26,7 +28,10 @@ def start_cluster(directory: Path) -> None:
     A replica that exits later is restarted.
     """
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with contextlib.suppress(KeyboardInterrupt), LocalCluster(find_replica_configs(directory)) as cluster:
+    cluster = LocalCluster(find_replica_configs(directory))
+    for config in cluster.configs:  # Replicas that already run would answer the readiness probes of the new ones.
+        asyncio.run(wait_for_listener(config.listener))
+    with contextlib.suppress(KeyboardInterrupt), cluster:
         for index, config in enumerate(cluster.configs):
             log_path = cluster.config_paths[index].with_name(LOG_FILE_NAME)
             click.echo(f"{config.name} is ready at {config.url} (process {cluster.get_pid(index)}, log {log_path})")
