@@ -11,6 +11,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import msgspec
+import numpy as np
 import pytest
 
 from fedbandit import TerminalClient
@@ -82,6 +83,15 @@ def test_decision_and_idempotent_outcome(agent):
     assert [agent.record_outcome(decision["decision_id"]) for _ in range(2)] == ["recorded", "duplicate"]
     assert agent.record_outcome("other") == agent.record_outcome(None) == "unknown"
     assert agent.call_api("/v2/decisions", {"eligible_offer_ids": []})[1]["offer_id"] is None
+
+
+def test_terminal_takes_numpy_strings(agent, tmp_path):
+    with TerminalClient(agent.url, state_path=tmp_path / "terminal", timeout_s=PROCESS_TIMEOUT_S) as terminal:
+        wait_until(lambda: terminal.get_status().is_connected)
+        decision = terminal.select_offer(np.array(["bread"]), np.str_("card"))
+        terminal.record_outcome(np.str_(decision.decision_id), np.True_)
+        wait_until(lambda: terminal.get_status().queued_report_count == 0)
+    assert (decision.offer_id, agent.record_outcome(decision.decision_id)) == ("bread", "duplicate")
 
 
 def test_outcome_of_an_offline_decision_may_precede_its_report(agent):

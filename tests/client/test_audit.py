@@ -25,5 +25,5 @@ def test_export_of_a_running_store_has_the_bytes_that_it_sent(store, tmp_path):
 
 def test_missing_state_is_an_error_and_is_not_created(tmp_path):
     result = run_audit(tmp_path)
-    assert (result.exit_code, "cannot read" in result.output) == (1, True)
+    assert (result.exit_code, "has never run" in result.output) == (1, True)
     assert not (tmp_path / "state").exists()

@@ -208,6 +208,26 @@ def test_blocklist_applies_while_running_and_to_shared_decisions(coordinator, tm
     assert len(list_ranking(store)) == 3
 
 
+@pytest.mark.parametrize("line", ["Apple", '"apple"', "apple,bread", "apple # recalled"])
+def test_blocklist_line_that_names_no_offer_is_reported(store, line):
+    (store.directory / "blocklist.txt").write_text(f"cheese\n{line}\n")
+    store.run_for(1)
+    assert sorted(list_ranking(store)) == ["apple", "bread"]
+    assert repr(line) in store.status.last_error
+    (store.directory / "blocklist.txt").write_text("cheese\n")
+    store.run_for(1)
+    assert store.status.last_error is None
+
+
+def test_decision_log_takes_numpy_strings(coordinator, tmp_path):
+    store = Store(coordinator, tmp_path, decision_log_path=tmp_path / "log.jsonl")
+    decision = store.client.select_offer(np.array(["cheese"]))
+    store.client.record_outcome(np.str_(decision.decision_id), np.True_)
+    store.client.close()
+    logged_decision, logged_outcome = map(json.loads, (tmp_path / "log.jsonl").read_text().splitlines())
+    assert (logged_decision["offer_id"], logged_outcome["decision_id"]) == ("cheese", decision.decision_id)
+
+
 def test_decision_log_has_no_customer_key(coordinator, tmp_path):
     store = Store(coordinator, tmp_path, decision_log_path=tmp_path / "log.jsonl")
     (decision,) = store.serve_customers(1, customer_key="card-4711")

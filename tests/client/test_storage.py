@@ -1,4 +1,5 @@
 import resource
+import shutil
 import signal
 import sqlite3
 from contextlib import closing, contextmanager
@@ -55,6 +56,21 @@ def test_seal_that_cannot_be_committed_is_not_sent_until_it_is(store):
     assert (store.status.acknowledged_sequence, store.status.last_error) == (1, None)
     store.restart_after_crash()
     assert store.client.record_outcome(decision.decision_id, True) is OutcomeResult.DUPLICATE
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_deleted_state_is_reported_and_stops_releases(store, tmp_path_factory, is_replaced):
+    backup_directory = shutil.copytree(store.directory, tmp_path_factory.mktemp("backup"), dirs_exist_ok=True)
+    shutil.rmtree(store.directory)
+    if is_replaced:
+        shutil.copytree(backup_directory, store.directory)
+    contents = {path: path.read_bytes() for path in store.directory.glob("*")}
+    assert all(decision.offer_id for decision in store.serve_customers(4))
+    store.run_for(60)
+    assert "deleted or replaced" in store.status.storage_error
+    assert store.link.list_sent_bytes() == []
+    store.client.close()
+    assert {path: path.read_bytes() for path in store.directory.glob("*")} == contents
 
 
 def test_view_is_not_used_before_it_is_committed(store):

@@ -2,7 +2,12 @@
 
 from collections.abc import Collection
 
+import msgspec
+
 from fedbandit.protocol.errors import FedbanditError, InputError
+
+JSON_ENCODER = msgspec.json.Encoder(enc_hook=str)
+"""For checked arguments, which can be of a subclass of `str` that msgspec rejects, such as `numpy.str_`."""
 
 
 class ClosedError(FedbanditError):

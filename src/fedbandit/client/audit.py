@@ -10,6 +10,7 @@ from fedbandit.client.records import Records, Table
 from fedbandit.client.uploader import Release, ReleaseState
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
 from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.protocol.view import ViewVersion
@@ -64,7 +65,10 @@ def read_releases(state_directory: Path) -> list[Release]:
 
 
 def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditReport:
-    records = read_records(state_directory / FILE_NAME, [Table.SECTIONS, Table.RELEASES])
+    path = state_directory / FILE_NAME
+    if not path.exists():
+        raise StorageError(f"{path} does not exist, so store {config.store_id} has never run with this state directory")
+    records = read_records(path, [Table.SECTIONS, Table.RELEASES])
     accountant = Accountant(config.privacy, records, Records())
     releases = [_describe_release(release) for release in records.decode_rows(Table.RELEASES, Release)]
     return AuditReport(

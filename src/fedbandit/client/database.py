@@ -16,6 +16,8 @@ from fedbandit.protocol.errors import ConfigurationError, StorageError
 
 FORMAT_VERSION = 3
 FILE_NAME = "store.sqlite3"
+_LOST_INODE = -1
+"""Matches no file, because a new file can reuse the inode of the deleted one."""
 
 # A store writes a few small rows each second. Small pages and a short log bound its disk traffic and page cache.
 _WRITER_PRAGMAS = (
@@ -31,7 +33,8 @@ _WRITER_PRAGMAS = (
 class Database:
     def __init__(self, directory: Path) -> None:
         """Lock `directory`. The lock needs no disk space, and ends with the process."""
-        self._path = directory / FILE_NAME
+        self._path = directory.absolute() / FILE_NAME
+        self._inode: int | None = None
         self._connection: sqlite3.Connection | None = None
         self._is_durable: bool | None = None
         self._lock_descriptor: int | None = None
@@ -42,11 +45,14 @@ class Database:
     def load_records(self) -> Records:
         if not os.path.lexists(self._path):
             return Records()
+        with suppress(OSError):  # `read_records` reports the error.
+            self._check_inode()
         # Exclusive mode needs no shared-memory file, so it also works on a full disk.
         return read_records(self._path, Table, "PRAGMA locking_mode = EXCLUSIVE")
 
     def commit_records(self, records: Records, *, is_durable: bool) -> None:
         try:
+            self._check_inode()
             connection = self._connection or self._connect()
             if is_durable != self._is_durable:
                 connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
@@ -70,6 +76,14 @@ class Database:
             os.close(self._lock_descriptor)
             self._lock_descriptor = None
 
+    def _check_inode(self) -> None:
+        """Writes to an unlinked file succeed but are lost, and another file would get only the latest changes."""
+        inode = self._path.stat().st_ino if self._path.exists() else None
+        if self._inode not in (None, inode):
+            self._inode = _LOST_INODE
+            raise OSError("the file was deleted or replaced while the store was running; restart the store")
+        self._inode = inode
+
     def _lock_directory(self) -> None:
         directory = self._path.parent
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -90,6 +104,7 @@ class Database:
             self._was_locked_at_start = True
         if not self._path.exists():
             self._path.touch(mode=0o600)
+            self._check_inode()
         self._connection = connection = sqlite3.connect(self._path, check_same_thread=False)
         for pragma in _WRITER_PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")

@@ -211,6 +211,7 @@ class Decider:
         prior = None if model is None else model.get_prior(numbers).adjust_to_traffic(checkouts_per_day)
         campaign_s = self._timeline.get_campaign_s()
         self._offers = {offer.offer_id: offer for offer in catalogue.offers}
+        self.unknown_blocked_ids = sorted(self._blocked_offer_ids - self._offers.keys())
         learner_offers = [_convert_offer(offer) for offer in catalogue.offers]
         self._learner.set_offers(learner_offers, campaign_s, prior, catalogue.campaign_end_s or math.inf)
         self._offer_codes.set_offers(list(self._offers))

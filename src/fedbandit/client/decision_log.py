@@ -6,6 +6,8 @@ from pathlib import Path
 
 import msgspec
 
+from fedbandit.client.arguments import JSON_ENCODER
+
 MAX_BUFFERED_EVENT_COUNT = 1_000_000
 
 
@@ -41,7 +43,7 @@ class DecisionLog:
             return
         try:
             with open(self._path, "ab", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-                file.write(msgspec.json.Encoder().encode_lines(events))
+                file.write(JSON_ENCODER.encode_lines(events))
             self.error = None
         except OSError as error:
             self.error = f"cannot write the decision log {self._path}: {error.strerror}"

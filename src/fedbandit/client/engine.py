@@ -165,10 +165,12 @@ class Engine:
         accountant, view = self._accountant, self.decider.view
         demanded_cost = 0 if view is None or view.model is None else view.model.demand.increment_cost
         decision_log = self._dependencies.decision_log
+        unknown_ids = self.decider.unknown_blocked_ids
         errors = (
             self._storage_error,
             self.synchronizer.last_error,
             self._dependencies.blocklist.error,
+            f"the blocklist's line {unknown_ids[0]!r:.100} matches no offer_id" if unknown_ids else None,
             None if decision_log is None else decision_log.error,
         )
         return StoreStatus(

@@ -21,7 +21,7 @@ import msgspec
 
 from fedbandit.client.agent import api
 from fedbandit.client.agent.terminal_state import EMPTY_STATE, TerminalState, TerminalStateFile
-from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
+from fedbandit.client.arguments import JSON_ENCODER, ClosedError, check_checkout, check_outcome
 from fedbandit.client.offline_decisions import generate_id_stems
 from fedbandit.client.results import Decision
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError, InputError
@@ -129,7 +129,7 @@ class TerminalClient:
         if not _is_valid_id(decision_id, api.MAX_DECISION_ID_LENGTH):
             raise InputError(f"decision_id must be the ID of a decision, not {decision_id!r:.200}")
         with self._queue_lock:
-            self._queued_reports.append(api.Report(decision_id, bool(redeemed)))
+            self._queued_reports.append(api.Report(str(decision_id), bool(redeemed)))
         if self._decision_connection is not None:
             self._wake_event.set()
 
@@ -255,7 +255,7 @@ class TerminalClient:
         self, connection: http.client.HTTPConnection, path: str, message: object, reply_type: type[T]
     ) -> T:
         try:
-            body = None if message is None else msgspec.json.encode(message)
+            body = None if message is None else JSON_ENCODER.encode(message)
             connection.request("GET" if body is None else "POST", path, body, self._headers)
             response = connection.getresponse()
             reply = response.read(api.MAX_BODY_BYTES * 2)
