@@ -133,7 +133,7 @@ def fit_rates(
         rows.offer, knot, 1 / (rows.repeat_count * rows.spread_share), elapsed_days.shape
     )
     problem = _Problem(rows, offers, segment_share, knot, cell, elapsed_days, later_store_count)
-    # A pass measures the spread around the previous fit, whose own error would count as spread after many new rows.
+    # A pass weighs the rows at the previous fit, which many new rows may move far.
     pass_count = 1 + (len(cell) > MAX_SINGLE_PASS_GROWTH * previous.row_count) if previous else COLD_PASS_COUNT
     for remaining_count in reversed(range(pass_count)):
         # Far from convergence, every row looks like a jump.
@@ -195,8 +195,7 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     rows, cell = problem.rows, problem.cell
     cell_rate = np.exp(fit.compute_log_rates())
     rate = cell_rate.ravel()[cell]
-    cell_variance = fit.cell_variance[rows.offer, rows.segment]
-    fit_variance = cell_variance + fit.components.intercept_variance
+    fit_variance = fit.cell_variance[rows.offer, rows.segment] + fit.components.intercept_variance
     residual = rows.rate / rate - 1
     sampling_variance = _compute_sampling_variance(rows, rate)
     between_variance = fit.spread.total_variance * rows.spread_share + fit_variance
@@ -213,13 +212,11 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     cell_precision = sum_by_index(cell, precision, cell_rate.size).reshape(cell_rate.shape)
     cell_score = sum_by_index(cell, precision * offer_residual, cell_rate.size).reshape(cell_rate.shape)
 
-    leverage = np.minimum(precision * cell_variance, MAX_LEVERAGE)
-    spread, factors = _estimate_store_structure(rows, rate, offer_residual, leverage, robust_weight, fit.spread)
     traffic_effect = update_traffic_effect(fit.traffic_effect, rows, problem.knot, offer_residual, precision)
-    fit = replace(fit, spread=spread, factors=factors, traffic_effect=traffic_effect)
-    fit, jump_variance = _detect_jumps(problem, fit, rate, between_variance)
+    fit, jump_variance = _detect_jumps(problem, replace(fit, traffic_effect=traffic_effect), rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
-    return _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
+    fit = _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
+    return _fit_store_structure(problem, fit, precision / rate**2, robust_weight)
 
 
 def _centre_levels(level: FloatArray, precision: FloatArray, segment: IndexArray) -> FloatArray:
@@ -232,22 +229,20 @@ def _centre_levels(level: FloatArray, precision: FloatArray, segment: IndexArray
     return centred_level
 
 
-def _estimate_store_structure(
-    rows: Observations,
-    rate: FloatArray,
-    offer_residual: FloatArray,
-    leverage: FloatArray,
-    robust_weight: FloatArray,
-    previous: Spread,
-) -> tuple[Spread, Factors]:
-    """Use leave-one-out residuals, because each row biases the fitted `rate` towards itself by its `leverage`."""
-    other_rate = rate * np.exp(leverage / (leverage - 1) * np.clip(offer_residual, -3, 3))
-    other_residual = (rows.rate / other_rate - 1) * np.sqrt(1 - leverage)
+def _fit_store_structure(problem: _Problem, fit: Fit, row_precision: FloatArray, robust_weight: FloatArray) -> Fit:
+    """Estimate the spread and the factors from studentized residuals, because each row biases the fit towards itself.
+
+    `fit` must be the solution for the rates' `row_precision`. With the leverages of an earlier solution, the spread
+    alternates between too high and too low.
+    """
+    rows, rate = problem.rows, np.exp(fit.compute_log_rates()).ravel()[problem.cell]
+    leverage = np.minimum(row_precision * rate**2 * fit.cell_variance[rows.offer, rows.segment], MAX_LEVERAGE)
+    residual = (rows.rate / rate - 1) / np.sqrt(1 - leverage)
     # In a row of m stores, any error of the fit would count as m times as much spread.
     moment_weight = robust_weight * (1 - leverage / MAX_LEVERAGE) * (rows.spread_share == 1)
-    moments = (rows, other_residual, _compute_sampling_variance(rows, other_rate), moment_weight)
-    spread = estimate_spread(*moments, previous)
-    return spread, estimate_factors(*moments, spread, other_rate)
+    moments = (rows, residual, _compute_sampling_variance(rows, rate), moment_weight)
+    spread = estimate_spread(*moments, fit.spread)
+    return replace(fit, spread=spread, factors=estimate_factors(*moments, spread, rate))
 
 
 def _compute_sampling_variance(rows: Observations, rate: FloatArray) -> FloatArray:
