@@ -2,9 +2,16 @@ import numpy as np
 import pytest
 
 from fedbandit.learning.components import estimate_offer_variance
+from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.learning.evidence_samples import SampleChain, describe_chain, estimate_first_model
+from tests.learning.evidence_samples import (
+    TYPICAL_CHECKOUTS_PER_DAY,
+    SampleChain,
+    create_catalogue,
+    describe_chain,
+    estimate_first_model,
+)
 
 OFFER_COUNT = 60
 
@@ -78,3 +85,25 @@ def test_unrelated_stores_explore_about_as_much_as_without_a_view(seed):
     assert 0.25 < np.median(prior.store_variance + prior.mean_variance) < 0.6
     assert prior.misfit_probability > 0.2
     assert prior.outlier_probability >= 1e-3
+
+
+def test_a_typical_store_can_finish_a_run_in_a_short_campaign():
+    chain = describe_chain(60, 0.0, 150, catalogue=create_catalogue(60, end_s=2 * HOUR_S))
+    demand = estimate_first_model(create_evidence_table(), chain).demand
+    assert (demand.run_length < demand.deadline_s * TYPICAL_CHECKOUTS_PER_DAY / DAY_S).all()
+
+
+def test_stores_leave_little_to_the_chain_if_no_run_fits_the_campaign():
+    chain = describe_chain(60, 0.0, 500, catalogue=create_catalogue(60, end_s=60.0))
+    prior = estimate_first_model(create_evidence_table(), chain).prior
+    assert (prior.pending_variance < 0.2 * prior.mean_variance).all()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_the_spread_of_few_rows_converges(seed):
+    table = SampleChain.create(60, seed, store_sd=0.6).draw_rows(30, offers_per_store=16, decision_count=25)
+    chain, fit, variances = describe_chain(60, HOUR_S, 48), None, []
+    for _ in range(12):
+        fit = estimate_models(table, chain, fit).fit
+        variances.append(fit.spread.store_variance)
+    assert variances[-1] == pytest.approx(variances[-2], rel=0.1)

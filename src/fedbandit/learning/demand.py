@@ -44,6 +44,7 @@ MIN_DEADLINE_RUN_COUNT = 2.0  # The shortest deadline, in runs of a typical stor
 SMALL_DEADLINE_FACTOR = 7.0  # Multiplies `DEADLINE_PER_AGE`.
 MAX_PLAN_TIME_SHARE = 0.1  # Of the time left. It excludes stores with too few checkouts to gain from the result.
 SMALL_PLAN_TIME_FACTOR = 0.3  # Multiplies `MAX_PLAN_TIME_SHARE`.
+TYPICAL_PLAN_TIME_SHARE = 0.3  # Replaces that limit where it would exclude a typical store, as in a short campaign.
 
 INCREMENT_PRICE = 10.0  # The value of one increment's budget, in checkouts at the best revenue.
 PRICE_PACE_EXPONENT = 7.5  # The price is inversely proportional to `round_pace` to this power.
@@ -91,7 +92,7 @@ def create_empty_demand(offer_count: int, segment_count: int, budget_limit: int)
 
 
 def compute_demand(inputs: DemandInputs) -> ChainDemand:
-    chain, comparison = inputs.chain, inputs.comparison
+    chain = inputs.chain
     cost = _compute_increment_cost(chain.budget_limit)
     supply, cohort_rules = _compute_supply(inputs, cost), [CohortRule(1, 0.0)] * len(inputs.store_count)
     if chain.is_aggregated:
@@ -103,15 +104,7 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     requirement = add_check_requirement(requirement, inputs, supply)
     requirement = add_survey_requirement(requirement, inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)
-    deadline_per_age = DEADLINE_PER_AGE * SMALL_DEADLINE_FACTOR**inputs.small_chain_weight
-    min_deadline_s = MIN_DEADLINE_RUN_COUNT * requirement.run_length / inputs.checkouts_per_s
-    deadline_s = np.minimum(
-        np.maximum(deadline_per_age * inputs.age_s / (comparison.gap**2 + 1e-6), min_deadline_s),
-        MAX_PLAN_TIME_SHARE
-        * SMALL_PLAN_TIME_FACTOR**inputs.small_chain_weight
-        * inputs.remaining_s
-        / plans.min_run_count,
-    )
+    deadline_s = _compute_deadline_s(inputs, requirement, plans)
     columns = np.zeros((3, *inputs.fit.cell_variance.shape))
     columns[:, inputs.is_open] = np.array([plans.weight, requirement.run_length, deadline_s]) * requirement.is_useful
     scalars = np.column_stack([plans.start_probability, plans.shared_fraction, plans.min_run_count, plans.hold_s])
@@ -119,7 +112,7 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
         Demand(probability, cost, fraction, run_count, hold_s, *columns[:, :, index])
         for index, (probability, fraction, run_count, hold_s) in enumerate(scalars.tolist())
     ]
-    return ChainDemand(demands, cohort_rules, _compute_pending_variance(inputs, requirement, supply))
+    return ChainDemand(demands, cohort_rules, _compute_pending_variance(inputs, requirement, supply, deadline_s))
 
 
 def _compute_increment_cost(budget_limit: int) -> int:
@@ -203,12 +196,29 @@ def _compute_shared_fraction(
     return fraction
 
 
-def _compute_pending_variance(inputs: DemandInputs, requirement: Requirement, supply: Supply) -> FloatArray:
-    """A store need not explore an error that a large chain with budget left can measure more cheaply."""
+def _compute_deadline_s(inputs: DemandInputs, requirement: Requirement, plans: _Plans) -> FloatArray:
+    typical_run_s = MIN_DEADLINE_RUN_COUNT * requirement.run_length / inputs.checkouts_per_s
+    deadline_per_age = DEADLINE_PER_AGE * SMALL_DEADLINE_FACTOR**inputs.small_chain_weight
+    remaining_per_run_s = inputs.remaining_s / plans.min_run_count
+    limit_s = np.minimum(
+        deadline_per_age * inputs.age_s / (inputs.comparison.gap**2 + 1e-6),
+        MAX_PLAN_TIME_SHARE * SMALL_PLAN_TIME_FACTOR**inputs.small_chain_weight * remaining_per_run_s,
+    )
+    floor_s = np.minimum(typical_run_s, TYPICAL_PLAN_TIME_SHARE * remaining_per_run_s)
+    deadline_s: FloatArray = np.maximum(limit_s, floor_s)
+    return deadline_s
+
+
+def _compute_pending_variance(
+    inputs: DemandInputs, requirement: Requirement, supply: Supply, deadline_s: FloatArray
+) -> FloatArray:
+    """A store need not explore an error that a large chain with budget and time left can measure more cheaply."""
     fit, store_count = inputs.fit, inputs.store_count
     row_supply = MAX_TYPICAL_RUN_COUNT * supply.increment_count.sum() / (requirement.row_count.sum() + 1e-12)
     chain_variance = np.minimum(fit.chain_variance[:, None], fit.cell_variance)
     variance = chain_variance * store_count.sum() / (store_count.sum() + PENDING_STORE_COUNT)
     variance += (fit.cell_variance - chain_variance) * store_count / (store_count + PENDING_STORE_COUNT)
-    pending: FloatArray = min(1, row_supply, inputs.pace * PENDING_PACE_SCALE) * variance * inputs.is_open[:, None]
+    timely_share = np.zeros_like(variance)
+    timely_share[inputs.is_open] = np.minimum(inputs.checkouts_per_s * deadline_s / requirement.run_length, 1)
+    pending: FloatArray = min(1, row_supply, inputs.pace * PENDING_PACE_SCALE) * variance * timely_share
     return pending
