@@ -76,6 +76,14 @@ def test_a_store_adds_runs_after_the_trigger_until_the_hold_time(hold_s, run_cou
     assert sum(count > 5 for count in store.counts.values()) == run_count
 
 
+def test_a_plan_is_sealed_although_the_demanded_run_count_keeps_rising():
+    store = Store(create_model(weight=(1, 1, 1), min_run_count=1))
+    store.run_until_action(15)
+    store.planner.set_model(create_model(weight=(1, 1, 1), min_run_count=20), CATALOGUE)
+    assert isinstance(store.run_until_action(100), Seal)
+    assert 60 <= store.counts.total() < 70
+
+
 def test_a_run_is_not_begun_once_its_offer_has_lost_its_weight():
     store = Store(create_model(weight=(100, 1, 0), min_run_count=1, hold_s=1e6))
     store.run_until_action(15)

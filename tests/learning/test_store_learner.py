@@ -230,6 +230,39 @@ def test_view_change_moves_local_evidence_only_when_it_is_drift(drift_per_day, m
     assert learner.select_offer() == expected
 
 
+def announce_shift(learner, now_s, shift_time_s):
+    """Offer 1 rises from 0.08 to 0.13 in the view."""
+    changes = {"shift_time_s": shift_time_s, "shift_step": np.log([1, 0.13 / 0.08])}
+    learner.set_offers(create_offers(2), now_s, create_prior([0.1, 0.13], now_s, **changes))
+
+
+@pytest.mark.parametrize(
+    ("evidence_time_s", "redeemed_count", "expected"),
+    [(1.0, 4000, "1"), (1.0, 2500, "0"), (2 * DAY_S, 4000, "0")],
+    ids=["earlier", "earlier-and-poor-in-this-store", "later"],
+)
+def test_an_announced_shift_moves_only_the_evidence_from_before_it(evidence_time_s, redeemed_count, expected):
+    learner = create_learner([0.1, 0.08])
+    add_evidence(learner, "0", 50_000, 5000)
+    add_evidence(learner, "1", 50_000, redeemed_count)
+    learner.advance(evidence_time_s)
+    announce_shift(learner, 2 * DAY_S + 60, shift_time_s=2 * DAY_S - 3600)
+    assert learner.select_offer() == expected
+
+
+def test_a_shift_applies_once_in_spite_of_a_restart_and_a_revised_time():
+    learner = create_learner([0.1, 0.08])
+    add_evidence(learner, "0", 50_000, 5000)
+    add_evidence(learner, "1", 50_000, 2500)
+    learner.advance(1.0)
+    announce_shift(learner, DAY_S, shift_time_s=DAY_S - 3600)
+    learner = StoreLearner.load(learner.dump())
+    announce_shift(learner, DAY_S + 60, shift_time_s=DAY_S - 600)
+    assert learner.select_offer() == "0"
+    announce_shift(learner, DAY_S + 600, shift_time_s=DAY_S + 300)
+    assert learner.select_offer() == "1"
+
+
 def test_loadings_transfer_evidence_between_offers():
     learner = create_learner([0.05] * 3, loadings=np.array([[0.5, -0.5, 0.5]]))
     add_evidence(learner, "0", 2000, 200)

@@ -12,6 +12,7 @@ from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS, EVIDENCE_ROW_DTYPE,
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, create_evidence_table
 from fedbandit.learning.fit import Fit
+from fedbandit.learning.model import decode_model
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.view import Estimates
 from fedbandit.server.channel import Channel
@@ -31,6 +32,7 @@ class JobRunner:
         rows = np.frombuffer(bytes(self._evidence), EVIDENCE_ROW_DTYPE)
         rows = rows[~np.isin(rows["store_index"], job.excluded_store_indexes)]
         columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name != "time_ms"}
+        published = [decode_message(segment.estimates, Estimates) for segment in job.segments]
         chain = ChainDescription(
             now_s=job.basis.time_ms / 1000,
             catalogue=job.catalogue,
@@ -40,12 +42,14 @@ class JobRunner:
             budget_left_fraction=job.budget.mean_left_fraction,
             budget_end_s=job.budget.period_end_s,
             budget_start_s=job.budget.period_start_s,
+            shift_history=next((decode_model(each.model).shift_history for each in published if each.model), ()),
         )
         estimate = estimate_models(create_evidence_table(time_s=rows["time_ms"] / 1000, **columns), chain, self._fit)
         self._fit = estimate.fit
         segments = []
-        for segment, model, cohort_rule in zip(job.segments, estimate.models, estimate.cohort_rules, strict=True):
-            totals = add_totals(decode_message(segment.estimates, Estimates).totals, segment.recent)
+        columns_by_segment = zip(job.segments, published, estimate.models, estimate.cohort_rules, strict=True)
+        for segment, previous, model, cohort_rule in columns_by_segment:
+            totals = add_totals(previous.totals, segment.recent)
             encoded = encode_message(Estimates(job.position, totals, model))
             segments.append(SegmentEstimates(segment.name, encoded, segment.recent, cohort_rule))
         command = PublishEstimates(job.previous_revision, job.basis, tuple(segments))

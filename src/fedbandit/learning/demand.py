@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.check_requirement import add_check_requirement
+from fedbandit.learning.check_requirement import add_check_requirement, add_monitoring_requirement
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.mean_requirement import compute_mean_requirement, compute_targets, count_checkouts_so_far
@@ -101,6 +101,7 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     requirement = compute_mean_requirement(inputs, supply, targets)
     requirement = add_spread_requirement(requirement, inputs, supply, targets)
     requirement = add_factor_requirement(requirement, inputs, supply, targets)
+    requirement = add_monitoring_requirement(requirement, inputs, supply)
     requirement = add_check_requirement(requirement, inputs, supply)
     requirement = add_survey_requirement(requirement, inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)

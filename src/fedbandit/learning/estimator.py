@@ -37,7 +37,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     store_count = chain.get_store_counts()
     rows = extract_observations(table, offers.number, len(store_count), chain.now_s)
     rows = rows.select_rows(~find_faulty_rows(rows))
-    fit = fit_rates(rows, offers, store_count / store_count.sum(), chain.now_s, previous)
+    fit = fit_rates(rows, offers, chain, previous)
     outliers = estimate_outliers(remove_traffic_effect(rows, fit.traffic_effect), fit, offers, store_count.sum())
     interval_s = _suggest_download_interval_s(offers, chain.now_s, fit.shift_age_s)
     if inputs := build_demand_inputs(chain, fit, outliers, offers, rows.eligibility, table, interval_s):
@@ -47,8 +47,9 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
     priors = _build_priors(fit, demand.pending_variance, outliers.probability, store_count.sum())
+    evidence_age_s, shift_history = chain.now_s - evidence_time_s, fit.shifts.history
     models = [
-        encode_model(SegmentModel(offers.number, prior, segment_demand, chain.now_s - evidence_time_s, interval_s))
+        encode_model(SegmentModel(offers.number, prior, segment_demand, evidence_age_s, interval_s, shift_history))
         for prior, segment_demand in zip(priors, demand.demands, strict=True)
     ]
     return Estimate(models, demand.cohort_rules, fit)
@@ -77,6 +78,7 @@ def _build_priors(
     new_offer_variance = np.full_like(fit.segment_level, components.offer_variance + components.segment_variance)
     variance = np.vstack([fit.cell_variance, new_offer_variance])
     store_variance = bound_store_variance(fit, store_count) + np.append(traffic_effect.slope_variance, 0)
+    shift_time_s, shift_step = fit.shifts.compute_last_step(fit.knot_s, fit.log_path)
     return [
         Prior(
             time_s=fit.knot_s[-1],
@@ -92,6 +94,8 @@ def _build_priors(
             pending_variance=np.append(segment_pending, 0),
             traffic_slope=np.append(traffic_effect.slope, 0),
             reference_checkouts_per_day=traffic_effect.reference_checkouts_per_day,
+            shift_time_s=shift_time_s,
+            shift_step=np.append(shift_step, 0),
         )
         for segment_log_rate, segment_variance, segment_pending in zip(
             log_rate.T, variance.T, pending_variance.T, strict=True

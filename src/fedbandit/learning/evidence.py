@@ -37,6 +37,9 @@ A row of a securely aggregated cohort holds the sums over its stores. Its `store
 `noise_variance_factor` times those that `count_cost` and `sum_cost` buy. Both are 1 in the row of a single store.
 """
 
+ShiftHistory = tuple[tuple[float, float], ...]
+"""The `time_s` and `source_s` of each confirmed `shifts.Shift`."""
+
 
 def create_evidence_table(**columns: ArrayLike) -> EvidenceTable:
     """Build a table from columns of equal length, or scalars. Without arguments the table is empty."""
@@ -59,6 +62,7 @@ class ChainDescription:
         budget_end_s: The end of the current budget period, or None if the budget does not renew.
         budget_start_s: The start of that period.
         is_aggregated: Whether most stores use secure aggregation.
+        shift_history: That of the last published model. Only a fit without a previous one reads it.
     """
 
     now_s: float
@@ -69,6 +73,7 @@ class ChainDescription:
     budget_end_s: float | None = None
     budget_start_s: float = 0.0
     is_aggregated: bool = False
+    shift_history: ShiftHistory = ()
 
     def get_store_counts(self) -> FloatArray:
         """Return `segment_store_counts` with a small positive count for each empty segment."""

@@ -13,11 +13,13 @@ import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.components import MIN_LOG_RATE, Components, update_components, update_variance
+from fedbandit.learning.evidence import ChainDescription
 from fedbandit.learning.factors import Factors, create_empty_factors, estimate_factors
-from fedbandit.learning.jumps import JUMP_VARIANCE, compute_jump_factors, compute_jump_odds, sum_after_intervals
+from fedbandit.learning.jumps import JUMP_VARIANCE, compute_jump_factors, compute_jump_odds
 from fedbandit.learning.observations import Observations, find_indexes, sum_by_index
-from fedbandit.learning.shifts import Shifts, create_empty_shifts, estimate_shifts
-from fedbandit.learning.smoother import smooth_paths
+from fedbandit.learning.shift_detection import PathHistory, detect_shifts
+from fedbandit.learning.shifts import Shifts
+from fedbandit.learning.smoother import filter_paths, smooth_paths
 from fedbandit.learning.spread import Spread, estimate_other_level, estimate_spread
 from fedbandit.learning.traffic_effect import (
     TrafficEffect,
@@ -28,13 +30,15 @@ from fedbandit.learning.traffic_effect import (
 from fedbandit.protocol.clock import DAY_S
 
 COLD_PASS_COUNT = 10  # The passes of a fit that has no previous one to start from.
+SHIFT_PASS_COUNT = 3  # The further passes after the confirmed shifts have changed.
 MAX_SINGLE_PASS_GROWTH = 1.2  # If the row count has grown by a larger factor, the fit makes a second pass.
 NEWTON_STEP_COUNT = 3  # Per pass.
 MAX_NEWTON_STEP = 0.7  # In log rate.
 
 FIRST_KNOT_AGE_S = 900.0  # The scale of the newest interval's length.
 KNOT_AGE_RATIO = 1.7  # The length of an interval over that of the next newer one.
-MAX_KNOT_COUNT = 22
+MAX_KNOT_COUNT = 22  # Plus one for each shift.
+EPOCH_GAP_S = 1e9  # Inserted at each shift, so that interpolating a path does not mix two epochs.
 
 OUTLIER_SD = 4.0  # A row with a larger standard score loses weight.
 NOISE_OUTLIER_SD = 7.0  # Laplace noise exceeds this as rarely as Gaussian noise exceeds 4.
@@ -46,6 +50,7 @@ PRIOR_MEAN_LEVEL_PRECISION = 100.0  # Shrinks the mean of a segment's store leve
 SEGMENT_DRIFT_SHARE = 0.05  # The drift of a segment effect, relative to that of the path.
 VOLATILITY_PRIOR_WEIGHT = 4.0  # In offers whose step in an interval is measured exactly.
 MIN_JUMP = 0.25  # In log rate.
+SHIFT_JUMP_COUNT = 1.0  # Each shift counts as this many jumps in the jump rate.
 PRIOR_JUMP_COUNT = 0.3  # The prior on the jump rate: this many jumps,
 PRIOR_JUMP_OFFER_DAYS = 600.0  # in this many days of one offer.
 
@@ -94,7 +99,14 @@ class Fit:
 
     @property
     def shift_age_s(self) -> float:
-        return self.shifts.compute_age_s(self.knot_s)
+        return self.shifts.compute_age_s(float(self.knot_s[-1]))
+
+    def select_row_variances(self, rows: Observations) -> FloatArray:
+        """Return the error variance of each row's fitted log rate. A shift does not raise that of earlier rows."""
+        is_current = rows.time_s >= self.shifts.time_s.max(initial=-np.inf)
+        variances = np.array([self.own_variance, self.cell_variance])
+        row_variances: FloatArray = variances[is_current.astype(np.intp), rows.offer, rows.segment]
+        return row_variances
 
     def compute_log_rates(self) -> FloatArray:
         """Return the log mean rates at every (offer, segment, knot)."""
@@ -108,7 +120,8 @@ class _Problem:
 
     Attributes:
         cell: Each row's flat index into (offer, segment, knot).
-        later_store_count: By (offer, interval between two knots), the stores with rows after the interval.
+        parent: By interval, the knot from which the step to the next knot starts (see `shifts`).
+        elapsed_days: By (offer, interval), the time between the two in which the offer was on.
     """
 
     rows: Observations
@@ -116,38 +129,58 @@ class _Problem:
     segment_share: FloatArray
     knot: IndexArray
     cell: IndexArray
+    parent: IndexArray
     elapsed_days: FloatArray
-    later_store_count: FloatArray
 
 
-def fit_rates(
-    rows: Observations, offers: OfferColumns, segment_share: FloatArray, now_s: float, previous: Fit | None
-) -> Fit:
-    knot, knot_s = _assign_knots(rows.time_s, now_s)
+def fit_rates(rows: Observations, offers: OfferColumns, chain: ChainDescription, previous: Fit | None) -> Fit:
+    store_count, now_s = chain.get_store_counts(), chain.now_s
+    segment_share = store_count / store_count.sum()
+    shifts = previous.shifts if previous else Shifts.from_history(chain.shift_history)
     if previous and len(previous.segment_level) != len(segment_share):
         previous = None
-    fit = _create_start(offers, len(segment_share), knot_s, compute_reference_traffic(rows), previous)
-    cell = (rows.offer * len(segment_share) + rows.segment) * len(knot_s) + knot
-    elapsed_days = np.diff(np.maximum(knot_s, offers.start_s[:, None]), axis=1) / DAY_S
-    later_store_count = sum_after_intervals(
-        rows.offer, knot, 1 / (rows.repeat_count * rows.spread_share), elapsed_days.shape
-    )
-    problem = _Problem(rows, offers, segment_share, knot, cell, elapsed_days, later_store_count)
     # A pass weighs the rows at the previous fit, which many new rows may move far.
-    pass_count = 1 + (len(cell) > MAX_SINGLE_PASS_GROWTH * previous.row_count) if previous else COLD_PASS_COUNT
+    pass_count = 1 + (len(rows.offer) > MAX_SINGLE_PASS_GROWTH * previous.row_count) if previous else COLD_PASS_COUNT
+    fit, knot, history = _run_passes(rows, offers, segment_share, now_s, shifts, previous, pass_count)
+    rate = np.exp(fit.compute_log_rates()[rows.offer, rows.segment, -1])
+    spread = fit.spread.total_variance * rows.spread_share + fit.own_variance[rows.offer, rows.segment]
+    shifts = detect_shifts(fit.shifts, remove_traffic_effect(rows, fit.traffic_effect), knot, rate, spread, history)
+    if shifts.confirmed == fit.shifts.confirmed:
+        return replace(fit, shifts=shifts)
+    return _run_passes(rows, offers, segment_share, now_s, shifts, fit, SHIFT_PASS_COUNT)[0]
+
+
+def _run_passes(
+    rows: Observations,
+    offers: OfferColumns,
+    segment_share: FloatArray,
+    now_s: float,
+    shifts: Shifts,
+    previous: Fit | None,
+    pass_count: int,
+) -> tuple[Fit, IndexArray, PathHistory]:
+    """Return the fit, given `shifts`, each row's knot and the filtered paths."""
+    shifts = shifts.select_observed(rows.time_s)
+    knot, knot_s = _assign_knots(rows.time_s, now_s, shifts)
+    fit = _create_start(offers, len(segment_share), knot_s, compute_reference_traffic(rows), shifts, previous)
+    cell = (rows.offer * len(segment_share) + rows.segment) * len(knot_s) + knot
+    parent, offer_knot_s = shifts.find_parents(knot_s), np.maximum(knot_s, offers.start_s[:, None])
+    elapsed_days = (offer_knot_s[:, 1:] - offer_knot_s[:, parent]) / DAY_S
+    problem = _Problem(rows, offers, segment_share, knot, cell, parent, elapsed_days)
     for remaining_count in reversed(range(pass_count)):
         # Far from convergence, every row looks like a jump.
-        fit = _run_pass(problem, fit, detects_jumps=remaining_count < COLD_PASS_COUNT // 2)
-    return replace(fit, row_count=len(cell))
+        fit, history = _run_pass(problem, fit, detects_jumps=remaining_count < COLD_PASS_COUNT // 2)
+    return replace(fit, row_count=len(cell)), knot, history
 
 
-def _assign_knots(time_s: FloatArray, now_s: float) -> tuple[IndexArray, FloatArray]:
+def _assign_knots(time_s: FloatArray, now_s: float, shifts: Shifts) -> tuple[IndexArray, FloatArray]:
     """Group the rows into intervals whose length grows with their age, each with a knot at its rows' mean time."""
     age_rank = np.log1p((now_s - time_s) / FIRST_KNOT_AGE_S) / np.log(KNOT_AGE_RATIO)
     interval = MAX_KNOT_COUNT - 1 - np.minimum(age_rank, MAX_KNOT_COUNT - 1).astype(np.intp)
-    row_count = np.bincount(interval, minlength=MAX_KNOT_COUNT)
+    interval += shifts.find_epochs(time_s)  # No interval spans a shift.
+    row_count = np.bincount(interval)
     is_used = row_count > 0
-    knot_s = sum_by_index(interval, time_s, MAX_KNOT_COUNT)[is_used] / row_count[is_used]
+    knot_s = sum_by_index(interval, time_s)[is_used] / row_count[is_used]
     return (np.cumsum(is_used) - 1)[interval], np.append(np.minimum(knot_s, now_s), now_s)
 
 
@@ -156,6 +189,7 @@ def _create_start(
     segment_count: int,
     knot_s: FloatArray,
     reference_checkouts_per_day: float,
+    shifts: Shifts,
     previous: Fit | None,
 ) -> Fit:
     """Return the prior, overwritten by `previous` for the offers that it has."""
@@ -173,7 +207,7 @@ def _create_start(
         own_variance=np.full(shape, components.segment_variance),
         jump_odds=np.zeros(offer_count),
         jumps_per_day=0.0,
-        shifts=create_empty_shifts(len(knot_s) - 1),
+        shifts=shifts,
         components=components,
         spread=previous.spread if previous else Spread(),
         factors=create_empty_factors(offer_count),
@@ -182,20 +216,22 @@ def _create_start(
     if previous:
         source = find_indexes(previous.offer_numbers, offers.number)
         is_known = source >= 0
-        interpolation = np.array([np.interp(knot_s, previous.knot_s, unit) for unit in np.eye(len(previous.knot_s))])
+        old_s, new_s = (each_s + EPOCH_GAP_S * shifts.find_epochs(each_s) for each_s in (previous.knot_s, knot_s))
+        interpolation = np.array([np.interp(new_s, old_s, unit) for unit in np.eye(len(old_s))])
         fit.log_path[is_known] = previous.log_path[source[is_known]] @ interpolation
         fit.segment_effect[is_known] = previous.segment_effect[source[is_known]]
         fit.cell_variance[is_known] = previous.cell_variance[source[is_known]]
+        fit.own_variance[is_known] = previous.own_variance[source[is_known]]
         fit.traffic_effect.slope[is_known] = previous.traffic_effect.slope[source[is_known]]
     return fit
 
 
-def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
+def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> tuple[Fit, PathHistory]:
     problem = replace(problem, rows=remove_traffic_effect(problem.rows, fit.traffic_effect))
     rows, cell = problem.rows, problem.cell
     cell_rate = np.exp(fit.compute_log_rates())
     rate = cell_rate.ravel()[cell]
-    fit_variance = fit.cell_variance[rows.offer, rows.segment] + fit.components.intercept_variance
+    fit_variance = fit.select_row_variances(rows) + fit.components.intercept_variance
     residual = rows.rate / rate - 1
     sampling_variance = _compute_sampling_variance(rows, rate)
     between_variance = fit.spread.total_variance * rows.spread_share + fit_variance
@@ -215,8 +251,8 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> Fit:
     traffic_effect = update_traffic_effect(fit.traffic_effect, rows, problem.knot, offer_residual, precision)
     fit, jump_variance = _detect_jumps(problem, replace(fit, traffic_effect=traffic_effect), rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
-    fit = _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
-    return _fit_store_structure(problem, fit, precision / rate**2, robust_weight)
+    fit, history = _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
+    return _fit_store_structure(problem, fit, precision / rate**2, robust_weight), history
 
 
 def _centre_levels(level: FloatArray, precision: FloatArray, segment: IndexArray) -> FloatArray:
@@ -236,7 +272,7 @@ def _fit_store_structure(problem: _Problem, fit: Fit, row_precision: FloatArray,
     alternates between too high and too low.
     """
     rows, rate = problem.rows, np.exp(fit.compute_log_rates()).ravel()[problem.cell]
-    leverage = np.minimum(row_precision * rate**2 * fit.cell_variance[rows.offer, rows.segment], MAX_LEVERAGE)
+    leverage = np.minimum(row_precision * rate**2 * fit.select_row_variances(rows), MAX_LEVERAGE)
     residual = (rows.rate / rate - 1) / np.sqrt(1 - leverage)
     # In a row of m stores, any error of the fit would count as m times as much spread.
     moment_weight = robust_weight * (1 - leverage / MAX_LEVERAGE) * (rows.spread_share == 1)
@@ -271,9 +307,11 @@ def _detect_jumps(
 ) -> tuple[Fit, FloatArray]:
     """Return the fit with its jump odds, and the variance to add to each step of the paths that has a jump."""
     offers, elapsed_days = problem.offers, problem.elapsed_days
-    step = np.diff(fit.log_path, axis=1)
-    is_jump = step**2 > MIN_JUMP**2 + 9 * fit.components.drift_variance_per_day * elapsed_days
-    jumps_per_day = (is_jump.any(axis=1).sum() + PRIOR_JUMP_COUNT) / (elapsed_days.sum() + PRIOR_JUMP_OFFER_DAYS)
+    step = fit.log_path[:, 1:] - fit.log_path[:, problem.parent]
+    shift_variance = fit.shifts.compute_step_variance(fit.knot_s, offers.start_s)
+    is_jump = step**2 > MIN_JUMP**2 + 9 * (fit.components.drift_variance_per_day * elapsed_days + shift_variance)
+    jump_count = is_jump.any(axis=1).sum() + SHIFT_JUMP_COUNT * len(fit.shifts.confirmed) + PRIOR_JUMP_COUNT
+    jumps_per_day = jump_count / (elapsed_days.sum() + PRIOR_JUMP_OFFER_DAYS)
     is_started = offers.start_s <= fit.knot_s[-1]
     jump_factor = np.ones(len(is_started))
     jump_factor[is_started] = compute_jump_factors((np.exp(fit.log_path[:, -1]) * offers.value)[is_started])
@@ -288,16 +326,15 @@ def _detect_jumps(
 
 def _solve_cells(
     problem: _Problem, fit: Fit, weight: FloatArray, mean_rate: FloatArray, jump_variance: FloatArray
-) -> Fit:
+) -> tuple[Fit, PathHistory]:
     """Fit the model to the mean rate of each cell, whose precision is `weight`, by Gauss-Newton steps.
 
     The first step assumes steady drift and updates the components. Each later one scales the drift of an interval by
     how much all offers moved in it, because rates tend to change together: at a new day, a holiday, a price change.
-    It also adds the variance of the shifts that the step before it confirmed.
     """
     log_value = problem.offers.compute_centred_log_values()
     age_days = (fit.knot_s[-1] - fit.knot_s) / DAY_S
-    volatility, shift_variance = np.ones(len(age_days) - 1), np.zeros(len(age_days) - 1)
+    volatility = np.ones(len(age_days) - 1)
     for index in range(NEWTON_STEP_COUNT):
         components, log_rate = fit.components, fit.compute_log_rates()
         precision = weight * np.exp(2 * log_rate)
@@ -305,25 +342,21 @@ def _solve_cells(
         prior_mean = components.predict_log_rates(log_value)
         response = log_rate + mean_rate * np.exp(-log_rate) - 1 - prior_mean[:, None, None] - fit.segment_level[:, None]
         drift_variance = components.drift_variance_per_day * problem.elapsed_days * volatility + 1e-8
-        sudden_variance = jump_variance + shift_variance * (problem.elapsed_days > 0)
+        sudden_variance = jump_variance + fit.shifts.compute_step_variance(fit.knot_s, problem.offers.start_s)
         step_variance = np.column_stack(
             [np.full(len(log_value), components.offer_variance), drift_variance + sudden_variance]
         )
-        smoothed = smooth_paths(precision, response, step_variance, components.segment_variance, problem.segment_share)
+        smoothed = smooth_paths(
+            precision, response, step_variance, problem.parent, components.segment_variance, problem.segment_share
+        )
 
         square = smoothed.step**2 / step_variance
         information = np.maximum(1 - smoothed.step_variance / step_variance, 0)
+        shifts = fit.shifts.update_variances(
+            fit.knot_s, *((each[:, 1:] * (jump_variance == 0)).sum(axis=0) for each in (square, information))
+        )
         square[:, 1:] *= sudden_variance == 0
         information[:, 1:] *= sudden_variance == 0
-        shifts = estimate_shifts(
-            smoothed,
-            step_variance,
-            problem.elapsed_days,
-            problem.later_store_count,
-            components.drift_variance_per_day,
-            fit.jumps_per_day,
-        )
-        shift_variance = shifts.confirmed_variance
         volatility = update_variance(
             volatility * square[:, 1:].sum(axis=0), information[:, 1:].sum(axis=0), 1.0, VOLATILITY_PRIOR_WEIGHT
         )
@@ -343,7 +376,9 @@ def _solve_cells(
             own_variance=smoothed.own_variance,
             components=components if index else update_components(components, smoothed, square, information, log_value),
         )
-    return fit
+    mean, variance = filter_paths(precision, response - smoothed.effect[:, :, None], step_variance, problem.parent)
+    mean += prior_mean - fit.log_path[:, -1]
+    return fit, PathHistory(fit.knot_s, mean, variance, fit.components.drift_variance_per_day)
 
 
 def _limit_step(old: FloatArray, new: FloatArray) -> FloatArray:

@@ -35,21 +35,26 @@ def compute_jump_odds(
     """Return the odds of a jump in each interval between two knots. `rate` and `spread_variance` are by row."""
     spread_variance = np.maximum(spread_variance, MIN_SPREAD_VARIANCE * np.sqrt(rows.spread_share))
     jumped_rate = np.minimum(rate * jump_factor[rows.offer], 1)
-
-    def compute_density(mean: FloatArray) -> FloatArray:
-        variance = rows.noise_variance + mean / rows.exposure + spread_variance * mean**2
-        density: FloatArray = np.exp(-0.5 * (rows.rate - mean) ** 2 / variance) / np.sqrt(variance) + outlier_density
-        return density
-
-    outlier_density = OUTLIER_DENSITY / np.sqrt(rows.noise_variance + np.maximum(rate, jumped_rate) ** 2)
-    log_ratio = np.log(compute_density(jumped_rate) / compute_density(rate))
+    rates = np.array([jumped_rate, rate])
+    jumped_density, density = compute_row_density(rows, rates, spread_variance, rates.max(axis=0))
+    log_ratio = np.log(jumped_density / density)
     log_ratio = np.clip(log_ratio, -2 * MAX_ROW_LOG_RATIO, MAX_ROW_LOG_RATIO) / rows.repeat_count
-    later_log_ratio = sum_after_intervals(rows.offer, knot, log_ratio, prior_odds.shape)
+    later_log_ratio = _sum_after_intervals(rows.offer, knot, log_ratio, prior_odds.shape)
     odds: FloatArray = prior_odds * np.exp(np.minimum(later_log_ratio, 30))
     return odds
 
 
-def sum_after_intervals(offer: IndexArray, knot: IndexArray, values: FloatArray, shape: tuple[int, ...]) -> FloatArray:
+def compute_row_density(
+    rows: Observations, rate: FloatArray, spread_variance: FloatArray, outlier_scale: FloatArray
+) -> FloatArray:
+    """Return each row's density if its mean is `rate`, whose last axis is the row, plus a flat one for outliers."""
+    variance = rows.noise_variance + rate / rows.exposure + spread_variance * rate**2
+    outlier_density = OUTLIER_DENSITY / np.sqrt(rows.noise_variance + outlier_scale**2)
+    density: FloatArray = np.exp(-0.5 * (rows.rate - rate) ** 2 / variance) / np.sqrt(variance) + outlier_density
+    return density
+
+
+def _sum_after_intervals(offer: IndexArray, knot: IndexArray, values: FloatArray, shape: tuple[int, ...]) -> FloatArray:
     """Return, by (offer, interval between two knots), the sum of `values` over the offer's rows after the interval."""
     offer_count, knot_count = shape[0], shape[1] + 1
     by_knot = sum_by_index(offer * knot_count + knot, values, offer_count * knot_count).reshape(offer_count, knot_count)

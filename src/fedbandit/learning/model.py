@@ -13,8 +13,10 @@ import numpy as np
 from msgspec import Meta
 
 from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
+from fedbandit.learning.evidence import ShiftHistory
 from fedbandit.learning.observations import find_indexes
 from fedbandit.learning.prior import MAX_RANK, Prior
+from fedbandit.learning.shifts import MAX_SHIFT_COUNT
 from fedbandit.learning.traffic_effect import MAX_REFERENCE_CHECKOUTS_PER_DAY
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -64,6 +66,8 @@ class SegmentModel:
     evidence_age_s: FloatArray
     """The age at `prior.time_s` of the offer's newest evidence from any segment. Infinite if there is none."""
     download_interval_s: float
+    shift_history: ShiftHistory = ()
+    """Stores do not use it. It lets a new leader take over the confirmed shifts."""
 
     def get_prior(self, offer_numbers: OfferNumbers) -> Prior:
         return self.prior.select_offers(self._find_offers(offer_numbers))
@@ -131,15 +135,16 @@ _AGE = _LogScale(1, 1e9)
 _COEFFICIENT_STEP = 1 / 64
 _SHARE_LEVEL_COUNT = 256
 _NUMBER_BYTES = 6
-_PRIOR_COLUMN_END = _NUMBER_BYTES + 7
+_PRIOR_COLUMN_END = _NUMBER_BYTES + 8
 _FIXED_COLUMN_COUNT = _PRIOR_COLUMN_END + 4
 
 _Variance = Annotated[float, Meta(ge=1e-9, le=10)]
 
 
 class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
-    format_version: Literal[3]
+    format_version: Literal[4]
     time_s: Seconds
+    shift_time_s: Seconds
     level_variance: _Variance
     store_drift_variance_per_day: _Variance
     outlier_probability: Annotated[float, Meta(ge=0, le=1)]
@@ -151,6 +156,7 @@ class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
     shared_fraction: Annotated[float, Meta(ge=0, le=1)]
     min_run_count: Annotated[float, Meta(ge=1, le=MAX_OFFER_COUNT)]
     hold_s: Seconds
+    shift_history: Annotated[tuple[tuple[Seconds, Seconds], ...], Meta(max_length=MAX_SHIFT_COUNT)]
     offer_count: Annotated[int, Meta(ge=0, le=MAX_OFFER_COUNT)]
     rank: Annotated[int, Meta(ge=0, le=MAX_RANK)]
     columns: bytes
@@ -171,7 +177,10 @@ def encode_model(model: SegmentModel) -> bytes:
         _VARIANCE.encode_values(prior.store_variance),
         _VARIANCE.encode_values(prior.drift_variance_per_day),
         np.floor(pending_share * _SHARE_LEVEL_COUNT).astype(np.int64),
-        _encode_coefficients(np.zeros(len(rate_levels)) if prior.traffic_slope is None else prior.traffic_slope),
+        *(
+            _encode_coefficients(np.zeros(len(rate_levels)) if values is None else values)
+            for values in (prior.traffic_slope, prior.shift_step)
+        ),
         _WEIGHT.encode_values(np.append(demand.weight, 0)),
         _COUNT.encode_values(np.append(demand.run_length, 0)),
         _AGE.encode_values(np.append(demand.deadline_s, 0)),
@@ -180,8 +189,9 @@ def encode_model(model: SegmentModel) -> bytes:
     ]
     return encode_message(
         _EncodedModel(
-            format_version=3,
+            format_version=4,
             time_s=float(prior.time_s),
+            shift_time_s=float(prior.shift_time_s),
             level_variance=float(prior.level_variance),
             store_drift_variance_per_day=float(prior.store_drift_variance_per_day),
             outlier_probability=float(prior.outlier_probability),
@@ -193,6 +203,7 @@ def encode_model(model: SegmentModel) -> bytes:
             shared_fraction=float(demand.shared_fraction),
             min_run_count=float(demand.min_run_count),
             hold_s=float(demand.hold_s),
+            shift_history=model.shift_history,
             offer_count=len(model.offer_numbers),
             rank=len(prior.loadings),
             columns=zlib.compress(np.array(columns).astype(np.uint8).tobytes()),
@@ -210,7 +221,7 @@ def decode_model(data: bytes) -> SegmentModel:
         raise ProtocolError(f"invalid model: its columns do not describe {encoded.offer_count} offers") from error
     number_gaps = 256 ** np.arange(_NUMBER_BYTES) @ columns[:_NUMBER_BYTES, :-1]
     prior_columns = columns[_NUMBER_BYTES:_PRIOR_COLUMN_END]
-    rate_high, rate_low, mean_variance, store_variance, drift_variance, pending_share, slope = prior_columns
+    rate_high, rate_low, mean_variance, store_variance, drift_variance, pending_share, slope, step = prior_columns
     weight, run_length, deadline, age = columns[_PRIOR_COLUMN_END:_FIXED_COLUMN_COUNT, :-1]
     traffic_slope = _decode_coefficients(slope)
     return SegmentModel(
@@ -229,6 +240,8 @@ def decode_model(data: bytes) -> SegmentModel:
             pending_variance=_VARIANCE.decode_levels(mean_variance) * pending_share / _SHARE_LEVEL_COUNT,
             traffic_slope=traffic_slope if traffic_slope.any() else None,
             reference_checkouts_per_day=encoded.reference_checkouts_per_day,
+            shift_time_s=encoded.shift_time_s,
+            shift_step=_decode_coefficients(step),
         ),
         demand=Demand(
             start_probability=encoded.start_probability,
@@ -242,6 +255,7 @@ def decode_model(data: bytes) -> SegmentModel:
         ),
         evidence_age_s=np.where(age < _AGE.level_count - 1, _AGE.decode_levels(age), np.inf),
         download_interval_s=encoded.download_interval_s,
+        shift_history=encoded.shift_history,
     )
 
 

@@ -35,6 +35,7 @@ def compute_pace(chain: ChainDescription, fit: Fit) -> float:
     start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s) or float(fit.knot_s[0])
     time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
     change_share = 1 - 1 / (1 + (fit.components.drift_variance_per_day / CHANGING_DRIFT_PER_DAY) ** 2)
+    change_share = 1.0 if fit.shifts.confirmed else change_share
     spendable_fraction = (1 - CHANGING_RESERVE * change_share) * chain.budget_left_fraction
     pace = float(np.clip(spendable_fraction / time_left_fraction, 1e-3, 1))
     # After an expensive shift, a chain would otherwise demand no evidence for days, and miss the next one.

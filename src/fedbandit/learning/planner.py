@@ -22,6 +22,7 @@ DEMAND_LIFETIME_S = 3 * MAX_DOWNLOAD_INTERVAL_S  # An older view starts no plan.
 COUNT_COST_SHARE = 0.08  # Of an increment's cost.
 MIN_COST_FRACTION = 0.4  # A store takes part only if it has this fraction of the demanded cost left.
 MIN_PLAN_FILL = 0.6  # A plan with nothing left to serve is sealed from this fraction of the trigger's run count.
+MAX_TRIGGER_GROWTH = 2.0  # Since a plan's start. A trigger that rose as fast as the plan advances would never fire.
 HOLD_JITTER = 0.2  # The largest relative deviation from the demand's `hold_s`.
 RETENTION = 1.6  # The factor by which the demand may fall before plans in progress are thinned.
 RETAINED_MISSING_SHARE = 0.3  # A plan with less than this left to do is never thinned.
@@ -52,6 +53,7 @@ class Planner:
         self._retention_key = np.zeros(store_count)
         self._shared_fraction = np.zeros(store_count)
         self._min_run_count = np.ones(store_count)
+        self._max_trigger_count = np.full(store_count, np.inf)
         self._hold_s = np.zeros(store_count)
         self._plan_age_s = np.zeros(store_count)
         self._demands = np.full(store_count, None, dtype=object)
@@ -117,7 +119,7 @@ class Planner:
         """Return the stores that seal now and those that discard their evidence. The caller ends both their plans."""
         stores = np.flatnonzero(self.has_plan)
         run_count = self._count_runs(stores, is_active)
-        progress = run_count / self._min_run_count[stores]
+        progress = run_count / np.minimum(self._min_run_count[stores], self._max_trigger_count[stores])
         is_exhausted = ~self._find_servable_slots(stores, is_active).any(axis=1)
         is_complete = is_exhausted | (progress >= 1) & (self._plan_age_s[stores] >= self._hold_s[stores])
         is_useful = ~is_exhausted | (progress >= MIN_PLAN_FILL)
@@ -194,6 +196,7 @@ class Planner:
             self.offers[store, :offer_count] = offers[is_kept]
             self._inclusion_key[store, :offer_count] = random_keys[is_kept]
             self.has_plan[store] = True
+            self._max_trigger_count[store] = MAX_TRIGGER_GROWTH * demand.min_run_count
             # The jitter keeps plans that start together from uploading together.
             self._hold_s[store] = demand.hold_s * self._random_source.uniform(1 - HOLD_JITTER, 1 + HOLD_JITTER)
             self._retention_key[store] = self._random_source.random() * self._shared_fraction[store]

@@ -9,6 +9,7 @@ from fedbandit.learning import store_state as layout
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.index import Tuning, compute_index
 from fedbandit.learning.store_drift import (
+    apply_shift,
     detect_sudden_change,
     discount_evidence,
     estimate_store_drift_per_s,
@@ -69,9 +70,12 @@ def refresh_posterior(
     """
     elapsed_s = record_refresh(store, now_s)
     store_drift_per_s = estimate_store_drift_per_s(store, prior, tuning)
+    table[layout.EVIDENCE_AGE_S] += elapsed_s
+    apply_shift(table, store, prior, now_s)
     discount_evidence(table, prior, store_drift_per_s, elapsed_s, now_s, tuning)
     store[layout.ALARM_COUNT] += detect_sudden_change(table, tuning)
     measure_drift(table, store, elapsed_s)
+    table[layout.EVIDENCE_AGE_S] /= 1.0 + table[layout.NEW_EXPOSURE] / (table[layout.EXPOSURE] + 1e-9)
     table[layout.REDEEMED] += table[layout.NEW_REDEEMED]
     table[layout.EXPOSURE] += table[layout.NEW_EXPOSURE]
     table[layout.NEW_REDEEMED : layout.NEW_EXPOSURE + 1] = 0.0

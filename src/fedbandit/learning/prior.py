@@ -47,6 +47,8 @@ class Prior:
         pending_variance: The part of `mean_variance` that the chain is about to resolve, so that the store need not
             explore on account of it. None means 0.
         traffic_slope: The slope of the log rate in the log of a store's traffic. None means 0.
+        shift_time_s: The time of the last shift that the chain has confirmed.
+        shift_step: The change of the log of `mean_rate` since just before that shift. None means that there was none.
         reference_checkouts_per_day: The traffic at which `mean_rate` holds.
     """
 
@@ -63,6 +65,8 @@ class Prior:
     pending_variance: FloatArray | None = None
     traffic_slope: FloatArray | None = None
     reference_checkouts_per_day: float = 1.0
+    shift_time_s: float = 0.0
+    shift_step: FloatArray | None = None
 
     def select_offers(self, offer_indexes: IndexArray) -> Self:
         """Return the prior of the offers at `offer_indexes`, in that order."""
@@ -75,6 +79,7 @@ class Prior:
             loadings=self.loadings[:, offer_indexes],
             pending_variance=None if self.pending_variance is None else self.pending_variance[offer_indexes],
             traffic_slope=None if self.traffic_slope is None else self.traffic_slope[offer_indexes],
+            shift_step=None if self.shift_step is None else self.shift_step[offer_indexes],
         )
 
     def adjust_to_traffic(self, checkouts_per_day: float) -> Self:

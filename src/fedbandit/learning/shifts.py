@@ -1,92 +1,131 @@
 """Shifts: moments at which the rates of many offers change together, such as a weekend or a price change.
 
-A few measured offers reveal a shift. A suspected one makes the demand check the others. A confirmed one raises their
-error variances, so the chain measures them again as at a launch. journal/shifts.md gives what this gains.
+The confirmed shifts divide time into epochs. After a shift the rates either take a step from those just before it, or
+return to those at the end of an earlier epoch. The knots of a path therefore form a tree, in which each has a parent.
+`shift_detection` finds the shifts, and journal/shifts.md gives what they gain.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Self
 
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray, FloatArray
-from fedbandit.learning.jumps import JUMP_VARIANCE
-from fedbandit.learning.smoother import Smoothed
+from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.components import update_variance
+from fedbandit.learning.evidence import ShiftHistory
 
-SHIFT_VARIANCES = np.array([0.03, 0.1, 0.3, 1.0])  # The candidates for the variance of an offer's step in a shift.
-SHIFTS_PER_DAY = 0.02  # The prior rate.
-MAX_OFFER_LOG_RATIO = 6.0  # Bounds one offer's evidence, so that no single offer confirms a shift.
-SUSPECTED_LOG_ODDS = -1.5
-CONFIRMED_LOG_ODDS = 5.0  # High, because a false shift costs as much as a launch.
-CONFIRMING_STORE_COUNTS = (2.0, 7.0)  # The `later_store_count` at which a step has no weight, and full weight.
+MAX_SHIFT_COUNT = 16  # Older shifts are left to the drift and the jumps.
+STEP_VARIANCE = 0.2  # The prior variance of an offer's step in a shift.
+RETURN_VARIANCE = 0.005  # The same, from the rates of the epoch to which a shift returns.
+VARIANCE_PRIOR_WEIGHT = 3.0  # In offers whose step is measured exactly.
+SUSPECTED_PROBABILITY = 0.1  # From this probability on, an unconfirmed shift has an age.
+SUSPECTED_AGE_S = 600.0  # The age of an unconfirmed shift, times its probability.
 MIN_AGE_S = 300.0  # Added to the age of a shift.
-LARGE_VARIANCE = 0.08  # A shift with a smaller variance counts as an older one.
+
+
+@dataclass(frozen=True, slots=True)
+class Shift:
+    """One confirmed shift.
+
+    Attributes:
+        time_s: Just before the first evidence that shows the shift.
+        source_s: The rates continue from those just before this time: `time_s`, or in a return an earlier shift's.
+        variance: Of an offer's step from those rates.
+        confirmed_s: The time of the fit that confirmed the shift.
+    """
+
+    time_s: float
+    source_s: float
+    variance: float
+    confirmed_s: float
+
+    @property
+    def is_return(self) -> bool:
+        return self.source_s < self.time_s
 
 
 @dataclass(frozen=True, slots=True)
 class Shifts:
-    """By interval between two knots, the log odds of a shift and the variance that it adds to each offer's step."""
+    """The confirmed shifts in order of time, and the odds of a later one."""
 
-    log_odds: FloatArray
-    variance: FloatArray
-    is_confirmed: BoolArray
+    confirmed: tuple[Shift, ...] = ()
+    odds: float = 0.0
+
+    @classmethod
+    def from_history(cls, history: ShiftHistory) -> Self:
+        return cls(tuple(Shift(time_s, source_s, STEP_VARIANCE, time_s) for time_s, source_s in history))
 
     @property
-    def confirmed_variance(self) -> FloatArray:
-        return self.variance * self.is_confirmed
+    def history(self) -> ShiftHistory:
+        return tuple((shift.time_s, shift.source_s) for shift in self.confirmed[-MAX_SHIFT_COUNT:])
 
     @property
-    def suspected_probability(self) -> float:
-        """The probability of a shift among those that are suspected and not confirmed."""
-        is_suspected = (self.log_odds > SUSPECTED_LOG_ODDS) & ~self.is_confirmed
-        odds = np.exp(self.log_odds[is_suspected]).sum()
-        return float(odds / (1 + odds))
+    def probability(self) -> float:
+        return self.odds / (1 + self.odds)
 
-    def compute_age_s(self, knot_s: FloatArray) -> float:
-        """Return the lowest age of a suspected or confirmed shift, counted from its first evidence, or infinity."""
-        age_s = (knot_s[-1] - knot_s[1:] + MIN_AGE_S) * np.maximum(LARGE_VARIANCE / self.variance, 1) ** 2
-        return float(age_s[self.log_odds > SUSPECTED_LOG_ODDS].min(initial=np.inf))
+    @property
+    def time_s(self) -> FloatArray:
+        return np.array([shift.time_s for shift in self.confirmed])
 
+    def compute_age_s(self, now_s: float) -> float:
+        """Return the time since the last shift was confirmed, or infinity. A probable shift counts as a recent one."""
+        age_s = max(now_s - self.confirmed[-1].confirmed_s, 0) + MIN_AGE_S if self.confirmed else np.inf
+        return min(age_s, SUSPECTED_AGE_S / self.probability) if self.probability > SUSPECTED_PROBABILITY else age_s
 
-def create_empty_shifts(interval_count: int) -> Shifts:
-    return Shifts(np.full(interval_count, -np.inf), np.ones(interval_count), np.zeros(interval_count, np.bool_))
+    def list_return_sources_s(self) -> list[float]:
+        """Return the ends of the past epochs that no later epoch continues."""
+        continued_s = {shift.source_s for shift in self.confirmed if shift.is_return}
+        return [shift.time_s for shift in self.confirmed if shift.time_s not in continued_s]
 
+    def find_epochs(self, time_s: FloatArray) -> IndexArray:
+        return np.searchsorted(self.time_s, time_s, "right")
 
-def estimate_shifts(
-    smoothed: Smoothed,
-    prior_step_variance: FloatArray,
-    elapsed_days: FloatArray,
-    later_store_count: FloatArray,
-    drift_per_day: float,
-    jumps_per_day: float,
-) -> Shifts:
-    """Test each interval for a shift, against drift and jumps of single offers.
+    def select_observed(self, time_s: FloatArray) -> Self:
+        """Keep the newest shifts, so that every epoch has some of the rows at `time_s`, and so a knot."""
+        observed_epochs = np.flatnonzero(np.bincount(self.find_epochs(time_s)))[1:][-MAX_SHIFT_COUNT:]
+        kept = [self.confirmed[epoch - 1] for epoch in observed_epochs]
+        kept_s = {shift.time_s for shift in kept}
+        confirmed = (
+            shift if shift.source_s in kept_s else replace(shift, source_s=shift.time_s, variance=STEP_VARIANCE)
+            for shift in kept
+        )
+        return replace(self, confirmed=tuple(confirmed))
 
-    `elapsed_days` and `later_store_count`, the stores with rows after the interval, are indexed by (offer, interval).
-    Dividing `prior_step_variance` out of the smoother's posterior leaves the likelihood of each step.
-    """
-    precision = (elapsed_days > 0) / smoothed.step_variance[:, 1:]
-    information = np.maximum(precision - 1 / prior_step_variance[:, 1:], 0)
-    score = precision * smoothed.step[:, 1:]
+    def find_intervals(self, knot_s: FloatArray) -> IndexArray:
+        """Return each shift's interval. Interval i leads to knot i + 1."""
+        return np.searchsorted(knot_s, self.time_s) - 1
 
-    def compute_log_likelihood(added_variance: FloatArray | float) -> FloatArray:
-        variance = drift_per_day * elapsed_days + added_variance
-        scale = 1 + variance * information
-        log_likelihood: FloatArray = (score**2 * variance / scale - np.log(scale)) / 2
-        return log_likelihood
+    def find_parents(self, knot_s: FloatArray) -> IndexArray:
+        """Return, by interval, the knot from which it starts."""
+        parent = np.arange(len(knot_s) - 1)
+        parent[self.find_intervals(knot_s)] = np.searchsorted(knot_s, [each.source_s for each in self.confirmed]) - 1
+        return parent
 
-    log_jump = np.log(jumps_per_day * elapsed_days + 1e-12) + compute_log_likelihood(JUMP_VARIANCE)
-    log_ratio = np.logaddexp(compute_log_likelihood(SHIFT_VARIANCES[:, None, None]), log_jump)
-    log_ratio -= np.logaddexp(compute_log_likelihood(0), log_jump)
-    prior_odds = SHIFTS_PER_DAY * elapsed_days.max(axis=0, initial=0) / len(SHIFT_VARIANCES)
-    log_ratio, log_prior_odds = np.minimum(log_ratio, MAX_OFFER_LOG_RATIO), np.log(prior_odds + 1e-12)
-    candidate_log_odds = log_ratio.sum(axis=1) + log_prior_odds
-    log_odds = np.logaddexp.reduce(candidate_log_odds, axis=0)
-    # Neighbouring intervals explain the same rows, so only the most probable one gets the shift.
-    padded = np.pad(log_odds, 1, constant_values=-np.inf)
-    is_peak = (log_odds > padded[:-2]) & (log_odds >= padded[2:])
-    # One faulty store's increment can make many offers look changed. That counts for `log_odds`, but not here.
-    weight = np.interp(later_store_count, CONFIRMING_STORE_COUNTS, (0, 1))
-    weighted_log_ratio = np.minimum(log_ratio, weight * log_ratio).sum(axis=1)
-    is_confirmed = np.logaddexp.reduce(weighted_log_ratio + log_prior_odds, axis=0) > CONFIRMED_LOG_ODDS
-    variance = SHIFT_VARIANCES @ np.exp(candidate_log_odds - log_odds)
-    return Shifts(np.where(is_peak, log_odds, -np.inf), variance, is_peak & is_confirmed)
+    def compute_step_variance(self, knot_s: FloatArray, start_s: FloatArray) -> FloatArray:
+        """Return the variance that the shifts add, by (offer, interval), for offers that start at `start_s`."""
+        variance = np.zeros((len(start_s), len(knot_s) - 1))
+        for shift, interval in zip(self.confirmed, self.find_intervals(knot_s), strict=True):
+            # An offer that is newer than the source has no rate to return to.
+            newer_variance = STEP_VARIANCE * (start_s < shift.time_s)
+            variance[:, interval] = np.where(start_s < shift.source_s, shift.variance, newer_variance)
+        return variance
+
+    def compute_last_step(self, knot_s: FloatArray, log_path: FloatArray) -> tuple[float, FloatArray]:
+        """Return the time of the last shift, or 0, and the change of each offer's `log_path` since just before it."""
+        if not self.confirmed:
+            return 0.0, np.zeros(len(log_path))
+        return self.confirmed[-1].time_s, log_path[:, -1] - log_path[:, self.find_intervals(knot_s)[-1]]
+
+    def update_variances(self, knot_s: FloatArray, square: FloatArray, information: FloatArray) -> Self:
+        """`square` and `information` are as in `update_components`, but by interval and summed over the offers."""
+        confirmed = []
+        for shift, interval in zip(self.confirmed, self.find_intervals(knot_s), strict=True):
+            prior_variance = RETURN_VARIANCE if shift.is_return else STEP_VARIANCE
+            variance = update_variance(
+                shift.variance * float(square[interval]),
+                float(information[interval]),
+                prior_variance,
+                VARIANCE_PRIOR_WEIGHT,
+            )
+            confirmed.append(replace(shift, variance=variance))
+        return replace(self, confirmed=tuple(confirmed))

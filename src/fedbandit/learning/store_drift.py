@@ -15,6 +15,8 @@ PRIOR_BLOCK_WEIGHT = 1.0  # The weight of the prior of no drift, in exactly meas
 REPORTED_DRIFT_MARGIN = 1.5  # Measured drift counts only beyond this multiple of the view's,
 NOISE_DRIFT_PER_S = 5e-4 / DAY_S  # plus this allowance for sampling noise.
 
+EARLIER_SHARE_VARIANCE = 0.3  # The error variance of the share p of evidence from before a shift, over p * (1 - p).
+
 CUSUM_LOG_RATIO = 0.4  # The change in log rate that the test is designed for.
 ALARM_PSEUDO_COUNT = 3.0  # Redemptions added to the observed and the expected count when a change is sized.
 OWN_ALARM_VARIANCE = 0.2  # The variance that an alarm adds to its offer's evidence.
@@ -62,6 +64,34 @@ def discount_evidence(
     table[layout.CHAIN_DRIFT_SHARE] = share * (1.0 - resolved) / recovery
     table[layout.VIEW_LOG_MEAN] = prior[layout.PRIOR_LOG_MEAN]
     table[layout.VIEW_VARIANCE] = view_variance
+
+
+def apply_shift(table: FloatArray, store: FloatArray, prior: FloatArray, now_s: float) -> None:
+    """Move the evidence from before a newly announced shift by the shift's step.
+
+    The step's error is the view's, so it counts as chain-wide drift, and the view's later corrections carry over.
+    A new leader may date the same shift differently, but not after the view that announced it first.
+    Whether this function does anything depends on the views alone.
+    """
+    if prior[layout.PRIOR_SHIFT_TIME_S, 0] <= store[layout.SHIFT_VIEW_TIME_S]:
+        return
+    store[layout.SHIFT_VIEW_TIME_S] = prior[layout.PRIOR_TIME_S, 0]
+    shift_age_s = max(now_s - prior[layout.PRIOR_SHIFT_TIME_S, 0], 0.0)
+    earlier_share = np.exp(-shift_age_s / (table[layout.EVIDENCE_AGE_S] + 1.0))  # For exponential ages.
+    step = prior[layout.PRIOR_SHIFT_STEP]
+    information = table[layout.EXPOSURE] * table[layout.RATE]
+    chain_loss = information * earlier_share * prior[layout.PRIOR_MEAN_VARIANCE]
+    share_variance = EARLIER_SHARE_VARIANCE * earlier_share * (1.0 - earlier_share)
+    loss = 1.0 + chain_loss + information * share_variance * step**2
+    factor = np.exp(earlier_share * step)
+    table[layout.REDEEMED] /= loss
+    table[layout.EXPOSURE] /= loss * factor
+    table[layout.RATE] *= factor
+    table[layout.LOG_RATE] += earlier_share * step
+    table[layout.CHAIN_DRIFT_SHARE] = (table[layout.CHAIN_DRIFT_SHARE] + chain_loss) / loss
+    table[layout.VIEW_LOG_MEAN] = prior[layout.PRIOR_LOG_MEAN]
+    table[layout.VIEW_VARIANCE] = prior[layout.PRIOR_MEAN_VARIANCE]
+    table[layout.RISE_CUSUM : layout.LAST_BLOCK_EXPOSURE + 1] = 0.0  # The shift is no news to the store's own tests.
 
 
 def detect_sudden_change(table: FloatArray, tuning: Tuning) -> bool:

@@ -32,7 +32,8 @@ BLOCK_REDEEMED = 18  # Undiscounted outcomes in the current and the previous blo
 BLOCK_EXPOSURE = 19
 LAST_BLOCK_REDEEMED = 20
 LAST_BLOCK_EXPOSURE = 21
-OFFER_ROW_COUNT = 22
+EVIDENCE_AGE_S = 22  # The mean age of the decisions in EXPOSURE.
+OFFER_ROW_COUNT = 23
 
 # Entries of the store vector.
 REFRESH_TIME_S = 0
@@ -43,7 +44,8 @@ BLOCK_AGE_S = 4
 BLOCK_VARIATION_PER_S = 5  # With BLOCK_WEIGHT, a weighted mean of the drift variance between blocks.
 BLOCK_WEIGHT = 6
 ALARM_COUNT = 7  # Sudden changes that the store has detected.
-STORE_ENTRY_COUNT = 8
+SHIFT_VIEW_TIME_S = 8  # The time of the view that announced the last shift which the store has applied.
+STORE_ENTRY_COUNT = 9
 
 # Rows of a packed prior. The first loading is the store level's; the factors' follow.
 PRIOR_TIME_S = 0
@@ -55,7 +57,9 @@ PRIOR_STORE_DRIFT_PER_S = 5
 PRIOR_OUTLIER_PROBABILITY = 6
 PRIOR_PENDING_VARIANCE = 7
 PRIOR_MISFIT_PROBABILITY = 8
-PRIOR_LOADINGS = 9
+PRIOR_SHIFT_TIME_S = 9  # 0 if there was no shift.
+PRIOR_SHIFT_STEP = 10
+PRIOR_LOADINGS = 11
 
 MIN_RATE = 1e-5
 MAX_RATE = 0.95
@@ -92,6 +96,8 @@ def pack_prior(prior: Prior) -> FloatArray:
     packed[PRIOR_MISFIT_PROBABILITY] = _clamp(prior.misfit_probability, 1e-9, 0.9)
     pending_variance = 0.0 if prior.pending_variance is None else prior.pending_variance
     packed[PRIOR_PENDING_VARIANCE] = np.fmin(np.fmax(pending_variance, 0.0), packed[PRIOR_MEAN_VARIANCE])
+    packed[PRIOR_SHIFT_TIME_S] = min(prior.shift_time_s, prior.time_s)
+    packed[PRIOR_SHIFT_STEP] = np.clip(np.nan_to_num(0.0 if prior.shift_step is None else prior.shift_step), -2.0, 2.0)
     packed[PRIOR_LOADINGS] = np.sqrt(_clamp(prior.level_variance, MIN_VARIANCE, MAX_VARIANCE))
     packed[PRIOR_LOADINGS + 1 :] = np.clip(np.nan_to_num(prior.loadings), -2.0, 2.0)
     return packed
