@@ -31,7 +31,7 @@ from tests.faults.run import FAULTS, RunOptions, run_locally
     "--storms",
     "is_storm_test",
     is_flag=True,
-    help="Instead, all stores upload at once: after an outage, and after a restart of all replicas.",
+    help="Instead, all stores upload at once: after an outage, and after and during a restart of all replicas.",
 )
 @click.option("--clock-scale", default=RunOptions.clock_scale, help="At 1, a masked upload is held for its full time.")
 @click.option("--directory", "parent_directory", type=click.Path(exists=True), help="For files. Default: TMPDIR.")

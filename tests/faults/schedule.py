@@ -13,6 +13,7 @@ import numpy as np
 
 from tests.faults import events
 from tests.faults.chain import has_small_budget
+from tests.faults.cluster import Replica
 from tests.faults.fault import Fault, System, enter_all
 from tests.faults.probes import Probes
 from tests.faults.waiting import wait_until
@@ -24,6 +25,7 @@ OUTAGE_S = 5.0
 STORM_NOTICE_S = 1.5
 """Longer than the checkout interval, so that every store has read the time of the storm."""
 STORM_HOLD_S = 0.6
+KILL_FRACTION = 0.1
 MAX_STORM_OFFSET_S = 0.05
 """How long after the start of a storm its faults are injected, at most."""
 
@@ -102,27 +104,43 @@ def run_round(system: System, fault_round: Round) -> bool:
     return not problem
 
 
-def run_storm(system: System, release_s: float) -> None:
-    """Let every store seal an increment, fail to send it until `release_s`, and then send it."""
+def run_storm(system: System, release_s: float, killed_replicas: Sequence[Replica] = ()) -> None:
+    """Let every store seal an increment, fail to send it until `release_s`, and then send it.
+
+    `killed_replicas` are killed, and start again, once `KILL_FRACTION` of the stores are acknowledged.
+    """
     controls = system.fleet.controls
     initial_counts = controls["acknowledged_count"].copy()
     system.fleet.hold_uploads(release_s)
     time.sleep(release_s - time.time() - 0.1)
     system.writer.write(events.StormStarted(release_s, int(controls["is_held"].sum())))
-    wait_until(lambda: (controls["acknowledged_count"] > initial_counts).all(), RECOVERY_TIMEOUT_S)
+
+    def wait_for_stores(fraction: float) -> None:
+        wait_until(lambda: (controls["acknowledged_count"] > initial_counts).mean() >= fraction, RECOVERY_TIMEOUT_S)
+
+    if killed_replicas:
+        wait_for_stores(KILL_FRACTION)
+        _restart_replicas(killed_replicas, outage_s=0)
+    wait_for_stores(1)
     stuck_stores = itertools.compress(system.fleet.stores, controls["acknowledged_count"] == initial_counts)
     system.writer.write(events.RunSettled(time.time(), tuple(store.store_id for store in stuck_stores), release_s))
 
 
 def run_reconnect_storms(system: System) -> None:
-    """One storm after an outage of every link, and one as soon as every replica has restarted."""
-    for replicas in ([], system.cluster.replicas):
+    """Three storms: after an outage of every link, after a restart of every replica, and during such a restart."""
+    replicas = system.cluster.replicas
+    replicas_of_both_parties = [*replicas, *(system.aggregator.replicas if system.aggregator else [])]
+    for restarted_replicas, killed_replicas in (([], []), (replicas, []), ([], replicas_of_both_parties)):
         system.fleet.hold_uploads(math.inf)
         wait_until(lambda: system.fleet.controls["is_held"].all(), RECOVERY_TIMEOUT_S)
-        with enter_all(replica.stop() for replica in replicas):
-            time.sleep(OUTAGE_S)
+        _restart_replicas(restarted_replicas, OUTAGE_S)
         wait_for_replicas([system.probes], time.time())
-        run_storm(system, time.time() + STORM_NOTICE_S)
+        run_storm(system, time.time() + STORM_NOTICE_S, killed_replicas)
+
+
+def _restart_replicas(replicas: Sequence[Replica], outage_s: float) -> None:
+    with enter_all(replica.stop() for replica in replicas):
+        time.sleep(outage_s)
 
 
 def settle_stores(system: System) -> None:

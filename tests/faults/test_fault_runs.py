@@ -49,4 +49,4 @@ def test_simultaneous_uploads_are_all_acknowledged(tmp_path):
     assert report["violations"] == []
     assert [(storm["pending_store_count"], storm["acknowledged_store_count"]) for storm in report["storms"]] == [
         (24, 24)
-    ] * 2
+    ] * 3

@@ -187,3 +187,5 @@ def _print_result(result: DemoResult) -> None:
         f"{result.peak_pss_bytes / GIB:.1f} GiB. {result.acknowledged_count:,} increments acknowledged, "
         f"{result.merged_count:,} merged, {result.violation_count} violations."
     )
+    if not result.acknowledged_count:
+        click.echo("No store uploaded, so the checks of P1 and P3 saw no increment. Raise --duration or --stores.")
