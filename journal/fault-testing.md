@@ -178,6 +178,22 @@ python -m tests.faults.remote check history-1 history-2 history-3
 1,334 stores took 21 GiB, and 65 s to start on 7 cores. The steady runs used `--seed` and `--duration` instead of
 `--storm-at`, and `check --faults`. All runs on separate machines took 5.6 core-hours.
 
+## Fourth review
+
+A fourth model read the checkers that the third had added or changed. Each can fail. The bound of `check_exhaustion_is_reported` is sound,
+and in runs with real processes the flag turns true within the recorded decisions. Five things were weaker than the promise:
+
+| Gap in the tests | What could pass | Change |
+|---|---|---|
+| `check_outcomes_are_durable` required only the outcomes before a store's last new view | A store that writes nothing while it is offline | Unless the stores can lose power, it also requires the outcomes from one second before the last request but one. The fault `kill_offline_store` and the planted `outcomes-written-late` |
+| `check_decision_ids_are_unique` saw only recorded outcomes: 551 of 26,694 decisions in one run | Most reuses of the IDs of the last second before a crash | Every ID is recorded. The planted `decision-id-reused` |
+| The servers' noise had no check of independence | One draw for a count and its sum, whose difference is then exact | The correlation of the signs. The planted `noise-shared` |
+| `check_recovery` compared the numbers of storms and of ends over all loads | An unfinished storm, beside a load without storms | An end names its storm |
+| On one machine, no replica failed during a large storm | | `--storms` has a third storm, which kills every replica of both parties |
+
+A deadline of one second before the kill would be simpler than the bound from requests. It would give false alarms on a full disk, and
+for a thread that gets no CPU time.
+
 ## Earlier published runs
 
 | Commit | Runs | Result |

@@ -89,3 +89,18 @@ GIL. A save took 120-400 ms of the background thread at either size, on a machin
   The trial hit this by upgrading between two commits whose model formats differed under one version number. A release
   that changes the model must keep reading the earlier format.
 - **The JavaScript example** keeps its queue in memory and takes no eligible offers.
+
+## Second trial
+
+Another model followed the README and the pages on operations, the client and the agent, on one machine. The 70 and 51 rewritten
+spreadsheets were again all read correctly or refused with the cause. A restore, a new authority, growth to five replicas and a moved
+deployment directory worked.
+
+| Finding | Change |
+|---|---|
+| An offer ID from a numpy array made the decision log raise before each commit, so outcomes were not saved. `TerminalClient` used the same encoder | A subclass of `str` is encoded as a string |
+| A store whose state directory was deleted kept writing to the unlinked file, without an error | Each commit checks the inode. The store stops synchronizing and says so |
+| A blocklist line in the wrong case, in quotes or with a comment blocked nothing, silently | `last_error` names a line that matches no offer |
+| A second `cluster up` took the first one's answers for its own, and then restarted its replicas forever | It checks the ports first |
+| `audit` of a store that had never run said "unable to open database file" | It names the cause |
+| A demo without an upload reported P1 and P3 as passed | It says that those checks saw no increment |

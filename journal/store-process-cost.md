@@ -48,6 +48,41 @@ which Python cannot do without risking a lost reference count. Mapping immutable
 
 **On Python 3.11, 12,000 stores do not fit in 64 GiB.** On 3.12 they do.
 
+### Why memory rose after `baseline`
+
+12,000 stores took 39 to 41 GiB where the tag `baseline` took 31 to 36, both on Python 3.12. It reproduces with 200 stores of
+`fedbandit demo --replicas 1 --real-time --duration 75 --seed 0`, as the mean `Private_Dirty` of 40 stores after 72 s:
+
+| Private MiB | Python 3.12, three alternating runs | Python 3.11, one run |
+|---|---|---|
+| `baseline` | 2.59, 2.66, 2.68 | 6.08 |
+| Before the changes below | 3.27, 3.27, 3.16 | 6.94 |
+| After them | **2.53, 2.51, 2.54** | 6.54 |
+
+Nine tenths of the rise were in the small-object arenas, and nearly none of it was new pages. Comparing each private page
+with the launcher's, block by block, showed where a store wrote:
+
+- Into gaps between inherited objects, mostly in the size classes 32, 64 and 80. The gaps were filled with a fixed 3,000 objects
+  for each class from 48 bytes, and before the last temporary store and the immortalization had left new ones.
+- Into 48 pages of functions, for `func_version`, which the interpreter sets when it specializes a call. Code that runs once
+  per store was specialized only in the child, because the launcher ran the copied code only once.
+- Into the inline caches of the fleet's own code, which the temporary store did not run, so it was neither copied nor specialized.
+
+With 120 stores after 20 s on Python 3.12, one run each:
+
+| Variant | Private MiB |
+|---|---|
+| All three changes: gaps filled just before forking, three specializing runs, a `SimulatedStore` as the temporary store | **2.50** |
+| Without the last filling of gaps | 2.89 |
+| With one specializing run | 2.63 |
+| With a bare `StoreClient` as the temporary store, and six runs | 2.86 |
+| That, without copying the code | 3.10 |
+| Only the filling, with 200 stores, where the start was about 3.05 | 3.00 |
+
+The last row almost ended the idea of gaps: alone, it gains little. Its first version stopped at a run of adjacent addresses. In the
+32-byte class, where the loop's own integers take blocks, it evidently never found one, and two launchers grew to 40 GiB each.
+The loop now counts bytes by pool and has a limit. On Python 3.11, reference counts dominate, and memory is still above `baseline`.
+
 ### Forking
 
 One launcher slowed from 10 ms to over 100 ms per fork near 10,000 children, and had not finished after 5 minutes. It

@@ -221,14 +221,32 @@ check; it now waits for the last store.
 ## What is left
 
 On commit `02b5dfb`, the `baseline` tag has a lower p99 at 12,000 stores than the product (162 against 237 ms), although it uses 11% more CPU
-time. The earlier series showed no difference (345 against 347 ms). This has not been investigated.
+time. The earlier series showed no difference (345 against 347 ms).
+
+The likely cause is the callback thread's sleep, which `baseline` lacks. A body's read starts only 2 ms before the batch, and runs on the
+thread that also does the handshakes. A read that takes longer misses the round. An exchange has 2.2 requests, so one missed round each is
+44 ms, and the medians differ by 43 ms. Counters in the workers, with one replica on a saturated machine, three runs each:
+
+| Stores per second at the replica | Reads start before the batch | Reads that span a sleep | Reads that miss their batch |
+|---|---|---|---|
+| 1,333, as in a storm of 4,000 | 2 ms | 4%, 10%, 33% | 13%, 19%, 64% |
+| 4,000, as in a storm of 12,000 | 2 ms | 43%, 49%, 49% | 67%, 67%, 73% |
+| 4,000 | 8 ms | 18%, 24%, 35% | 23%, 41%, 55% |
+| 4,000 | No sleep | 0% | 16%, 43%, 58% |
+
+That machine's latencies varied fivefold between equal runs, so the effect on the p99 is not confirmed. The sleep stays: it saves
+CPU time, whose target is missed, and the p99 target at 12,000 is met. `python -m experiments.storm_variants --read-duration 0.02` runs without it.
 
 The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different series, so that target had no margin. The last profile found
 one avoidable cost: the supervisors' polls used the host's default TLS group, P-384. With P-256, their handshakes take 19 ms of a
 storm instead of 78, which is 15 µs an exchange. On the idle machine the rate at 4,000 stores went from 1,048 (973-1,086) to
 1,086 (1,044-1,161), which is within the noise, and the p99 from 90 ms (89-93) to 81 ms (80-85). The rest of the core's profile is flat: no line has more than 7% of it.
 
-At 4,000 stores an exchange costs about 430 µs more than the empty handler, and 70% allows 230. In a tight loop, parsing,
+A line through the two storm sizes of that commit splits the cost. The three cores take 140 µs an exchange and 250 ms for a second of
+rounds, and etcd takes 25 µs and 150 ms. At 4,000 stores the rounds are thus 100 µs of the 330 above the empty handler, and without them the
+target would just be met. `perf` on the cores shows the interpreter's loop at 32%, allocation at 7% and no other function above 4%.
+
+In an earlier series, at 4,000 stores an exchange cost about 430 µs more than the empty handler, and 70% allows 230. In a tight loop, parsing,
 checking, three applications and the replies take 48 µs together; in a storm, with cold caches, they take more than three times
 that. One write a round costs etcd 70 µs and its client about 60. Reaching the target needs a compiled state machine and a
 cheaper log than etcd, or rounds so long that the p99 target fails.
