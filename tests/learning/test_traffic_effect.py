@@ -59,3 +59,14 @@ def test_a_few_false_reports_give_no_slopes():
     rows["checkouts_per_day"][is_faulty] = 2**53
     rows["noised_sum"][is_faulty] = rows["decision_count"][is_faulty]
     assert estimate_prior(rows).traffic_slope is None
+
+
+def test_an_error_in_all_stores_reports_is_no_drift():
+    chain = SampleChain.create(OFFER_COUNT, traffic_slope=SLOPE)
+    days = [draw_day(chain, day, 0.0) for day in range(4)]
+    for rows in days:
+        rows["checkouts_per_day"] *= 0.5 ** (rows["time_s"] / (len(days) * DAY_S))
+    prior = estimate_prior(*days)
+    mean_rate = prior.adjust_to_traffic(TYPICAL_CHECKOUTS_PER_DAY / 2).mean_rate[:-1]
+    assert prior.drift_variance_per_day.max() < 0.002
+    assert np.std(np.log(mean_rate / chain.rates[0])) < 0.08

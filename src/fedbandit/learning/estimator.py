@@ -93,7 +93,7 @@ def _build_priors(
             misfit_probability=spread.compute_misfit_probability(factors.unexplained_variance),
             pending_variance=np.append(segment_pending, 0),
             traffic_slope=np.append(traffic_effect.slope, 0),
-            reference_checkouts_per_day=traffic_effect.reference_checkouts_per_day,
+            reference_checkouts_per_day=traffic_effect.reported_reference,
             shift_time_s=shift_time_s,
             shift_step=np.append(shift_step, 0),
         )

@@ -222,7 +222,9 @@ def _create_start(
         fit.segment_effect[is_known] = previous.segment_effect[source[is_known]]
         fit.cell_variance[is_known] = previous.cell_variance[source[is_known]]
         fit.own_variance[is_known] = previous.own_variance[source[is_known]]
-        fit.traffic_effect.slope[is_known] = previous.traffic_effect.slope[source[is_known]]
+        slope = np.append(previous.traffic_effect.slope, 0)[source]
+        effect = replace(previous.traffic_effect, slope=slope, reference_checkouts_per_day=reference_checkouts_per_day)
+        fit = replace(fit, traffic_effect=effect)
     return fit
 
 
@@ -248,7 +250,9 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> tuple[Fit, Pa
     cell_precision = sum_by_index(cell, precision, cell_rate.size).reshape(cell_rate.shape)
     cell_score = sum_by_index(cell, precision * offer_residual, cell_rate.size).reshape(cell_rate.shape)
 
-    traffic_effect = update_traffic_effect(fit.traffic_effect, rows, problem.knot, offer_residual, precision)
+    traffic_effect = update_traffic_effect(
+        fit.traffic_effect, rows, problem.knot, fit.knot_s, offer_residual, precision
+    )
     fit, jump_variance = _detect_jumps(problem, replace(fit, traffic_effect=traffic_effect), rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
     fit, history = _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)

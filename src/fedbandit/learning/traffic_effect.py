@@ -1,10 +1,11 @@
 """How rates depend on a store's traffic, which is public: one slope of log rate in log traffic for each offer.
 
 Busy stores upload first. Without the slopes, their preferences would count as the chain's, and the later rows of quiet
-stores as drift.
+stores as drift. A store's measure of its traffic also rises and falls with the time of day, like every other store's.
+That common error is fitted too, because it would look like drift along the slopes.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -19,16 +20,32 @@ PRIOR_SLOPE_ODDS = 0.01  # Of each hypothesis.
 MIN_SLOPE_PROBABILITY = 0.9  # Below it, all slopes are 0.
 MAX_SLOPE_STEP = 0.3  # Per pass.
 MAX_SLOPE = 1.5
+ERROR_VARIANCE_PER_HOUR = 0.02  # Of the random walk of the reports' common error.
+MAX_SETTLED_SLOPE_STEP = 0.06  # The common error is updated only after a smaller step of a typical slope.
+ERROR_DAMPING = 0.5  # The share of a Newton step that the common error takes.
+MAX_REPORT_ERROR = 1.0  # In log traffic.
 HOUR_GROUP_COUNT = 10_000  # Bounds the array of hourly means, whatever times the rows report.
 
 
 @dataclass(frozen=True, slots=True)
 class TrafficEffect:
-    """By offer, the slope and its error variance. The fit's rates are those of a store at the reference traffic."""
+    """By offer, the slope and its error variance. The fit's rates are those of a store at the reference traffic.
+
+    Attributes:
+        report_error: At each of `knot_s`, the error in log traffic that all stores' reports have in common.
+    """
 
     slope: FloatArray
     slope_variance: FloatArray
     reference_checkouts_per_day: float
+    knot_s: FloatArray = field(default_factory=lambda: np.zeros(1))
+    report_error: FloatArray = field(default_factory=lambda: np.zeros(1))
+
+    @property
+    def reported_reference(self) -> float:
+        """The checkouts per day that a store at the reference traffic would report now."""
+        reported = self.reference_checkouts_per_day * np.exp(self.report_error[-1])
+        return float(np.clip(reported, 1, MAX_REFERENCE_CHECKOUTS_PER_DAY))
 
 
 def compute_traffic_offset(checkouts_per_day: FloatArray | float, reference_checkouts_per_day: float) -> FloatArray:
@@ -49,6 +66,7 @@ def remove_traffic_effect(rows: Observations, effect: TrafficEffect) -> Observat
     if not effect.slope.any():
         return rows
     offset = compute_traffic_offset(rows.checkouts_per_day, effect.reference_checkouts_per_day)
+    offset -= np.interp(rows.time_s, effect.knot_s, effect.report_error)
     factor = np.exp(effect.slope[rows.offer] * offset)
     return replace(
         rows, exposure=rows.exposure * factor, rate=rows.rate / factor, noise_variance=rows.noise_variance / factor**2
@@ -56,7 +74,12 @@ def remove_traffic_effect(rows: Observations, effect: TrafficEffect) -> Observat
 
 
 def update_traffic_effect(
-    effect: TrafficEffect, rows: Observations, knot: IndexArray, residual: FloatArray, precision: FloatArray
+    effect: TrafficEffect,
+    rows: Observations,
+    knot: IndexArray,
+    knot_s: FloatArray,
+    residual: FloatArray,
+    precision: FloatArray,
 ) -> TrafficEffect:
     """Take one Newton step from the relative `residual` that `effect` leaves.
 
@@ -66,11 +89,46 @@ def update_traffic_effect(
     offset = compute_traffic_offset(rows.checkouts_per_day, effect.reference_checkouts_per_day)
     offer_count, hour = len(effect.slope), (rows.time_s // HOUR_S % HOUR_GROUP_COUNT).astype(np.intp)
     for group in (hour, knot * offer_count + rows.offer):
-        offset -= (sum_by_index(group, precision * offset) / (sum_by_index(group, precision) + 1e-12))[group]
+        offset = _centre_by_group(offset, precision, group)
     information = sum_by_index(rows.offer, precision * offset**2, offer_count)
     score = sum_by_index(rows.offer, precision * offset * residual, offer_count)
     slope, slope_variance = step_slopes(effect.slope, score, information)
-    return replace(effect, slope=slope, slope_variance=slope_variance)
+    if not slope.any():
+        return TrafficEffect(slope, slope_variance, effect.reference_checkouts_per_day)
+    if np.std(slope - effect.slope) > MAX_SETTLED_SLOPE_STEP:  # The residuals still hold the slopes' own error.
+        return replace(effect, slope=slope, slope_variance=slope_variance)
+    report_error = _step_report_error(effect, rows, knot, knot_s, residual, precision)
+    return TrafficEffect(slope, slope_variance, effect.reference_checkouts_per_day, knot_s, report_error)
+
+
+def _step_report_error(
+    effect: TrafficEffect,
+    rows: Observations,
+    knot: IndexArray,
+    knot_s: FloatArray,
+    residual: FloatArray,
+    precision: FloatArray,
+) -> FloatArray:
+    """Regress each knot's residuals on the slopes, under a random walk.
+
+    The rates take a step from the same residuals. A constant error is therefore left to them, and the rest is damped.
+    """
+    slope = _centre_by_group(effect.slope[rows.offer], precision, knot)
+    row_error, previous = (np.interp(time_s, effect.knot_s, effect.report_error) for time_s in (rows.time_s, knot_s))
+    information = sum_by_index(knot, precision * slope**2, len(knot_s))
+    score = sum_by_index(knot, precision * slope * (slope * row_error - residual), len(knot_s))
+    difference = np.eye(len(knot_s)) - np.eye(len(knot_s), k=-1)
+    step_variance = ERROR_VARIANCE_PER_HOUR * (np.diff(knot_s, prepend=knot_s[0] - HOUR_S) + 1) / HOUR_S
+    error = np.linalg.solve(np.diag(information) + difference.T / step_variance @ difference, score)
+    error = previous + ERROR_DAMPING * (error - previous)
+    centred_error: FloatArray = error - information @ error / (information.sum() + 1e-12)
+    return centred_error.clip(-MAX_REPORT_ERROR, MAX_REPORT_ERROR)
+
+
+def _centre_by_group(values: FloatArray, precision: FloatArray, group: IndexArray) -> FloatArray:
+    mean = sum_by_index(group, precision * values) / (sum_by_index(group, precision) + 1e-12)
+    centred: FloatArray = values - mean[group]
+    return centred
 
 
 def step_slopes(previous: FloatArray, score: FloatArray, information: FloatArray) -> tuple[FloatArray, FloatArray]:
