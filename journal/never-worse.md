@@ -102,9 +102,56 @@ kept the sharing.
 on seeds 0 to 3, regret per store went from 66.1 to 65.3 on launch-day, 13.2 to 13.0 on similar-stores and 118.0 to 116.5 on
 store-types.
 
-Still open:
+Open at that point:
 
 - Unrelated-stores at 50 stores has a bias of about 5%, and single runs exceed the limit at 50 and 500.
 - The worst decile of local-favourites at 500 stores exceeds 1.05 in 5 of 14 runs, as before.
 - Sudden-change at 500 stores rose from 0.63 to 0.83 (± 0.07, 10 seeds). `check_requirement.VIEW_REVENUE_EXPONENT=0` gave 0.62 ± 0.06,
   but so did unrelated changes to the variance priors, so the cause is not isolated.
+
+## One faulty store in a chain of 50
+
+Faulty-stores lost in 11 of 40 runs, by up to 1.46. In the worst ones the segment variance was near 1, or the level or store-offer
+variance above 1, so every store explored far more than a store alone. One store that redeems everything had caused it. Its rows of 10
+decisions are each only six standard deviations of the noise, so they kept their weight. The fit then moved towards them, and its
+outlier threshold grew with the variances.
+
+A test against the fit cannot help, since the store has captured the fit. `faulty_stores` sums a store's rows and compares them with
+the other stores' pooled rows.
+
+| Faulty-stores, 50 stores, 40 seeds | Ratio | Worst run | Runs above 1.05 | Worst deciles above 1.05 |
+|---|---|---|---|---|
+| Without (`faulty_stores.MAX_RATE_RATIO=1e9`) | 0.91 ± 0.04 | 1.46 | 11 | 9 |
+| With | 0.78 ± 0.02 | 0.98 | 0 | 2 |
+
+The first version had two defects. Fixed blocks of stores in time flagged the first store after a chain-wide rise, and one store
+with 2²⁴ decisions and no redemptions would have made all the others look faulty. The pool is now a sliding window, and a store's
+weight in it is capped.
+
+## Short campaigns
+
+A small chain limited a plan to 3% of the time left. In a campaign of a few hours no store could meet that, so nothing was shared, while
+the view still told stores to leave their exploration to the chain. Rare-favourites, cut short, on 8 seeds:
+
+| Campaign | Stores | Before | A typical store may use 10% of the time left | 30% (chosen) | 60% |
+|---|---|---|---|---|---|
+| 30 minutes | 150 | 1.03 | 1.00 | 1.01 | 1.01 |
+| | 1,000 | 0.86 | 0.65 | 0.70 | 0.71 |
+| 2 hours | 50 | 1.05 | 1.05 | 0.75 | 0.99 |
+| | 150 | 1.05 | 0.94 | 0.69 | 0.74 |
+| 8 hours | 50 | 0.94 | 0.64 | 0.64 | 0.65 |
+| | 150 | 0.89 | 0.63 | 0.64 | 0.66 |
+
+The errors are up to 0.16. The last three columns also scale the pending variance by the share of a run that fits its deadline. By
+itself that took 30 minutes at 150 stores from 1.05 to 1.01, and changed nothing in the longer campaigns.
+
+## What remains at 50 and 500 stores
+
+- **Unstocked-offers at 500 stores** never lost on 20 tuning seeds (0.59, at most 0.96 before the change to rates of 0 in
+  [store-structure.md](store-structure.md)). Its worse runs had the widest estimated variance, which that change removes.
+- **Local-favourites at 500 stores** loses when one or two busy stores miss their favourite: two stores made up 82 of 350 in the worst
+  run. An outlier probability of 0.003 left the mean at 0.83, and the worst decile above 1.05 in 2 of 12 runs, as without it.
+- **Unrelated-stores at 50 stores** stays at 1.07 to 1.10 (± 0.02, 20 seeds), and loses all of that in the first four hours. A store alone
+  happens to assume the true variance there, so any sharing is a loss. Equal means gave 1.05, a misfit probability of 0.02 gave 1.07, a total
+  variance of 0.35 gave 1.06, no pending variance 1.07, and a firmer prior on the segment variance 1.08. No single part of the view is the
+  cause. At 500 stores it is 1.00 ± 0.02.

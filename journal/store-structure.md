@@ -1,4 +1,4 @@
-# Many segments, traffic and factors
+# Many segments, traffic, factors and zeros
 
 ## Problem
 
@@ -98,7 +98,123 @@ hours worse: 64 against 56.
 Over the first 13 hours the third row had gained 16%, 10% and 5%. **A run that is cut short rewards any change that lowers
 exploration,** so only changes to the demand can be judged that way. None of these was kept.
 
-## Known defect
+## Oracles
 
-With few rows and an offer whose rate is near 1, the estimate of the spread can alternate between two values from one call to
-the next. On `size-bias` seed 0 it moved between 0.02 and 0.23 for the first 15 minutes. The cause was not isolated.
+The figures from here on use steps of up to an hour, and private decisions at every fourth store. An error is the standard error
+of a paired ratio. We first replaced parts of the view by the truth:
+
+| Replaced | store-types (8 seeds) | Others (seed 0) |
+|---|---|---|
+| Means | 0.96 (2 seeds) | many-segments 0.76; two-clusters, contrarian-stores and wrong-segments 0.98 to 1.07 |
+| Loadings and own variance from the second hour, and a misfit probability of 0.02 | 0.87 ± 0.03 | |
+| Loadings and own variance from the start | 0.85 (2 seeds) | contrarian-stores 0.82, two-clusters 0.85, wrong-segments 0.93 |
+| Only the misfit probability, 0.02 | 0.95 ± 0.02 | contrarian-stores 1.16, wrong-segments 1.12 |
+| Each store's long-run traffic | | size-bias 0.79 ± 0.03 (12 seeds) |
+| Means and variance of the offers in stock | | unstocked-offers 0.72 (3 seeds) |
+
+We expected late factors to be the loss on `store-types`. True loadings from the second hour were as good as from the start, so it
+was their quality.
+
+## Loadings by likelihood
+
+The loadings came from covariances of relative residuals. Those are on the linear scale, where a lognormal's products have heavy
+tails, and the robust weights trimmed exactly the stores with large factor scores. Three constants then converted them to the log
+scale. We compared estimators on saved evidence tables, by the Kullback-Leibler divergence between the true and the estimated
+covariance of the 16 most often best offers, after one day:
+
+| Estimator | store-types | two-clusters | contrarian-stores | wrong-segments |
+|---|---|---|---|---|
+| Covariances, by alternating least squares | 1.44 | 1.12 | 1.35 | 1.59 |
+| Expectation propagation over whole increments (`loadings`, chosen) | 0.88 | 0.44 | 0.41 | 0.88 |
+
+- Covariances of each row's log-scale score were no better than those of residuals (1.42 against 1.28 on `store-types`, each with
+  its best own variance). The gain comes from conditioning on the store's other rows.
+- A quadrature of the Poisson and Laplace likelihood was hardly better than a linearization with exact moments (0.90 against 1.00).
+- The own variance came out near 0 until the residuals allowed for their leverage.
+- Three iterations were nearly as good as thirty, so the fit keeps no state between calls.
+
+| Regret over that before | store-types (8 seeds) | two-clusters (4) | contrarian-stores (3) | wrong-segments (4) |
+|---|---|---|---|---|
+| The new loadings | 0.93 ± 0.02 | 0.97 ± 0.01 | 0.81 | 0.99 ± 0.04 |
+| And the misfit probability from the variance that they leave (chosen) | 0.93 ± 0.03 | 0.93 ± 0.01 | 0.82 | 1.03 ± 0.02 |
+
+With the highest 0.3% of the stores' regrets capped, which halves the error, the two rows are 0.950 and 0.933 on `store-types`.
+
+In 71 runs of `store-types` we set nine constants high or low at random. Longer runs, longer plans, more rows, a higher speed, rows
+focused on the contenders and a lower threshold for using factors each moved the capped regret by at most 1.3% (± 1.0). An own
+variance of 0.7 times the estimate cost 7%, and 1.4 times cost 4%. What is left of the excess is mostly the shared decisions: 12 per
+store, of a regret of 122 against 106 for `centralized`.
+
+## Rates of 0
+
+On `unstocked-offers` the estimated variance of 0.48 was right, and the prior was wrong: 30% of the rates are 0, and the rest vary
+by 0.04. A lognormal of that variance has a long right tail, which stores explored. `zero_rates` fits a mass at 0 plus a lognormal
+to the 1,500 longest rows. It finds shares of 0.30 on `unstocked-offers`, 0.10 on `local-favourites` and 0 on `unrelated-stores`,
+whose variance is as large.
+
+| Regret over that before (`zero_rates.ZERO_PRIOR_ODDS=0`) | 12,000 stores | 500 stores, 20 seeds |
+|---|---|---|
+| unstocked-offers | 0.60 (3 seeds, with the new loadings) | 0.90 ± 0.02 |
+| local-favourites | | 0.99 ± 0.02 |
+
+The view keeps the mean over all stores, zeros included. Raising it to the mean of the positive rates gained nothing (0.72
+against 0.69 for the variance alone), because the store's level absorbs a common factor.
+
+## The common error of the traffic reports
+
+A store's checkouts so far, over the time so far, fall by 45% during its first night. All stores' reports move together, which
+looks like drift along the slopes: the estimate reached 0.09 per day, and the chain spent its budget on tracking.
+`traffic_effect` now fits that error as a random walk, and the view's reference traffic includes it. On `size-bias` that gives
+0.91 ± 0.02 (12 seeds; `traffic_effect.ERROR_VARIANCE_PER_HOUR=1e-12` undoes it), against 0.77 for the true traffic.
+
+- The first version let the error and the rates both correct the same residual, including its constant part. One seed of six
+  oscillated and lost 25 times as much. The constant now stays with the rates, and the step is damped.
+- On a cold start the error absorbed what the slopes had not reached yet, so it waits for them. Waiting for a step under 0.02
+  lost two thirds of the gain.
+- A measure per hour of opening would remove the error at its source, but the demand needs checkouts per day, so increments would
+  carry two measures. We did not build it. The differences between time zones remain.
+
+## Mislabelled stores
+
+On `wrong-segments` even the true covariances per segment gave only 0.87, while `centralized` is at 0.58. We gave our stores parts of
+its final prior: its variances and loadings gave 0.86 to 0.92, its means 0.88, and both 0.67. Its means were *wrong*, by up to 0.8 in
+log rate, for offers that are poor in a segment and excellent in another. Only mislabelled stores keep showing those, so its fit
+describes the right tail, which is what a store needs. A store of ours that never tried such an offer lost on it all week.
+
+`segment_mixing` regresses the squared residuals on an offer's squared deficit against the better segments, and moves variance to the
+offers with a deficit.
+
+| wrong-segments, 8 seeds | Ratio |
+|---|---|
+| The fitted slope times the squared deficit, added | 0.88 ± 0.03 |
+| The same, centred so that the mean variance stays (chosen; `segment_mixing.MAX_SLOPE=0` undoes it) | 0.84 |
+| 2.5 times the slope: added, and centred | 0.94, 0.86 |
+
+The slope was 0 throughout two runs each of `week`, `store-types` and `uneven-segments`. On `many-segments` it was briefly positive.
+
+| Rejected, on 3 or 4 seeds | Ratio |
+|---|---|
+| The majority's means and variance, and a misfit probability of 0.3 for the rest | 1.14 |
+| An outlier probability of 0.001 | 1.11 |
+| Twice the own variance for every offer | 1.10 |
+| Raising the means by 0.6 times the deficit. The view would no longer hold the segment's mean | 0.88 |
+
+## Many segments, again
+
+True means take `many-segments` from 94 to 71 on seed 0, and 26 of those 71 are shared decisions. The rest is `centralized`'s 48.
+A segment has 190 increments for 60 offers, so the remaining excess is the price of the noise and the budget. We changed nothing.
+
+## The alternating spread
+
+With few rows the spread could alternate between two values, such as 0.03 and 0.75, from one pass to the next. We had blamed rates
+near 1. The cause was the leverage, a product of this pass's precisions and the previous pass's error variances. After a high
+estimate it was too low, which shrank the residuals, and the reverse. The exponential in the leave-one-out rate amplified that.
+
+| 72 tables of 50 to 12,000 stores, after 20 passes | Still alternating |
+|---|---|
+| Before | 7 |
+| The spread is measured after the solve | 2 |
+| And from studentized residuals, without a leave-one-out rate (chosen) | 1 |
+
+Twelve further tables of `many-segments` converged slowly under every version, and are left out. Regret did not change beyond noise:
+1.00 ± 0.02 on `launch-day`, 0.94 ± 0.07 on `similar-stores` and 0.99 ± 0.03 on `store-types` (8 seeds each).

@@ -1,4 +1,4 @@
-"""Factors, rates of 0 and faulty stores, as the view reports them."""
+"""Factors, rates of 0, mislabelled stores and faulty stores, as the view reports them."""
 
 import numpy as np
 import pytest
@@ -52,6 +52,16 @@ def test_an_offer_without_rows_keeps_the_variance_of_the_factors():
 def test_rates_of_zero_do_not_widen_the_prior(zero_share, store_sd, low, high):
     chain = SampleChain.create(OFFER_COUNT, store_sd=store_sd, zero_share=zero_share)
     assert low < np.median(estimate_prior(chain.draw_rows(1000, **SHORT_RUNS)).store_variance) < high
+
+
+@pytest.mark.parametrize(("mislabelled_count", "low", "high"), [(0, 0.8, 1.2), (1000, 2.0, np.inf)])
+def test_mislabelled_stores_widen_the_offers_that_do_better_in_other_segments(mislabelled_count, low, high):
+    chain = SampleChain.create(OFFER_COUNT, segment_sd=0.5)
+    table = chain.draw_rows(4000, **SHORT_RUNS)
+    label = chain.random_source.integers(SEGMENT_COUNT, size=4000)[table["store_index"]]
+    table["segment_index"] = np.where(table["store_index"] < mislabelled_count, label, table["segment_index"])
+    variance = estimate_prior(table).store_variance[np.argsort(chain.rates[0] / chain.rates.mean(axis=0))]
+    assert low < variance[:5].mean() / variance[-5:].mean() < high
 
 
 @pytest.mark.parametrize("seed", range(4))

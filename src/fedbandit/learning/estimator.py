@@ -15,6 +15,7 @@ from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTER
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.outliers import estimate_outliers
 from fedbandit.learning.prior import Prior
+from fedbandit.learning.segment_mixing import add_mixing_variance
 from fedbandit.learning.small_chain import bound_store_variance
 from fedbandit.learning.traffic_effect import remove_traffic_effect
 
@@ -84,7 +85,7 @@ def _build_priors(
             time_s=fit.knot_s[-1],
             mean_rate=np.exp(segment_log_rate),
             mean_variance=segment_variance,
-            store_variance=store_variance,
+            store_variance=add_mixing_variance(store_variance, mixing_variance),
             drift_variance_per_day=np.full(len(log_rate), components.drift_variance_per_day),
             loadings=np.pad(factors.loadings, ((0, 0), (0, 1))),
             level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
@@ -97,8 +98,8 @@ def _build_priors(
             shift_time_s=shift_time_s,
             shift_step=np.append(shift_step, 0),
         )
-        for segment_log_rate, segment_variance, segment_pending in zip(
-            log_rate.T, variance.T, pending_variance.T, strict=True
+        for segment_log_rate, segment_variance, segment_pending, mixing_variance in zip(
+            log_rate.T, variance.T, pending_variance.T, fit.mixing_variance.T, strict=True
         )
     ]
 

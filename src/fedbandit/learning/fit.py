@@ -17,6 +17,7 @@ from fedbandit.learning.evidence import ChainDescription
 from fedbandit.learning.factors import Factors, create_empty_factors, estimate_factors
 from fedbandit.learning.jumps import JUMP_VARIANCE, compute_jump_factors, compute_jump_odds
 from fedbandit.learning.observations import Observations, find_indexes, sum_by_index
+from fedbandit.learning.segment_mixing import estimate_mixing_variance
 from fedbandit.learning.shift_detection import PathHistory, detect_shifts
 from fedbandit.learning.shifts import Shifts
 from fedbandit.learning.smoother import filter_paths, smooth_paths
@@ -78,6 +79,7 @@ class Fit:
     Attributes:
         jump_odds: By offer, the odds of a jump that `log_path` does not show yet.
         jumps_per_day: The expected number of jumps of one offer.
+        mixing_variance: See `segment_mixing`.
     """
 
     offer_numbers: IntArray
@@ -93,6 +95,7 @@ class Fit:
     components: Components
     spread: Spread
     factors: Factors
+    mixing_variance: FloatArray
     traffic_effect: TrafficEffect
     shifts: Shifts
     row_count: int = 0
@@ -211,6 +214,7 @@ def _create_start(
         components=components,
         spread=previous.spread if previous else Spread(),
         factors=create_empty_factors(offer_count),
+        mixing_variance=np.zeros(shape),
         traffic_effect=TrafficEffect(np.zeros(offer_count), np.zeros(offer_count), reference_checkouts_per_day),
     )
     if previous:
@@ -282,7 +286,10 @@ def _fit_store_structure(problem: _Problem, fit: Fit, row_precision: FloatArray,
     moment_weight = robust_weight * (1 - leverage / MAX_LEVERAGE) * (rows.spread_share == 1)
     moments = (rows, residual, _compute_sampling_variance(rows, rate), moment_weight)
     spread = estimate_spread(*moments, fit.spread)
-    return replace(fit, spread=spread, factors=estimate_factors(*moments, spread, rate))
+    mixing_variance = estimate_mixing_variance(*moments, spread, fit.segment_effect)
+    return replace(
+        fit, spread=spread, factors=estimate_factors(*moments, spread, rate), mixing_variance=mixing_variance
+    )
 
 
 def _compute_sampling_variance(rows: Observations, rate: FloatArray) -> FloatArray:
