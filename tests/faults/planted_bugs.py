@@ -4,6 +4,7 @@ Server modules are imported inside the functions, so that the store processes do
 """
 
 import asyncio
+import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -205,12 +206,12 @@ def _skip_periodic_writes() -> None:
 
 
 def _number_blocks_sequentially() -> None:
-    """A store derives decision IDs from its saved state, which lacks the last decisions before a crash."""
-    create_block = OpenDecisions._create_block
+    """A store derives decision IDs from a counter that it does not save."""
+    create_block, block_numbers = OpenDecisions._create_block, itertools.count()
 
     def create_numbered_block(self, prefix, now_s):
         store_prefix = next(iter(self._blocks), prefix)[:8]
-        return create_block(self, f"{store_prefix}{self._last_row_id:08x}", now_s)
+        return create_block(self, f"{store_prefix}{next(block_numbers):08x}", now_s)
 
     OpenDecisions._create_block = create_numbered_block
 
@@ -251,7 +252,7 @@ PLANTED_BUGS = {
         "kill_offline_store", "check_outcomes_are_durable", substitute_in_store=_skip_periodic_writes
     ),
     "decision-id-reused": PlantedBug(
-        "kill_store", "check_decision_ids_are_unique", substitute_in_store=_number_blocks_sequentially
+        "kill_offline_store", "check_decision_ids_are_unique", substitute_in_store=_number_blocks_sequentially
     ),
     "batch-noised-again": CohortBug("replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
     "overlap-unmasked": CohortBug(

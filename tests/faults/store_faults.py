@@ -22,6 +22,8 @@ CLOCK_FAULT_CLASSES = (0, 2)
 COPY_FAULT_CLASSES = (0, 1)
 CLOCK_JUMPS_S = (-3e8, -86_400, -3_600, 3_600, 86_400, 3e8)
 STALLED_CONNECTION_COUNT = 100
+OFFLINE_S = 6.0
+"""Long enough for a store that backs off to send two requests after its first second offline."""
 
 define_store_fault = functools.partial(define_fault, STORE_FAULTS)
 define_state_loss = define_store_fault(Requirement.INTACT_LEDGER, exclusion_group="store state")
@@ -102,12 +104,13 @@ def kill_store(system, random_source):
 
 @define_store_fault()
 def kill_offline_store(system, random_source):
-    """Kill stores at the end of an outage, during which no reply has caused a write."""
+    """Restart stores some time into an outage, during which no reply has caused a write."""
     stores = _choose_stores(system, random_source)
     with _enable_link_fault(system, LinkFault.DOWN, [store.index for store in stores]):
-        yield _name_stores(stores)
+        time.sleep(OFFLINE_S)
         with enter_all(map(system.fleet.stop_store, stores)):
             pass
+        yield _name_stores(stores)
 
 
 def _replace_state(system, store, source_directory) -> None:
