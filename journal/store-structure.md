@@ -202,7 +202,15 @@ The slope was 0 throughout two runs each of `week`, `store-types` and `uneven-se
 ## Many segments, again
 
 True means take `many-segments` from 94 to 71 on seed 0, and 26 of those 71 are shared decisions. The rest is `centralized`'s 48.
-A segment has 190 increments for 60 offers, so the remaining excess is the price of the noise and the budget. We changed nothing.
+A segment has 190 increments for 60 offers, so the remaining excess is the price of the noise and the budget. Letting the demand for a
+segment's own effects fade as its stores learn, as in a small chain, gave 1.02 ± 0.03 at 12,000 stores and 1.01 at 2,000.
+
+Two mechanisms for shifts cost this workload more than any other:
+
+| Mechanism | With | Without |
+|---|---|---|
+| A limit on how far a plan's trigger rises. At launch it sealed short increments, and a store has only one | 115, and 253 at 2,000 stores | 99, and 223 |
+| Monitoring the chain's leading offers, which are poor in most segments. The alternative blends in each segment's own leaders | 111 | 99 |
 
 ## The alternating spread
 

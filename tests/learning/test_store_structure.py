@@ -101,3 +101,18 @@ def test_a_store_with_many_decisions_and_no_redemptions_does_not_make_the_others
     table = SampleChain.create(OFFER_COUNT).draw_rows(40)
     table["decision_count"][:4] = table["noised_count"][:4] = 2**24
     assert not find_faulty_stores(table)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_extreme_rows_among_factors_give_valid_models(seed):
+    chain = SampleChain.create(OFFER_COUNT, seed, loadings=np.linspace(-0.9, 0.9, OFFER_COUNT), zero_share=0.1)
+    table, choose = chain.draw_rows(800, **SHORT_RUNS), chain.random_source.choice
+    rows = choose(len(table), 60)
+    table["decision_count"][rows] = table["noised_count"][rows] = choose([1, 100, 2**24], len(rows))
+    table["noised_sum"][rows] = table["decision_count"][rows] * choose([0, 1], len(rows))
+    table["sum_cost"][rows] = choose([1, 10**7, 2**53], len(rows))
+    prior = estimate_prior(table)
+    assert (
+        abs(np.corrcoef(prior.loadings[np.abs(prior.loadings).sum(axis=1).argmax(), :-1], chain.loadings)[0, 1]) > 0.9
+    )
+    assert np.median(prior.store_variance) < 0.3
