@@ -147,11 +147,11 @@ itself that took 30 minutes at 150 stores from 1.05 to 1.01, and changed nothing
 
 ## What remains at 50 and 500 stores
 
-- **Unstocked-offers at 500 stores** never lost on 20 tuning seeds (0.59, at most 0.96 before the change to rates of 0 in
-  [store-structure.md](store-structure.md)). Its worse runs had the widest estimated variance, which that change removes.
+- **Unstocked-offers at 500 stores** lost on none of 12 tuning seeds (0.62, at most 0.96), so we could not reproduce the reported run of
+  1.62. With the model of rates of 0 ([store-structure.md](store-structure.md)) it is 0.59, and loses on none of 20.
 - **Local-favourites at 500 stores** loses when one or two busy stores miss their favourite: two stores made up 82 of 350 in the worst
   run. An outlier probability of 0.003 left the mean at 0.83, and the worst decile above 1.05 in 2 of 12 runs, as without it.
 - **Unrelated-stores at 50 stores** stays at 1.07 to 1.10 (± 0.02, 20 seeds), and loses all of that in the first four hours. A store alone
   happens to assume the true variance there, so any sharing is a loss. Equal means gave 1.05, a misfit probability of 0.02 gave 1.07, a total
   variance of 0.35 gave 1.06, no pending variance 1.07, and a firmer prior on the segment variance 1.08. No single part of the view is the
-  cause. At 500 stores it is 1.00 ± 0.02.
+  cause. At 500 stores it is 1.00 to 1.02 (± 0.02, 6 seeds).

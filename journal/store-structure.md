@@ -109,7 +109,7 @@ of a paired ratio. We first replaced parts of the view by the truth:
 | Loadings and own variance from the second hour, and a misfit probability of 0.02 | 0.87 ± 0.03 | |
 | Loadings and own variance from the start | 0.85 (2 seeds) | contrarian-stores 0.82, two-clusters 0.85, wrong-segments 0.93 |
 | Only the misfit probability, 0.02 | 0.95 ± 0.02 | contrarian-stores 1.16, wrong-segments 1.12 |
-| Each store's long-run traffic | | size-bias 0.79 ± 0.03 (12 seeds) |
+| Each store's long-run traffic | | size-bias 0.77 (12 seeds) |
 | Means and variance of the offers in stock | | unstocked-offers 0.72 (3 seeds) |
 
 We expected late factors to be the loss on `store-types`. True loadings from the second hour were as good as from the start, so it
@@ -135,15 +135,15 @@ covariance of the 16 most often best offers, after one day:
 
 | Regret over that before | store-types (8 seeds) | two-clusters (4) | contrarian-stores (3) | wrong-segments (4) |
 |---|---|---|---|---|
-| The new loadings | 0.93 ± 0.02 | 0.97 ± 0.01 | 0.81 | 0.99 ± 0.04 |
-| And the misfit probability from the variance that they leave (chosen) | 0.93 ± 0.03 | 0.93 ± 0.01 | 0.82 | 1.03 ± 0.02 |
+| The new loadings | 0.93 ± 0.02 | 0.97 ± 0.01 | 0.82 | 0.99 ± 0.04 |
+| And the misfit probability from the variance that they leave (chosen) | 0.93 ± 0.03 | 0.93 ± 0.01 | 0.83 | 1.03 ± 0.02 |
 
 With the highest 0.3% of the stores' regrets capped, which halves the error, the two rows are 0.950 and 0.933 on `store-types`.
 
 In 71 runs of `store-types` we set nine constants high or low at random. Longer runs, longer plans, more rows, a higher speed, rows
 focused on the contenders and a lower threshold for using factors each moved the capped regret by at most 1.3% (± 1.0). An own
 variance of 0.7 times the estimate cost 7%, and 1.4 times cost 4%. What is left of the excess is mostly the shared decisions: 12 per
-store, of a regret of 122 against 106 for `centralized`.
+store, of a regret of 122 against 105 for `centralized`.
 
 ## Rates of 0
 
@@ -218,7 +218,7 @@ With few rows the spread could alternate between two values, such as 0.03 and 0.
 near 1. The cause was the leverage, a product of this pass's precisions and the previous pass's error variances. After a high
 estimate it was too low, which shrank the residuals, and the reverse. The exponential in the leave-one-out rate amplified that.
 
-| 72 tables of 50 to 12,000 stores, after 20 passes | Still alternating |
+| 84 tables of 50 to 12,000 stores, after 20 passes | Still alternating |
 |---|---|
 | Before | 7 |
 | The spread is measured after the solve | 2 |
