@@ -76,12 +76,14 @@ def test_a_store_adds_runs_after_the_trigger_until_the_hold_time(hold_s, run_cou
     assert sum(count > 5 for count in store.counts.values()) == run_count
 
 
-def test_a_plan_is_sealed_although_the_demanded_run_count_keeps_rising():
-    store = Store(create_model(weight=(1, 1, 1), min_run_count=1))
+@pytest.mark.parametrize(("limits_trigger", "action", "run_count"), [(True, Seal, 2), (False, Discard, 3)])
+def test_a_limited_trigger_fires_although_the_demanded_run_count_rises(limits_trigger, action, run_count):
+    model = create_model(weight=(1, 1, 1), min_run_count=1)
+    store = Store(replace(model, demand=replace(model.demand, limits_trigger=limits_trigger)))
     store.run_until_action(15)
     store.planner.set_model(create_model(weight=(1, 1, 1), min_run_count=20), CATALOGUE)
-    assert isinstance(store.run_until_action(100), Seal)
-    assert 60 <= store.counts.total() < 70
+    assert isinstance(store.run_until_action(100), action)
+    assert store.counts.total() // 30 == run_count
 
 
 def test_a_run_is_not_begun_once_its_offer_has_lost_its_weight():

@@ -33,7 +33,7 @@ def test_posterior_equals_that_of_the_dense_gaussian_model(parent):
     now = design[knot_count - 1 :: knot_count]
     np.testing.assert_allclose(np.append(smoothed.step, smoothed.effect), mean)
     np.testing.assert_allclose(np.append(smoothed.step_variance, smoothed.effect_variance), np.diag(covariance))
-    np.testing.assert_allclose(smoothed.cell_variance[0], np.diag(now @ covariance @ now.T))
+    np.testing.assert_allclose(smoothed.knot_variance.ravel(), np.diag(design @ covariance @ design.T))
     np.testing.assert_allclose(smoothed.chain_variance[0], segment_share @ now @ covariance @ now.T @ segment_share)
 
 

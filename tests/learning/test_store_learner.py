@@ -250,6 +250,17 @@ def test_an_announced_shift_moves_only_the_evidence_from_before_it(evidence_time
     assert learner.select_offer() == expected
 
 
+def test_a_step_that_was_carried_over_as_drift_is_not_applied_again_when_it_is_announced():
+    drift = {"drift_variance_per_day": np.full(2, 0.05)}
+    learner = create_learner([0.1, 0.08], **drift)
+    add_evidence(learner, "0", 50_000, 5000)
+    add_evidence(learner, "1", 50_000, 2500)
+    learner.advance(1.0)
+    learner.set_offers(create_offers(2), DAY_S, create_prior([0.1, 0.13], DAY_S, **drift))
+    announce_shift(learner, DAY_S + 600, shift_time_s=DAY_S - 600)
+    assert learner.select_offer() == "0"
+
+
 def test_a_shift_applies_once_in_spite_of_a_restart_and_a_revised_time():
     learner = create_learner([0.1, 0.08])
     add_evidence(learner, "0", 50_000, 5000)

@@ -5,16 +5,17 @@ Arrays are as in `demand_inputs`. A `SMALL_` constant applies in proportion to `
 the constants here and in the requirements gain.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.check_requirement import add_check_requirement, add_monitoring_requirement
+from fedbandit.learning.check_requirement import add_check_requirement
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.mean_requirement import compute_mean_requirement, compute_targets, count_checkouts_so_far
 from fedbandit.learning.model import Demand
+from fedbandit.learning.monitoring import add_monitoring
 from fedbandit.learning.planner import MAX_PLAN_OFFER_COUNT
 from fedbandit.learning.pooling import pool_supply
 from fedbandit.learning.requirements import LOCAL_LEARNING_COUNT, Requirement, Supply
@@ -101,7 +102,6 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     requirement = compute_mean_requirement(inputs, supply, targets)
     requirement = add_spread_requirement(requirement, inputs, supply, targets)
     requirement = add_factor_requirement(requirement, inputs, supply, targets)
-    requirement = add_monitoring_requirement(requirement, inputs, supply)
     requirement = add_check_requirement(requirement, inputs, supply)
     requirement = add_survey_requirement(requirement, inputs, supply)
     plans = _compute_plans(inputs, requirement, supply)
@@ -109,10 +109,15 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     columns = np.zeros((3, *inputs.fit.cell_variance.shape))
     columns[:, inputs.is_open] = np.array([plans.weight, requirement.run_length, deadline_s]) * requirement.is_useful
     scalars = np.column_stack([plans.start_probability, plans.shared_fraction, plans.min_run_count, plans.hold_s])
+    # At a launch, busy stores keep up with a rising trigger, which saves budget. After a shift few of them are left.
+    limits_trigger = bool(inputs.fit.shifts.confirmed)
     demands = [
-        Demand(probability, cost, fraction, run_count, hold_s, *columns[:, :, index])
+        replace(
+            Demand(probability, cost, fraction, run_count, hold_s, *columns[:, :, index]), limits_trigger=limits_trigger
+        )
         for index, (probability, fraction, run_count, hold_s) in enumerate(scalars.tolist())
     ]
+    demands = add_monitoring(demands, inputs, supply)
     return ChainDemand(demands, cohort_rules, _compute_pending_variance(inputs, requirement, supply, deadline_s))
 
 

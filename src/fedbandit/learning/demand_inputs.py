@@ -23,7 +23,8 @@ LOG_TRAFFIC_VARIANCE = 0.6  # Between the stores of a typical chain.
 EXPLORATION_STORE_COUNT = 200.0  # A larger chain needs the budget that short runs would use for its later checks.
 FIRST_TRIAL_COUNT = 3000.0  # The checkouts in which a store tries its offers for the first time.
 ROUTINE_VARIANCE = 0.03  # A larger error variance of a likely contender, such as a new offer, makes a round urgent.
-SHIFT_URGENCY_S = 7200.0  # The time constant with which a round after a shift returns from a pace of 1 to the pace.
+SHIFT_URGENCY = 0.9  # The part of the log pace that a round just after a shift disregards,
+SHIFT_URGENCY_S = 7200.0  # and the time constant with which that part decays.
 TAIL_WIDTH = 0.9  # Multiplies the standard deviation of the density of ties.
 LOOKAHEAD_DAYS = 3.0  # An offer that drift could make the best within this time is a contender.
 TAIL_SHRINKAGE = 0.45  # The fall in the log of a measured offer's error variance, per unit of its log gap.
@@ -96,7 +97,7 @@ class DemandInputs:
         """The pace that sizes this round's plans."""
         urgent_variance = np.maximum(self.comparison.chain_variance - ROUTINE_VARIANCE, 0)
         pace = compute_round_pace(self.pace, (self.comparison.density * urgent_variance).sum(axis=0).mean() / 2)
-        return float(pace ** -np.expm1(-self.fit.shift_age_s / SHIFT_URGENCY_S))
+        return float(pace ** (1 - SHIFT_URGENCY * np.exp(-self.fit.shift_age_s / SHIFT_URGENCY_S)))
 
     @property
     def small_chain_weight(self) -> float:

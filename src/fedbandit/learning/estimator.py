@@ -20,6 +20,7 @@ from fedbandit.learning.small_chain import bound_store_variance
 from fedbandit.learning.traffic_effect import remove_traffic_effect
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1  # The suggested interval, over the time since the newest offer's first outcomes.
+SUSPECTED_DOWNLOAD_INTERVAL_S = 60.0  # The longest interval, times the probability of an unconfirmed shift.
 STORE_DRIFT_SHARE = 0.14  # The drift variance of a store-offer effect, relative to that of the segment mean.
 
 
@@ -40,7 +41,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     rows = rows.select_rows(~find_faulty_rows(rows))
     fit = fit_rates(rows, offers, chain, previous)
     outliers = estimate_outliers(remove_traffic_effect(rows, fit.traffic_effect), fit, offers, store_count.sum())
-    interval_s = _suggest_download_interval_s(offers, chain.now_s, fit.shift_age_s)
+    interval_s = _suggest_download_interval_s(offers, chain.now_s, fit)
     if inputs := build_demand_inputs(chain, fit, outliers, offers, rows.eligibility, table, interval_s):
         demand = compute_demand(inputs)
     else:
@@ -104,8 +105,9 @@ def _build_priors(
     ]
 
 
-def _suggest_download_interval_s(offers: OfferColumns, now_s: float, shift_age_s: float) -> float:
-    """The view changes fastest just after an offer's first outcomes can be known, and after a shift."""
-    age_s = np.minimum(now_s - (offers.start_s + offers.outcome_window_s), shift_age_s)
+def _suggest_download_interval_s(offers: OfferColumns, now_s: float, fit: Fit) -> float:
+    """The view changes fastest just after an offer's first outcomes can be known, and around a shift."""
+    age_s = np.minimum(now_s - (offers.start_s + offers.outcome_window_s), fit.shift_age_s)
     interval_s = np.where(age_s >= 0, DOWNLOAD_INTERVAL_PER_AGE * age_s, -age_s / 1.5)
-    return max(float(interval_s.min(initial=MAX_DOWNLOAD_INTERVAL_S)), MIN_DOWNLOAD_INTERVAL_S)
+    longest_s = min(SUSPECTED_DOWNLOAD_INTERVAL_S / (fit.shifts.probability + 1e-9), MAX_DOWNLOAD_INTERVAL_S)
+    return max(float(interval_s.min(initial=longest_s)), MIN_DOWNLOAD_INTERVAL_S)

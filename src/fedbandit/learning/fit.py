@@ -51,7 +51,7 @@ PRIOR_MEAN_LEVEL_PRECISION = 100.0  # Shrinks the mean of a segment's store leve
 SEGMENT_DRIFT_SHARE = 0.05  # The drift of a segment effect, relative to that of the path.
 VOLATILITY_PRIOR_WEIGHT = 4.0  # In offers whose step in an interval is measured exactly.
 MIN_JUMP = 0.25  # In log rate.
-SHIFT_JUMP_COUNT = 1.0  # Each shift counts as this many jumps in the jump rate.
+SHIFT_JUMP_COUNT = 3.0  # Once rates have shifted, single jumps are likelier too, as if this many had been seen.
 PRIOR_JUMP_COUNT = 0.3  # The prior on the jump rate: this many jumps,
 PRIOR_JUMP_OFFER_DAYS = 600.0  # in this many days of one offer.
 
@@ -88,7 +88,7 @@ class Fit:
     segment_effect: FloatArray
     segment_level: FloatArray
     chain_variance: FloatArray
-    cell_variance: FloatArray
+    knot_variance: FloatArray
     own_variance: FloatArray
     jump_odds: FloatArray
     jumps_per_day: float
@@ -104,12 +104,10 @@ class Fit:
     def shift_age_s(self) -> float:
         return self.shifts.compute_age_s(float(self.knot_s[-1]))
 
-    def select_row_variances(self, rows: Observations) -> FloatArray:
-        """Return the error variance of each row's fitted log rate. A shift does not raise that of earlier rows."""
-        is_current = rows.time_s >= self.shifts.time_s.max(initial=-np.inf)
-        variances = np.array([self.own_variance, self.cell_variance])
-        row_variances: FloatArray = variances[is_current.astype(np.intp), rows.offer, rows.segment]
-        return row_variances
+    @property
+    def cell_variance(self) -> FloatArray:
+        """The error variance of the log rates now, by (offer, segment)."""
+        return self.knot_variance[:, :, -1]
 
     def compute_log_rates(self) -> FloatArray:
         """Return the log mean rates at every (offer, segment, knot)."""
@@ -150,6 +148,7 @@ def fit_rates(rows: Observations, offers: OfferColumns, chain: ChainDescription,
     shifts = detect_shifts(fit.shifts, remove_traffic_effect(rows, fit.traffic_effect), knot, rate, spread, history)
     if shifts.confirmed == fit.shifts.confirmed:
         return replace(fit, shifts=shifts)
+    fit = replace(fit, log_path=shifts.apply_return(fit.knot_s, fit.log_path))
     return _run_passes(rows, offers, segment_share, now_s, shifts, fit, SHIFT_PASS_COUNT)[0]
 
 
@@ -206,7 +205,7 @@ def _create_start(
         segment_effect=np.zeros(shape),
         segment_level=previous.segment_level if previous else np.zeros(segment_count),
         chain_variance=np.full(offer_count, components.offer_variance),
-        cell_variance=np.full(shape, components.offer_variance),
+        knot_variance=np.full((*shape, len(knot_s)), components.offer_variance),
         own_variance=np.full(shape, components.segment_variance),
         jump_odds=np.zeros(offer_count),
         jumps_per_day=0.0,
@@ -224,8 +223,7 @@ def _create_start(
         interpolation = np.array([np.interp(new_s, old_s, unit) for unit in np.eye(len(old_s))])
         fit.log_path[is_known] = previous.log_path[source[is_known]] @ interpolation
         fit.segment_effect[is_known] = previous.segment_effect[source[is_known]]
-        fit.cell_variance[is_known] = previous.cell_variance[source[is_known]]
-        fit.own_variance[is_known] = previous.own_variance[source[is_known]]
+        fit.knot_variance[is_known] = previous.knot_variance[source[is_known]] @ interpolation
         slope = np.append(previous.traffic_effect.slope, 0)[source]
         effect = replace(previous.traffic_effect, slope=slope, reference_checkouts_per_day=reference_checkouts_per_day)
         fit = replace(fit, traffic_effect=effect)
@@ -237,7 +235,7 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> tuple[Fit, Pa
     rows, cell = problem.rows, problem.cell
     cell_rate = np.exp(fit.compute_log_rates())
     rate = cell_rate.ravel()[cell]
-    fit_variance = fit.select_row_variances(rows) + fit.components.intercept_variance
+    fit_variance = fit.knot_variance.ravel()[cell] + fit.components.intercept_variance
     residual = rows.rate / rate - 1
     sampling_variance = _compute_sampling_variance(rows, rate)
     between_variance = fit.spread.total_variance * rows.spread_share + fit_variance
@@ -280,7 +278,7 @@ def _fit_store_structure(problem: _Problem, fit: Fit, row_precision: FloatArray,
     alternates between too high and too low.
     """
     rows, rate = problem.rows, np.exp(fit.compute_log_rates()).ravel()[problem.cell]
-    leverage = np.minimum(row_precision * rate**2 * fit.select_row_variances(rows), MAX_LEVERAGE)
+    leverage = np.minimum(row_precision * rate**2 * fit.knot_variance.ravel()[problem.cell], MAX_LEVERAGE)
     residual = (rows.rate / rate - 1) / np.sqrt(1 - leverage)
     # In a row of m stores, any error of the fit would count as m times as much spread.
     moment_weight = robust_weight * (1 - leverage / MAX_LEVERAGE) * (rows.spread_share == 1)
@@ -321,7 +319,7 @@ def _detect_jumps(
     step = fit.log_path[:, 1:] - fit.log_path[:, problem.parent]
     shift_variance = fit.shifts.compute_step_variance(fit.knot_s, offers.start_s)
     is_jump = step**2 > MIN_JUMP**2 + 9 * (fit.components.drift_variance_per_day * elapsed_days + shift_variance)
-    jump_count = is_jump.any(axis=1).sum() + SHIFT_JUMP_COUNT * len(fit.shifts.confirmed) + PRIOR_JUMP_COUNT
+    jump_count = is_jump.any(axis=1).sum() + SHIFT_JUMP_COUNT * bool(fit.shifts.confirmed) + PRIOR_JUMP_COUNT
     jumps_per_day = jump_count / (elapsed_days.sum() + PRIOR_JUMP_OFFER_DAYS)
     is_started = offers.start_s <= fit.knot_s[-1]
     jump_factor = np.ones(len(is_started))
@@ -383,7 +381,7 @@ def _solve_cells(
             segment_level=_limit_step(fit.segment_level, fit.segment_level + level_change),
             shifts=shifts,
             chain_variance=smoothed.chain_variance,
-            cell_variance=smoothed.cell_variance,
+            knot_variance=smoothed.knot_variance,
             own_variance=smoothed.own_variance,
             components=components if index else update_components(components, smoothed, square, information, log_value),
         )

@@ -44,6 +44,7 @@ class Demand:
         weight: The probability that a new plan names the offer. Beyond 1, it moves the offer towards the front.
         run_length: The shared decisions of the offer in one plan. 0 means that its evidence is not useful.
         deadline_s: A store serves the offer only while its traffic would complete the run within this time.
+        limits_trigger: Whether later views can raise the trigger of a new plan by `MAX_TRIGGER_GROWTH` at most.
     """
 
     start_probability: float
@@ -54,6 +55,7 @@ class Demand:
     weight: FloatArray
     run_length: FloatArray
     deadline_s: FloatArray
+    limits_trigger: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -142,7 +144,7 @@ _Variance = Annotated[float, Meta(ge=1e-9, le=10)]
 
 
 class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
-    format_version: Literal[4]
+    format_version: Literal[5]
     time_s: Seconds
     shift_time_s: Seconds
     level_variance: _Variance
@@ -156,6 +158,7 @@ class _EncodedModel(msgspec.Struct, frozen=True, array_like=True):
     shared_fraction: Annotated[float, Meta(ge=0, le=1)]
     min_run_count: Annotated[float, Meta(ge=1, le=MAX_OFFER_COUNT)]
     hold_s: Seconds
+    limits_trigger: bool
     shift_history: Annotated[tuple[tuple[Seconds, Seconds], ...], Meta(max_length=MAX_SHIFT_COUNT)]
     offer_count: Annotated[int, Meta(ge=0, le=MAX_OFFER_COUNT)]
     rank: Annotated[int, Meta(ge=0, le=MAX_RANK)]
@@ -189,7 +192,7 @@ def encode_model(model: SegmentModel) -> bytes:
     ]
     return encode_message(
         _EncodedModel(
-            format_version=4,
+            format_version=5,
             time_s=float(prior.time_s),
             shift_time_s=float(prior.shift_time_s),
             level_variance=float(prior.level_variance),
@@ -203,6 +206,7 @@ def encode_model(model: SegmentModel) -> bytes:
             shared_fraction=float(demand.shared_fraction),
             min_run_count=float(demand.min_run_count),
             hold_s=float(demand.hold_s),
+            limits_trigger=demand.limits_trigger,
             shift_history=model.shift_history,
             offer_count=len(model.offer_numbers),
             rank=len(prior.loadings),
@@ -252,6 +256,7 @@ def decode_model(data: bytes) -> SegmentModel:
             weight=_WEIGHT.decode_levels(weight),
             run_length=_COUNT.decode_levels(run_length),
             deadline_s=_AGE.decode_levels(deadline),
+            limits_trigger=encoded.limits_trigger,
         ),
         evidence_age_s=np.where(age < _AGE.level_count - 1, _AGE.decode_levels(age), np.inf),
         download_interval_s=encoded.download_interval_s,

@@ -196,7 +196,9 @@ class Planner:
             self.offers[store, :offer_count] = offers[is_kept]
             self._inclusion_key[store, :offer_count] = random_keys[is_kept]
             self.has_plan[store] = True
-            self._max_trigger_count[store] = MAX_TRIGGER_GROWTH * demand.min_run_count
+            self._max_trigger_count[store] = (
+                MAX_TRIGGER_GROWTH * demand.min_run_count if demand.limits_trigger else np.inf
+            )
             # The jitter keeps plans that start together from uploading together.
             self._hold_s[store] = demand.hold_s * self._random_source.uniform(1 - HOLD_JITTER, 1 + HOLD_JITTER)
             self._retention_key[store] = self._random_source.random() * self._shared_fraction[store]

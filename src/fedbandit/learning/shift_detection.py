@@ -127,8 +127,9 @@ def _test_knots(shifts: Shifts, evidence: _Evidence, knots: range, history: Path
         is_trusted = (evidence.knot >= best.knot) & ~_find_influential_rows(evidence, best.knot, history)
         trusted = _evaluate_knot(shifts, evidence, best.knot, is_trusted, history)
         if total_log_odds + trusted.log_factor - best.log_factor > CONFIRMED_LOG_ODDS:
-            return Shifts((*shifts.confirmed, best.shift))
-    return Shifts(shifts.confirmed, float(np.exp(min(total_log_odds, 30))))
+            return shifts.add_shift(best.shift)
+    odds = float(np.exp(min(total_log_odds, 30)))
+    return Shifts(shifts.confirmed, odds, float(odds / shifts_per_s))
 
 
 def _evaluate_knot(

@@ -18,8 +18,6 @@ MAX_SHIFT_COUNT = 16  # Older shifts are left to the drift and the jumps.
 STEP_VARIANCE = 0.2  # The prior variance of an offer's step in a shift.
 RETURN_VARIANCE = 0.005  # The same, from the rates of the epoch to which a shift returns.
 VARIANCE_PRIOR_WEIGHT = 3.0  # In offers whose step is measured exactly.
-SUSPECTED_PROBABILITY = 0.1  # From this probability on, an unconfirmed shift has an age.
-SUSPECTED_AGE_S = 600.0  # The age of an unconfirmed shift, times its probability.
 MIN_AGE_S = 300.0  # Added to the age of a shift.
 
 
@@ -46,10 +44,15 @@ class Shift:
 
 @dataclass(frozen=True, slots=True)
 class Shifts:
-    """The confirmed shifts in order of time, and the odds of a later one."""
+    """The confirmed shifts in order of time, and the odds of a later one.
+
+    Attributes:
+        overdue_s: The time without evidence in which the odds would grow from 0 to `odds`.
+    """
 
     confirmed: tuple[Shift, ...] = ()
     odds: float = 0.0
+    overdue_s: float = 0.0
 
     @classmethod
     def from_history(cls, history: ShiftHistory) -> Self:
@@ -68,9 +71,17 @@ class Shifts:
         return np.array([shift.time_s for shift in self.confirmed])
 
     def compute_age_s(self, now_s: float) -> float:
-        """Return the time since the last shift was confirmed, or infinity. A probable shift counts as a recent one."""
-        age_s = max(now_s - self.confirmed[-1].confirmed_s, 0) + MIN_AGE_S if self.confirmed else np.inf
-        return min(age_s, SUSPECTED_AGE_S / self.probability) if self.probability > SUSPECTED_PROBABILITY else age_s
+        """Return the time since the last shift to unknown rates was confirmed, or infinity."""
+        ages_s = (max(now_s - shift.confirmed_s, 0) + MIN_AGE_S for shift in self.confirmed if not shift.is_return)
+        return min(ages_s, default=np.inf)
+
+    def add_shift(self, shift: Shift) -> Self:
+        """A shift from before the last one was confirmed is the same shift, which the later rows date better."""
+        if not self.confirmed or self.confirmed[-1].confirmed_s < shift.time_s:
+            return type(self)((*self.confirmed, shift))
+        *earlier, last = self.confirmed
+        source_s = last.source_s if last.is_return else shift.time_s
+        return type(self)((*earlier, replace(last, time_s=shift.time_s, source_s=source_s)))
 
     def list_return_sources_s(self) -> list[float]:
         """Return the ends of the past epochs that no later epoch continues."""
@@ -109,6 +120,12 @@ class Shifts:
             newer_variance = STEP_VARIANCE * (start_s < shift.time_s)
             variance[:, interval] = np.where(start_s < shift.source_s, shift.variance, newer_variance)
         return variance
+
+    def apply_return(self, knot_s: FloatArray, log_path: FloatArray) -> FloatArray:
+        """Continue the paths from the last shift's source. Starting a fit elsewhere would count as jumps."""
+        if not self.confirmed or not (last := self.confirmed[-1]).is_return:
+            return log_path
+        return np.where(knot_s < last.time_s, log_path, log_path[:, np.searchsorted(knot_s, [last.source_s]) - 1])
 
     def compute_last_step(self, knot_s: FloatArray, log_path: FloatArray) -> tuple[float, FloatArray]:
         """Return the time of the last shift, or 0, and the change of each offer's `log_path` since just before it."""

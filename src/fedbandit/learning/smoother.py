@@ -16,7 +16,7 @@ class Smoothed:
 
     Attributes:
         chain_variance: Of the last value of `path` plus the mean of `effect` weighted by `segment_share`, by offer.
-        cell_variance: Of the last value of `path` plus `effect`, by offer and segment.
+        knot_variance: Of `path` plus `effect`, by offer, segment and knot.
         own_variance: Of `effect` given `path`: the part that only the segment's own evidence can remove.
     """
 
@@ -26,7 +26,7 @@ class Smoothed:
     effect: FloatArray
     effect_variance: FloatArray
     chain_variance: FloatArray
-    cell_variance: FloatArray
+    knot_variance: FloatArray
     own_variance: FloatArray
 
 
@@ -73,7 +73,7 @@ def smooth_paths(
         effect_variance=effect_variance,
         chain_variance=np.einsum("ka,kab,kb->k", chain_error, covariance, chain_error)
         + own_variance @ segment_share**2,
-        cell_variance=effect_variance + path_variance[:, -1:] - 2 * projected[:, :, -1],
+        knot_variance=effect_variance[:, :, None] + path_variance[:, None] - 2 * projected,
         own_variance=own_variance,
     )
 

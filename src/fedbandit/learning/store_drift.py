@@ -15,6 +15,7 @@ PRIOR_BLOCK_WEIGHT = 1.0  # The weight of the prior of no drift, in exactly meas
 REPORTED_DRIFT_MARGIN = 1.5  # Measured drift counts only beyond this multiple of the view's,
 NOISE_DRIFT_PER_S = 5e-4 / DAY_S  # plus this allowance for sampling noise.
 
+CARRIED_CHANGE_MEMORY_S = DAY_S  # Longer than the chain takes to confirm a shift.
 EARLIER_SHARE_VARIANCE = 0.3  # The error variance of the share p of evidence from before a shift, over p * (1 - p).
 
 CUSUM_LOG_RATIO = 0.4  # The change in log rate that the test is designed for.
@@ -61,6 +62,8 @@ def discount_evidence(
     table[layout.EXPOSURE] /= loss * recovery * shift
     table[layout.RATE] *= shift
     table[layout.LOG_RATE] += gain * view_change
+    table[layout.CARRIED_CHANGE] *= np.exp(-elapsed_s / CARRIED_CHANGE_MEMORY_S)
+    table[layout.CARRIED_CHANGE] += gain * view_change
     table[layout.CHAIN_DRIFT_SHARE] = share * (1.0 - resolved) / recovery
     table[layout.VIEW_LOG_MEAN] = prior[layout.PRIOR_LOG_MEAN]
     table[layout.VIEW_VARIANCE] = view_variance
@@ -83,11 +86,16 @@ def apply_shift(table: FloatArray, store: FloatArray, prior: FloatArray, now_s: 
     chain_loss = information * earlier_share * prior[layout.PRIOR_MEAN_VARIANCE]
     share_variance = EARLIER_SHARE_VARIANCE * earlier_share * (1.0 - earlier_share)
     loss = 1.0 + chain_loss + information * share_variance * step**2
-    factor = np.exp(earlier_share * step)
+    # Views may have shown a part of the step before it was confirmed. What was carried over then must not move twice.
+    shown_step = table[layout.VIEW_LOG_MEAN] - (prior[layout.PRIOR_LOG_MEAN] - step)
+    carried_step = np.maximum(table[layout.CARRIED_CHANGE], np.minimum(shown_step, 0.0))
+    log_factor = earlier_share * (step - np.minimum(carried_step, np.maximum(shown_step, 0.0)))
+    factor = np.exp(log_factor)
     table[layout.REDEEMED] /= loss
     table[layout.EXPOSURE] /= loss * factor
     table[layout.RATE] *= factor
-    table[layout.LOG_RATE] += earlier_share * step
+    table[layout.LOG_RATE] += log_factor
+    table[layout.CARRIED_CHANGE] = 0.0
     table[layout.CHAIN_DRIFT_SHARE] = (table[layout.CHAIN_DRIFT_SHARE] + chain_loss) / loss
     table[layout.VIEW_LOG_MEAN] = prior[layout.PRIOR_LOG_MEAN]
     table[layout.VIEW_VARIANCE] = prior[layout.PRIOR_MEAN_VARIANCE]

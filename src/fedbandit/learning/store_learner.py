@@ -22,7 +22,7 @@ from fedbandit.learning.ranking import INACTIVE, OfferCounters, Ranking
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import ProtocolError
 
-STATE_FORMAT_VERSION = 2
+STATE_FORMAT_VERSION = 3
 _TUNING = DEFAULT_TUNING._replace(is_constant_time=True)
 _COUNTER_ROWS = (
     layout.NEW_REDEEMED,

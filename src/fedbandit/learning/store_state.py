@@ -33,7 +33,8 @@ BLOCK_EXPOSURE = 19
 LAST_BLOCK_REDEEMED = 20
 LAST_BLOCK_EXPOSURE = 21
 EVIDENCE_AGE_S = 22  # The mean age of the decisions in EXPOSURE.
-OFFER_ROW_COUNT = 23
+CARRIED_CHANGE = 23  # The change in log rate that the evidence has lately taken over from the views.
+OFFER_ROW_COUNT = 24
 
 # Entries of the store vector.
 REFRESH_TIME_S = 0
