@@ -1,5 +1,8 @@
 # Shifts, new offers and the budget after the launch
 
+The [second part](#second-part-shifts-as-change-points) replaced the shift test and the checks for a suspected shift that the
+first part describes.
+
 ## Problem
 
 On `sudden-change`, `weekends` and `novelty`, regret was 1.7 to 2.9 times that of `centralized`. With the true segment means
@@ -38,7 +41,7 @@ Geometric mean over `centralized` of seeds 0 to 2. Each row adds to the ones abo
 | Recovery of the pace, one increment per budget (nearly final) | 1.16 | 2.12 | 2.00 | 1.40 |
 
 `weekends` gained nothing beyond noise: the first shift costs 75 in place of 127, but the three shifts exhaust the busy stores.
-Remembering the last weekend would need a periodic term in the model, which is not built. The first 56 days of `half-year` did
+Remembering the last weekend would need a periodic term in the model, or the returns of the second part. The first 56 days of `half-year` did
 not change either (836 and 905 before; 763 to 806 and 883 to 910 after). The reserve costs about 9% on `daily-cycles`.
 
 ## Two false alarms
@@ -63,7 +66,7 @@ chain's view is less precise than it says, so stores moved good evidence for no 
 
 Removing them had a price that our three seeds had not shown. On the report seeds at 12,000 stores, `sudden-change` had 0.11 times
 the regret of `local-only` with the rules and 0.16 without, against 0.18 before all of this work. A field in the model that
-announces a confirmed shift would let stores use the rules safely. It is not built.
+announces a confirmed shift would let stores use the rules safely. The second part below builds it.
 
 ## On the report seeds
 
@@ -87,3 +90,90 @@ the present one, which is stronger (centralized.md).
 
 At ε = 4, an early version had 0.91, 2.52 and 1.87 on the first three workloads, so budget and the supply of busy stores are
 part of the limit. The rest is the first hour or two of a morning, in which few plans finish.
+
+# Second part: shifts as change points
+
+Figures are for 12,000 stores and tuning seeds, with private decisions at every 12th store (every 24th where noted). A ratio is
+the geometric mean over `centralized`. The mean of six seeds still varies by about 8%, mostly through the time at which the single
+rising offer of `sudden-change` is found. `experiments/shift_workloads.py` defines the four workloads that are not built in.
+
+    python experiments/shift_workloads.py --workloads sudden-change weekends --seeds 0 1 2 3 4 5 --variants sample=12
+
+## Result
+
+| Workload | Seeds | Before | After |
+|---|---|---|---|
+| `sudden-change`, over `centralized` | 0 to 7 | 2.33 | 1.50 |
+| `weekends` | 0 to 7 | 2.62 | 1.56 |
+| `novelty` | 0 to 7 | 2.03 | 2.13 |
+| `daily-cycles` | 0 to 7 | 1.50 | 1.48 |
+| `day-parts`, regret | 0 to 2 | 418, 1,166, 1,177 | 423, 533, 691 |
+| `repeated-shifts` | 0 to 2 | 734, 743, 656 | 584, 605, 615 |
+| `permutation` | 0 to 2 | 320, 341, 265 | 255, 279, 213 |
+| `isolated-rise` | 0 to 2 | 251, 183, 236 | 293, 205, 246 |
+| `sudden-change` at 500 stores, over `local-only` | 0 to 3 | 0.92 | 0.59 |
+| `unrelated-stores` and `faulty-stores` at 50 stores, regret | 14 seeds | 355 and 288 | 351 and 275 |
+| Shared regret on days 2 and 3 of `similar-stores`, mostly checks | 1 to 3 | 0.55, 0.59, 0.76 | 0.55, 0.55, 0.65 |
+
+"After" also includes the changes of store-structure.md from the same hours. Single runs of `isolated-rise` differ by 30%, so its
+row neither shows nor rules out a loss.
+
+## What traces showed
+
+| Trace | Cause | Change |
+|---|---|---|
+| A confirmed shift was gone an hour later | Every fit tested afresh, and the jumps of single offers had absorbed the evidence | A shift persists, and splits the knots |
+| After a shift the drift estimate rose from 0.0002 to 0.016, and the store-offer variance from 0.04 to 0.12 | The vanished shift counted as drift. Old rows took their leverage from the present error variance | Leverages use the variance at the row's own knot |
+| Monday was measured as if it were new | A path was a chain of steps | Knots form a tree, and a return continues from an earlier epoch |
+| 260 plans were in progress for five hours, and almost none was sealed | The trigger rose from 2 to 17 runs while they ran | After a shift, a plan's trigger can at most double |
+| `day-parts`: three increments a day, with 12% of the budget left | At a low pace a plan had 10 runs of 100 decisions, and each return spent 10% of the budget | Monitoring is exempt from the pace, and a return is not urgent |
+| `weekends`, seed 3: the view was right, and stores lost 3% for two days | Probably stores carried a step over as drift, and again when it was announced. That run's last window fell from 94 to 9 with the change | `CARRIED_CHANGE` |
+| Two shifts were confirmed within minutes | The first was dated too early, by rows that span the night | The second replaces the first one's time |
+
+## What each change gained
+
+| Change, seeds 0 to 5 | sudden-change | weekends |
+|---|---|---|
+| Persistent shifts, returns, the announcement, monitoring within the pace and urgent rounds (every 24th store) | 1.72 | 1.74 |
+| Also a limit on the trigger, lower thresholds and a wider set of monitored offers | 1.52 | 1.62 |
+| The same without the announcement | 1.75 | 2.98 |
+| The same without the first part's checks for a suspected shift. They are removed | 1.54 | 1.62 |
+| Monitoring exempt from the pace, first version | 1.54 | 1.84 |
+
+The last row gained nothing here. It was needed because the second row had made `day-parts` worse than before all of this work:
+1,690 and 1,704 on seeds 1 and 2, against 1,166 and 1,177, and then 655 and 828. No built-in workload has more than three shifts,
+so the benchmark alone would have approved the second row.
+
+| Single change | Without | With |
+|---|---|---|
+| The trigger's limit: excess regret in hours 2 to 6 after the swap of `sudden-change` | 31 | 18 |
+| Monitoring in proportion to `overdue_s`, so sooner after a night: excess until that second hour | 43 | 27 |
+| A shift counts as three jumps in the jump rate, not one: excess on the single rising offer | 73 | 44 |
+| Monitoring plans for a suspected jump: regret on `isolated-rise`, seeds 0 to 6, until day 4.6 | 289 | 253 |
+| `SMALL_SHIFT_SHARE`: regret on `sudden-change` at 500 stores, seeds 0 to 6 | 2,470 | 2,000 |
+
+The last three rows are no larger than the spread of single runs, so they are only suggestive. The trigger's limit was measured
+together with the removal of a store's extra variance at a shift (below), and `overdue_s` with a slightly higher urgency.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| The trigger's limit at all times | `store-types` lost about 5% and `many-segments` at 2,000 stores 13%: a launch needs its plans to grow |
+| Full-size rounds, urgent for four hours, with faster escalation of checks | The first shift cost a little less, and the budget was gone before the last: 2.31 and 3.30 |
+| Monitoring with 30% of the budget left per time left, within the rounds | It spent the whole budget of `week`, for no gain over a quarter of that |
+| Monitoring without the factor `view_revenue_ratio` | `unrelated-stores` at 500 stores lost 11% |
+| `VIEW_REVENUE_EXPONENT` = 0, suspected of the loss at 500 stores, with no monitoring there | 3,176, 2,067, 2,265 and 1,374, against 1,004, 1,221, 1,752 and 1,124 with monitoring and the exponent. The exponent stays |
+| Six times the routine monitoring in a small chain | The budget was spent before the shift: 3,160 against 2,000. A small chain's checks are always overdue, so its routine share is now bounded |
+| A store-offer variance of 3% of the squared step, added at a shift | No gain; removed |
+| `JUMP_LOSS` = 0.005, to make checks cheaper on `similar-stores` | No change in their cost: 0.56 against 0.58 |
+
+## What is left
+
+- Excess regret on `weekends` is 10 for the launch and 25, 31 and 14 for the three shifts. The second falls into the regional
+  outage, in which a third of the stores get no view for four hours. `centralized` has no outages.
+- A return is recognized but not predicted. On `day-parts` each of the 15 shifts still takes about an hour to confirm.
+- A shift of about 0.3 in the leading offers can raise the drift estimate before it is confirmed, and is then followed as drift.
+- On `novelty`, 29% to 47% of the excess falls into the first hour of each day's new offers. Leaving all of their error
+  to the chain (2.36) or publishing the true store-offer variance (2.34) gained nothing against 2.34, on seeds 0 to 2. The limit
+  seems to be the quiet stores that are left after the launch. A trend in an offer's age was not tried.
