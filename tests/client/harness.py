@@ -186,7 +186,7 @@ class FixedPlanner:
     def cancel_plan(self):
         self.open_count = 0
 
-    def draw_download_delay_s(self):
+    def draw_download_delay_s(self, now_s):
         return 60.0
 
     def dump(self):

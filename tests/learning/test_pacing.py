@@ -1,12 +1,10 @@
-from dataclasses import replace
-
 import msgspec
 from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import create_evidence_table
-from fedbandit.learning.pacing import MIN_PACE, compute_pace, compute_round_pace
+from fedbandit.learning.pacing import MIN_PACE, compute_pace, compute_round_pace, compute_scarcity
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 from tests.learning.evidence_samples import SampleChain, create_catalogue, describe_chain, estimate_first_model
@@ -23,10 +21,14 @@ def test_the_pace_grows_with_the_budget_left(first_fraction, second_fraction, no
     assert MIN_PACE <= low <= high * (1 + 1e-9) <= 1 + 1e-9
 
 
-def test_drift_lowers_the_pace():
-    chain = describe_chain(5, DAY_S, budget_left_fraction=0.8)
-    drifting = replace(FIT, components=replace(FIT.components, drift_variance_per_day=0.01))
-    assert compute_pace(chain, drifting) < 0.75 * compute_pace(chain, FIT)
+def test_a_long_period_raises_the_scarcity_of_a_large_chain_only():
+    def compute_campaign_scarcity(day_count, store_count):
+        catalogue = create_catalogue(5, day_count * DAY_S)
+        return compute_scarcity(describe_chain(5, 0, store_count, catalogue=catalogue), FIT)
+
+    assert compute_campaign_scarcity(2, 12_000) == 1
+    assert compute_campaign_scarcity(14, 12_000) > 10
+    assert compute_campaign_scarcity(14, 50) < 1.05
 
 
 def test_only_an_urgent_round_has_a_higher_pace():

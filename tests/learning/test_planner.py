@@ -4,6 +4,8 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from fedbandit.learning.model import Demand, SegmentModel
 from fedbandit.learning.planner import (
@@ -16,6 +18,7 @@ from fedbandit.learning.planner import (
 )
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import ProtocolError
 from tests.learning.evidence_samples import BUDGET, create_catalogue
@@ -36,8 +39,8 @@ def create_model(download_interval_s=600.0, **options):
 class Store:
     """Drives a `StorePlanner` as the client does, at one checkout and one call of `advance` per second."""
 
-    def __init__(self, model, **status):
-        self.planner = StorePlanner(np.random.default_rng(0))
+    def __init__(self, model, min_download_interval_s=0.0, **status):
+        self.planner = StorePlanner(np.random.default_rng(0), min_download_interval_s)
         self.planner.set_model(model, CATALOGUE)
         self.status = replace(SharingStatus(0.0, {}, True, BUDGET, 0.0, 0.0), **status)
         self.counts = Counter()
@@ -51,6 +54,26 @@ class Store:
             if action := self.planner.advance(self.status):
                 return action
         return None
+
+
+@given(st.floats(600, 5000), st.integers(0, 1000))
+def test_a_store_with_a_slow_download_interval_downloads_soon_after_an_offer_starts(start_s, seed):
+    catalogue = Catalogue((*CATALOGUE.offers, Offer("new", 3, start_s=start_s)))
+    planner = StorePlanner(np.random.default_rng(seed), min_download_interval_s=600.0)
+    planner.set_model(create_model(), catalogue)
+    download_s = [0.0]
+    while download_s[-1] < start_s:
+        download_s.append(download_s[-1] + planner.draw_download_delay_s(download_s[-1]))
+    assert np.diff(download_s).min() >= 600 - 1e-6
+    assert np.diff(download_s).max() < 1400
+    assert download_s[-1] <= start_s + 90 or download_s[-2] > start_s - 600
+
+
+@pytest.mark.parametrize(("view_age_s", "action_type"), [(100, Seal), (300, type(None))])
+def test_a_store_with_a_slow_download_interval_shares_only_soon_after_a_download(view_age_s, action_type):
+    store = Store(create_model(download_interval_s=5.0), min_download_interval_s=600.0, view_age_s=view_age_s)
+    assert isinstance(store.run_until_action(100), action_type)
+    assert store.counts.total() == (60 if action_type is Seal else 0)
 
 
 def test_a_plan_is_sealed_when_its_runs_are_complete():
@@ -147,7 +170,7 @@ def test_a_hostile_model_cannot_lift_the_cap_on_shared_decisions():
 
 def test_a_hostile_model_cannot_lift_the_cap_on_downloads():
     planner = Store(create_model(download_interval_s=5.0)).planner
-    download_s = np.cumsum([planner.draw_download_delay_s() for _ in range(1000)])
+    download_s = np.cumsum([planner.draw_download_delay_s(0.0) for _ in range(1000)])
     assert download_s[20] < 200
     assert (download_s < DAY_S).sum() <= MAX_DOWNLOADS_PER_DAY + DOWNLOAD_BURST
 

@@ -144,7 +144,7 @@ class Decider:
 
     def draw_download_delay_s(self) -> float:
         with self._lock:
-            return self._planner.draw_download_delay_s()
+            return self._planner.draw_download_delay_s(self._timeline.get_campaign_s())
 
     def advance_plan(
         self, now_s: float, budget_left: int, earliest_seal_s: float

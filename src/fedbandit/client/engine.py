@@ -235,6 +235,7 @@ class Engine:
         if view is not None and view is not self.decider.view:
             self.decider.set_view(view)
             self._acknowledged_sequence = self._uploader.acknowledged_sequence
+            # A planner that the caller supplies may not know the minimum.
             delay_s = max(self.decider.draw_download_delay_s(), self._config.min_download_interval_s)
             self.synchronizer.next_download_s = view.confirmed_s + delay_s
 

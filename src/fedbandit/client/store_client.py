@@ -65,7 +65,8 @@ class StoreClient:
         generator = np.random.default_rng(random_source.getrandbits(128))
 
         def create_planner(state: bytes | None) -> StorePlanner:
-            return planner or (StorePlanner.load(state, generator) if state else StorePlanner(generator))
+            arguments = (generator, config.min_download_interval_s)
+            return planner or (StorePlanner.load(state, *arguments) if state else StorePlanner(*arguments))
 
         self._dependencies = Dependencies(
             clock=clock,

@@ -8,12 +8,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray
+from fedbandit.learning.chain_size import compute_small_chain_weight
 from fedbandit.learning.cohorts import estimate_pooled_store_counts
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.outliers import OutlierEstimate
-from fedbandit.learning.pacing import compute_horizon_s, compute_pace, compute_round_pace
-from fedbandit.learning.small_chain import compute_small_chain_weight
+from fedbandit.learning.pacing import compute_horizon_s, compute_pace, compute_round_pace, compute_scarcity
 from fedbandit.protocol.clock import DAY_S
 
 DEFAULT_CHECKOUTS_PER_DAY = 20_000.0
@@ -76,6 +76,7 @@ class DemandInputs:
         remaining_s: The time for which the offer's evidence can be used.
         delay_s: The time from a run's last decision until other stores know of it.
         pace: See `pacing`.
+        scarcity: See `pacing`.
     """
 
     chain: ChainDescription
@@ -91,13 +92,14 @@ class DemandInputs:
     remaining_s: FloatArray
     delay_s: float
     pace: float
+    scarcity: float
 
     @property
     def round_pace(self) -> float:
         """The pace that sizes this round's plans."""
         urgent_variance = np.maximum(self.comparison.chain_variance - ROUTINE_VARIANCE, 0)
         pace = compute_round_pace(self.pace, (self.comparison.density * urgent_variance).sum(axis=0).mean() / 2)
-        return float(pace ** (1 - SHIFT_URGENCY * np.exp(-self.fit.shift_age_s / SHIFT_URGENCY_S)))
+        return float(pace ** _compute_shift_exponent(self.fit))
 
     @property
     def small_chain_weight(self) -> float:
@@ -141,7 +143,13 @@ def build_demand_inputs(
         remaining_s=remaining_s[is_open, None],
         delay_s=download_interval_s + float(offers.outcome_window_s[is_open].mean()),
         pace=compute_pace(chain, fit),
+        scarcity=compute_scarcity(chain, fit) ** _compute_shift_exponent(fit),
     )
+
+
+def _compute_shift_exponent(fit: Fit) -> float:
+    """Return the power at which the budget's limits apply: nearly 0 just after a shift, and otherwise 1."""
+    return float(1 - SHIFT_URGENCY * np.exp(-fit.shift_age_s / SHIFT_URGENCY_S))
 
 
 def _compare_offers(fit: Fit, value: FloatArray, is_open: BoolArray) -> OfferComparison:
@@ -154,7 +162,7 @@ def _compare_offers(fit: Fit, value: FloatArray, is_open: BoolArray) -> OfferCom
     shrinkage = np.exp(-TAIL_SHRINKAGE * measured_share * np.minimum(log_gap, 2))
     traffic_variance = LOG_TRAFFIC_VARIANCE * (fit.traffic_effect.slope**2 + fit.traffic_effect.slope_variance)
     store_variance = (fit.factors.total_variance + traffic_variance)[is_open, None]
-    drift_variance = LOOKAHEAD_DAYS * fit.components.drift_variance_per_day
+    drift_variance = LOOKAHEAD_DAYS * fit.drift.variance_per_day
     sd = np.sqrt(store_variance + cell_variance * shrinkage + drift_variance)
     threshold = _find_threshold(log_revenue, sd)
     closeness = np.exp(-0.5 * ((log_revenue - threshold) / (TAIL_WIDTH * sd)) ** 2) / np.sqrt(2 * np.pi)

@@ -11,10 +11,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IndexArray, Number
+from fedbandit.learning.chain_size import compute_small_chain_weight
 from fedbandit.learning.fit import Fit, OfferColumns
 from fedbandit.learning.observations import Observations, compute_poisson_density, sum_by_index
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
-from fedbandit.learning.small_chain import compute_small_chain_weight, compute_spread_margin
+from fedbandit.learning.small_chain import compute_spread_margin
 from fedbandit.learning.spread import TYPICAL_STORE_VARIANCE
 
 OUTLIER_REVENUE_RATIO = 2.4  # An outlier's median revenue, over the best of the segment's mean revenues.
@@ -27,6 +28,7 @@ CANDIDATE_PROBABILITIES = np.array([2e-5, 6e-4, 2e-3, 6e-3, 2e-2])
 CANDIDATE_PRIOR_ODDS = np.array([0.2, 0.12, 0.06, 0.02])  # Against the first, at `TYPICAL_STORE_VARIANCE`.
 PRIOR_SPREAD_EXPONENT = 1.5  # Those odds are proportional to the store-offer variance to this power.
 SPREAD_MARGIN_SHARE = 0.33  # The part of a small chain's margin that is added to that variance.
+SPREAD_DISCOUNT_SD = 3.0  # A large chain halves that variance at a relative error of 1 over this.
 MAX_PRIOR_SCALE = 3.0  # The largest factor by which a wider spread raises them.
 OFFER_CHANGE_PROBABILITY = 0.002  # That one offer's high rows are due to a chain-wide change instead.
 MAX_SURVEY_ROW_COUNT = 14_000.0  # The survey ends at this many decisive rows.
@@ -93,7 +95,10 @@ def estimate_outliers(rows: Observations, fit: Fit, offers: OfferColumns, store_
     )
     weight = is_counted * np.where(is_high[kept], 1, stride) / rows.repeat_count[kept]
     # The more stores differ, the more likely some differ by far.
-    store_variance = fit.spread.store_variance + SPREAD_MARGIN_SHARE * compute_spread_margin(fit.spread, store_count)
+    # A large chain settles the spread more cheaply than it surveys, so it uses a lower bound until then.
+    discount = 1 + (1 - compute_small_chain_weight(store_count)) * (SPREAD_DISCOUNT_SD * fit.spread.relative_error) ** 2
+    store_variance = fit.spread.store_variance / discount
+    store_variance += SPREAD_MARGIN_SHARE * compute_spread_margin(fit.spread, store_count)
     prior_scale = (store_variance / TYPICAL_STORE_VARIANCE) ** PRIOR_SPREAD_EXPONENT
     prior_odds = CANDIDATE_PRIOR_ODDS * min(prior_scale, MAX_PRIOR_SCALE)
     posterior = np.append(1, prior_odds) * _compute_likelihoods(rows.offer[kept], ratio, weight)

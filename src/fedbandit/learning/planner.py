@@ -31,13 +31,19 @@ TRAFFIC_MEMORY_S = 1_800.0  # and by another in this time.
 DOWNLOAD_JITTER = 0.3  # The largest relative deviation from the suggested interval.
 MAX_DOWNLOADS_PER_DAY = 230.0  # The refill rate of the downloads' token bucket.
 DOWNLOAD_BURST = 70.0  # Its capacity.
+SLOW_INTERVAL_S = 120.0  # A minimum download interval from which these two shares of it apply:
+MAX_START_LAG_SHARE = 0.15  # The longest time from an offer's start until the download that is kept for it.
+FRESH_SHARE = 0.2  # The age up to which a view is fresh, whatever interval it suggests.
 
 
 class Planner:
     """Offers are indexes into the arrays of each `Demand`. Plans are arrays indexed by (store, slot)."""
 
-    def __init__(self, store_count: int, random_source: np.random.Generator) -> None:
-        self._random_source = random_source
+    def __init__(
+        self, store_count: int, random_source: np.random.Generator, min_download_interval_s: float = 0.0
+    ) -> None:
+        self._random_source, self._min_download_interval_s = random_source, min_download_interval_s
+        self._slow_interval_s = min_download_interval_s * (min_download_interval_s >= SLOW_INTERVAL_S)
         shape = (store_count, MAX_PLAN_OFFER_COUNT)
         self.offers = np.full(shape, NO_OFFER, dtype=np.intp)
         self.shared_counts = np.zeros(shape, dtype=np.int64)
@@ -86,6 +92,8 @@ class Planner:
         self._recent_checkout_count = retention * self._recent_checkout_count + checkout_counts
         self._recent_duration_s = retention * self._recent_duration_s + elapsed_s
         may_start = ~self.has_plan & (view_age_s < DEMAND_LIFETIME_S) & self._has_budget(budget_left)
+        if self._slow_interval_s:  # A later plan would wait for the next download, and be overtaken.
+            may_start &= view_age_s <= self._get_max_view_age_s()
         stores = np.flatnonzero(may_start & (checkout_counts > 0) & (self._start_probability > 0))
         wait_counts = np.floor(self._random_source.standard_exponential(len(stores)) / self._start_probability[stores])
         is_starting = wait_counts < checkout_counts[stores]
@@ -124,7 +132,7 @@ class Planner:
         is_complete = is_exhausted | (progress >= 1) & (self._plan_age_s[stores] >= self._hold_s[stores])
         is_useful = ~is_exhausted | (progress >= MIN_PLAN_FILL)
         is_useful &= self._has_budget(budget_left)[stores] & self._find_retained_plans(stores, progress)
-        is_fresh = view_age_s[stores] <= 2 * self._download_interval_s[stores]
+        is_fresh = view_age_s[stores] <= self._get_max_view_age_s()[stores]
         is_ready = is_useful & is_fresh & may_upload[stores]
         self.is_maturing[stores[is_ready & is_complete]] = True
         return stores[is_ready & self.is_maturing[stores] & is_mature[stores]], stores[~is_useful]
@@ -141,14 +149,30 @@ class Planner:
         self._inclusion_key[stores] = self._plan_age_s[stores] = 0
         self.has_plan[stores] = self.is_maturing[stores] = False
 
-    def draw_download_delays_s(self, stores: IndexArray) -> FloatArray:
-        """Return the time until the next download: the suggested interval with jitter, within a token bucket."""
+    def draw_download_delays_s(self, stores: IndexArray, until_start_s: FloatArray | float) -> FloatArray:
+        """Return the time until the next download: the suggested interval with jitter, within a token bucket.
+
+        A store with a slow interval keeps a download for shortly after the next offer starts, in `until_start_s`.
+        """
         token_s = DAY_S / MAX_DOWNLOADS_PER_DAY
         jitter = self._random_source.uniform(1 - DOWNLOAD_JITTER, 1 + DOWNLOAD_JITTER, len(stores))
         debt_s = self._download_debt_s[stores] + token_s
         delay_s: FloatArray = np.maximum(self._download_interval_s[stores] * jitter, debt_s - DOWNLOAD_BURST * token_s)
+        delay_s = np.maximum(delay_s, self._min_download_interval_s)
+        if min_interval_s := self._slow_interval_s:
+            kept_s = until_start_s + self.draw_start_lags_s(len(stores))
+            delay_s = np.where((min_interval_s <= kept_s) & (kept_s < delay_s + min_interval_s), kept_s, delay_s)
         self._download_debt_s[stores] = np.maximum(debt_s - delay_s, 0)
         return delay_s
+
+    def draw_start_lags_s(self, count: int) -> FloatArray:
+        """Return times from an offer's start until a download. The first stores gather what the others receive."""
+        return self._slow_interval_s * MAX_START_LAG_SHARE * self._random_source.random(count)
+
+    def _get_max_view_age_s(self) -> FloatArray:
+        """Return the age up to which a view may trigger an upload."""
+        age_s: FloatArray = np.maximum(2 * self._download_interval_s, FRESH_SHARE * self._slow_interval_s)
+        return age_s
 
     def _count_runs(self, stores: IndexArray, is_active: BoolArray) -> FloatArray:
         """Return the runs of demanded offers that each plan holds. An incomplete run counts as a fraction."""

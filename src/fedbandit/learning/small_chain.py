@@ -7,17 +7,12 @@ costs far more than too wide. journal/wrong-views.md gives what each adjustment 
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.chain_size import compute_small_chain_weight
 from fedbandit.learning.fit import Fit
 from fedbandit.learning.prior import DEFAULT_MEAN_VARIANCE, DEFAULT_STORE_VARIANCE
 from fedbandit.learning.spread import Spread
 
-SMALL_STORE_COUNT = 1000.0  # The chain size at which the small-chain weight is 0.5.
 STORE_VARIANCE_MARGIN_SD = 6.0  # The most that is added to the store-offer variance, in its standard errors.
-
-
-def compute_small_chain_weight(store_count: float) -> float:
-    """Return about 1 far below `SMALL_STORE_COUNT`, and about 0 far above."""
-    return 1 / (1 + (store_count / SMALL_STORE_COUNT) ** 2)
 
 
 def compute_spread_margin(spread: Spread, store_count: float) -> float:

@@ -5,14 +5,18 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.chain_size import compute_small_chain_weight
 from fedbandit.learning.observations import Observations, sum_by_index
 from fedbandit.learning.prior import DEFAULT_MISFIT_PROBABILITY, DEFAULT_STORE_VARIANCE
 
 TYPICAL_STORE_VARIANCE = 0.055  # A wider spread raises the prior odds of factors and of outliers.
+MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
 PRIOR_LEVEL_VARIANCE = 0.05
 PRIOR_STANDARD_ERROR = 0.04  # Of the store-offer variance, before any fit.
 PRIOR_LOG_SD = 1.0  # Of the sum of both variances.
 PRIOR_SHARE_SHAPES = (0.8, 1.2)  # Of the Beta distribution of the store-offer variance's share in that sum.
+ALIKE_PRIOR_FACTOR = 15.0  # Added to the prior's factor at a store-offer variance of 0: stores may all be alike.
+ALIKE_VARIANCE = 0.002  # The variance over which that addition falls by a factor of e.
 MISFIT_VARIANCE = 0.18  # The store-offer variance at which its term of the misfit probability is 1.
 MISFIT_PER_ERROR = 3.0  # The misfit probability added per unit of that variance's standard error.
 MAX_MISFIT_PROBABILITY = 0.45
@@ -32,6 +36,10 @@ class Spread:
     @property
     def total_variance(self) -> float:
         return self.store_variance + self.level_variance
+
+    @property
+    def relative_error(self) -> float:
+        return self.store_variance_error / (self.store_variance + MIN_RELEVANT_VARIANCE)
 
     def compute_misfit_probability(self, unexplained_variance: float) -> float:
         """A wide or uncertain spread that no factor explains may be due to a few stores unlike their segment."""
@@ -88,7 +96,12 @@ def estimate_other_level(
 
 
 def estimate_spread(
-    rows: Observations, residual: FloatArray, sampling_variance: FloatArray, robust_weight: FloatArray, previous: Spread
+    rows: Observations,
+    residual: FloatArray,
+    sampling_variance: FloatArray,
+    robust_weight: FloatArray,
+    previous: Spread,
+    store_count: float,
 ) -> Spread:
     """Squares of residuals measure the sum of both variances, and contrasts within a store the store-offer variance.
 
@@ -122,18 +135,21 @@ def estimate_spread(
         robust_weight[paired] / multiple**2,
         previous.store_variance,
     )
-    return _compute_posterior(total, store)
+    return _compute_posterior(total, store, store_count)
 
 
-def _compute_posterior(total: _Moment, store: _Moment) -> Spread:
+def _compute_posterior(total: _Moment, store: _Moment, store_count: float) -> Spread:
     """Integrate over a grid of the total variance and the store-offer variance's share of it."""
     store_variance = _TOTAL_NODES * _SHARE_NODES
+    # A small chain's further rows would come too late to correct too narrow a spread.
+    alike_factor = ALIKE_PRIOR_FACTOR * (1 - compute_small_chain_weight(store_count)) ** 2
     log_density = (
         total.compute_log_likelihood(_TOTAL_NODES)
         + store.compute_log_likelihood(store_variance)
         - 0.5 * (np.log(_TOTAL_NODES / Spread().total_variance) / PRIOR_LOG_SD + 0.5 * PRIOR_LOG_SD) ** 2
         + (PRIOR_SHARE_SHAPES[0] - 0.5) * np.log(_SHARE_NODES)
         + (PRIOR_SHARE_SHAPES[1] - 1) * np.log1p(-_SHARE_NODES)
+        + np.log1p(alike_factor * np.exp(-store_variance / ALIKE_VARIANCE))
     )
     probability = np.exp(log_density - log_density.max())
     probability /= probability.sum()

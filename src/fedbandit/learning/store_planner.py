@@ -65,9 +65,10 @@ class _SavedPlanner(msgspec.Struct, frozen=True, array_like=True):
 class StorePlanner:
     """Not thread-safe. It shares nothing until `set_model` is called."""
 
-    def __init__(self, random_source: np.random.Generator) -> None:
-        self._planner = Planner(1, random_source)
+    def __init__(self, random_source: np.random.Generator, min_download_interval_s: float = 0.0) -> None:
+        self._planner = Planner(1, random_source, min_download_interval_s)
         self._offers: tuple[Offer, ...] | None = None
+        self._campaign_start_s = 0.0
         self._plan_offer_ids: tuple[str, ...] = ()
         self._queue: list[str] = []
         self._queued_count = 0
@@ -78,6 +79,7 @@ class StorePlanner:
 
     def set_model(self, model: SegmentModel, catalogue: Catalogue) -> None:
         self._offers, self._has_new_model = catalogue.offers, True
+        self._campaign_start_s = catalogue.campaign_start_s
         indexes = {offer.offer_id: index for index, offer in enumerate(catalogue.offers)}
         for slot, offer_id in enumerate(self._plan_offer_ids):
             self._planner.offers[0, slot] = indexes.get(offer_id, NO_OFFER)
@@ -134,18 +136,20 @@ class StorePlanner:
         self._planner.end_plans(_STORE)
         self._plan_offer_ids = ()
 
-    def draw_download_delay_s(self) -> float:
+    def draw_download_delay_s(self, now_s: float) -> float:
         """Return the time until the next download. Call it once after each download."""
-        return float(self._planner.draw_download_delays_s(_STORE)[0])
+        starts_s = (max(offer.start_s, self._campaign_start_s) for offer in self._offers or ())
+        next_start_s = min((start_s for start_s in starts_s if start_s > now_s), default=np.inf)
+        return float(self._planner.draw_download_delays_s(_STORE, next_start_s - now_s)[0])
 
     def dump(self) -> bytes:
         allowance = float(self._planner.shared_allowance[0]) - (self._queued_count - len(self._queue))
         return encode_message(_SavedPlanner(1, self._plan_offer_ids, bool(self._planner.is_maturing[0]), allowance))
 
     @classmethod
-    def load(cls, data: bytes, random_source: np.random.Generator) -> Self:
+    def load(cls, data: bytes, random_source: np.random.Generator, min_download_interval_s: float = 0.0) -> Self:
         saved = decode_message(data, _SavedPlanner)
-        restored = cls(random_source)
+        restored = cls(random_source, min_download_interval_s)
         restored._plan_offer_ids = saved.offer_ids
         restored._planner.has_plan[0] = bool(saved.offer_ids)
         restored._planner.is_maturing[0] = saved.is_maturing and bool(saved.offer_ids)

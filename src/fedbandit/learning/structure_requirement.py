@@ -6,8 +6,11 @@ from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.factors import TYPICAL_RANK
 from fedbandit.learning.mean_requirement import Targets
 from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, add_dense_rows, compute_settled_share
+from fedbandit.learning.spread import MIN_RELEVANT_VARIANCE
 
-MIN_RELEVANT_VARIANCE = 0.005  # A smaller store-offer variance hardly changes a store's decisions.
+SPREAD_SETTLED_EXPONENT = (
+    8.0  # A large chain's rows for the spread are proportional to the settled share to this power.
+)
 SPREAD_ERROR_SCALE = 1.3  # Proportional to the relative error that is accepted in the store-offer variance.
 EXPLORATION_COUNT = 5000.0  # The decisions in which a store does most of its exploration.
 SMALL_LATENESS_EXPONENT = 4.0  # How fast a small chain's target falls after `EXPLORATION_COUNT` checkouts.
@@ -29,7 +32,8 @@ def add_spread_requirement(
 ) -> Requirement:
     """Stores explore in proportion to the spread, so it must be known before they have done so."""
     comparison, ratio = inputs.comparison, _compute_spread_ratio(inputs)
-    growth = float(np.clip(ratio - 1, 0, 1)) * compute_settled_share(inputs)
+    exponent = SPREAD_SETTLED_EXPONENT ** (1 - inputs.small_chain_weight)
+    growth = float(np.clip(ratio - 1, 0, 1)) * compute_settled_share(inputs) ** exponent
     share = comparison.density * supply.spread_weight
     is_contender = (comparison.density > CONTENDER_DENSITY * comparison.density.max(axis=0)) & (
         supply.spread_weight > 0
@@ -68,9 +72,7 @@ def add_factor_requirement(
 
 def _compute_spread_ratio(inputs: DemandInputs) -> float:
     """Return the target precision of the store-offer variance over its present one."""
-    spread = inputs.fit.spread
-    relative_error = spread.store_variance_error / (spread.store_variance + MIN_RELEVANT_VARIANCE)
-    scaled_error = relative_error * inputs.comparison.contention / SPREAD_ERROR_SCALE
+    scaled_error = inputs.fit.spread.relative_error * inputs.comparison.contention / SPREAD_ERROR_SCALE
     # A small chain may not reach the target before its stores have explored, and the spread matters little after that.
     lateness = 1 + inputs.checkouts_per_s * inputs.age_s.min() / EXPLORATION_COUNT
     discount = lateness ** (SMALL_LATENESS_EXPONENT * inputs.small_chain_weight)

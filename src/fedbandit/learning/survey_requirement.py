@@ -2,16 +2,16 @@
 
 import numpy as np
 
+from fedbandit.learning.chain_size import SMALL_STORE_COUNT
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.outliers import CANDIDATE_PROBABILITIES, MAX_RELATIVE_RATE, compute_decisive_count
 from fedbandit.learning.requirements import Requirement, Supply, add_dense_rows, compute_settled_share
-from fedbandit.learning.small_chain import SMALL_STORE_COUNT
 
 STOP_PROBABILITIES = (0.004, 0.98)  # The survey runs while `presence_probability` is between these.
 ROUND_ROW_COUNT = 700.0  # The most rows that one round requires.
 FULL_HORIZON = 100_000.0  # In a store's checkouts. Below it, a missed outlier costs less and a search gains less.
 SURVEY_LOSS = 0.005  # The regret of unnoticed outliers, as a fraction of the best revenue.
-SURVEY_OFFER_COUNT = 10.0  # The offers per plan.
+SURVEY_OFFER_COUNT = 12.0  # The offers per plan.
 MIN_SETTLED_SHARE = 0.6  # The survey waits until `compute_settled_share` reaches this.
 
 

@@ -30,7 +30,7 @@ class FederatedLearner(Learner):
         store_count = campaign.store_count
         self._rng = np.random.default_rng([settings.seed, 2])
         self._population = StorePopulation(campaign, settings)
-        self._planner = Planner(store_count, self._rng)
+        self._planner = Planner(store_count, self._rng, settings.min_download_interval_s)
         self._budget_limit = convert_to_nanoepsilon(settings.epsilon)
         self._coordinator = CoordinatorModel(campaign, settings, self._budget_limit, self._rng)
         self._budget_left = np.full(store_count, self._budget_limit)
@@ -40,7 +40,8 @@ class FederatedLearner(Learner):
 
         self._view_time_s = np.full(store_count, -np.inf)
         self._view_number = np.full(store_count, -1)
-        self._next_download_s = np.zeros(store_count)
+        self._next_download_s = self._planner.draw_start_lags_s(store_count)
+        self._offer_starts_s = np.append(np.unique(campaign.offer_start_s), np.inf)
         self._contributions = np.zeros((2, *self._planner.offers.shape), dtype=np.int64)
         self._evidence_span_s = np.zeros((2, store_count))
         self._pending = create_evidence_table()
@@ -130,23 +131,26 @@ class FederatedLearner(Learner):
         return stores
 
     def _download_views(self, step: Step, acknowledged: IntArray) -> None:
-        now_s, min_interval_s = step.start_s, self._settings.min_download_interval_s
+        now_s = step.start_s
         due = np.flatnonzero((self._next_download_s <= now_s) & step.online)
         # The first view is fetched before the campaign starts, so there was time to repeat a lost request.
         received = due[~step.draw_reply_loss(due)] if now_s else due
         self._add_traffic(step, due, REQUEST_BYTES + self._coordinator.view_bytes)
         self._apply_views(np.flatnonzero(np.bincount(np.append(received, acknowledged))), now_s)
         if now_s == 0:
-            delay_s = np.maximum(self._planner.draw_download_delays_s(received), min_interval_s)
-            self._next_download_s[received] = delay_s * self._rng.random(len(received))
+            self._next_download_s[received] = self._draw_download_delays_s(received) * self._rng.random(len(received))
             return
         self._next_download_s[received] = np.maximum(self._next_download_s[received], self._previous_start_s)
         while len(received):
-            self._next_download_s[received] += np.maximum(
-                self._planner.draw_download_delays_s(received), min_interval_s
-            )
+            self._next_download_s[received] += self._draw_download_delays_s(received)
             received = received[self._next_download_s[received] <= now_s]
             self._add_traffic(step, received, REQUEST_BYTES + self._coordinator.view_bytes)
+
+    def _draw_download_delays_s(self, stores: IntArray) -> FloatArray:
+        download_s, start_s = self._next_download_s[stores], self._offer_starts_s
+        return self._planner.draw_download_delays_s(
+            stores, start_s[start_s.searchsorted(download_s, "right")] - download_s
+        )
 
     def _apply_views(self, stores: IntArray, now_s: float) -> None:
         coordinator = self._coordinator
