@@ -211,7 +211,7 @@ def test_a_warm_start_agrees_with_a_cold_one():
     for _ in range(3):
         fit = estimate_models(table, chain, fit).fit
     cold = estimate_models(table, chain).fit
-    np.testing.assert_allclose(fit.compute_log_rates()[..., -1], cold.compute_log_rates()[..., -1], atol=0.02)
+    np.testing.assert_allclose(fit.compute_log_rates(), cold.compute_log_rates(), atol=0.02)
 
 
 @pytest.mark.parametrize(("offer_count", "max_bytes"), [(60, 1000), (600, 5000)])

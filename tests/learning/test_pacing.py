@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import msgspec
 from hypothesis import given
 from hypothesis import strategies as st
@@ -19,6 +21,12 @@ def test_the_pace_grows_with_the_budget_left(first_fraction, second_fraction, no
         for fraction in sorted([first_fraction, second_fraction])
     )
     assert MIN_PACE <= low <= high * (1 + 1e-9) <= 1 + 1e-9
+
+
+def test_drift_lowers_the_pace():
+    chain = describe_chain(5, DAY_S, budget_left_fraction=0.8)
+    drifting = replace(FIT, components=replace(FIT.components, drift_variance_per_day=0.01))
+    assert compute_pace(chain, drifting) < 0.75 * compute_pace(chain, FIT)
 
 
 def test_a_long_period_raises_the_scarcity_of_a_large_chain_only():

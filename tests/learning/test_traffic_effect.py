@@ -68,5 +68,5 @@ def test_an_error_in_all_stores_reports_is_no_drift():
         rows["checkouts_per_day"] *= 0.5 ** (rows["time_s"] / (len(days) * DAY_S))
     prior = estimate_prior(*days)
     mean_rate = prior.adjust_to_traffic(TYPICAL_CHECKOUTS_PER_DAY / 2).mean_rate[:-1]
-    assert prior.drift_variance_per_day.max() < 0.003
+    assert prior.drift_variance_per_day.max() < 0.002
     assert np.std(np.log(mean_rate / chain.rates[0])) < 0.08

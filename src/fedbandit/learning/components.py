@@ -20,6 +20,9 @@ OFFER_VARIANCE_LOG_SDS = np.array([0.65, 1.0])
 EQUAL_MEANS_PROBABILITY = 0.3
 PRIOR_SEGMENT_VARIANCE = 0.02
 PRIOR_SEGMENT_WEIGHT = 3.0  # Each weight counts exactly measured parameters, as in `update_variance`.
+PRIOR_DRIFT_VARIANCE_PER_DAY = 3.5e-4
+PRIOR_DRIFT_WEIGHT = 0.6
+MIN_DRIFT_VARIANCE_PER_DAY = 2e-5
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +34,7 @@ class Components:
     value_slope: float = PRIOR_VALUE_SLOPE
     offer_variance: float = DEFAULT_MEAN_VARIANCE
     segment_variance: float = PRIOR_SEGMENT_VARIANCE
+    drift_variance_per_day: float = PRIOR_DRIFT_VARIANCE_PER_DAY
 
     def predict_log_rates(self, centred_log_value: FloatArray) -> FloatArray:
         return self.intercept + self.value_slope * centred_log_value
@@ -77,10 +81,17 @@ def update_components(
         PRIOR_SEGMENT_VARIANCE,
         PRIOR_SEGMENT_WEIGHT,
     )
+    drift_variance = update_variance(
+        components.drift_variance_per_day * float(square[:, 1:].sum()),
+        float(information[:, 1:].sum()),
+        PRIOR_DRIFT_VARIANCE_PER_DAY,
+        PRIOR_DRIFT_WEIGHT,
+    )
     return Components(
         intercept=float(np.clip(coefficients[0], MIN_LOG_RATE, 0)),
         intercept_variance=float(covariance[0, 0]),
         value_slope=float(np.clip(coefficients[1], -2, 2)),
         offer_variance=estimate_offer_variance(components.offer_variance, square[:, 0], information[:, 0]),
         segment_variance=min(segment_variance, MAX_COMPONENT_VARIANCE),
+        drift_variance_per_day=float(np.clip(drift_variance, MIN_DRIFT_VARIANCE_PER_DAY, MAX_COMPONENT_VARIANCE)),
     )

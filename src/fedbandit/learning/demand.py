@@ -53,7 +53,7 @@ PRICE_STORE_COUNT = 12_000.0  # The chain size at which `INCREMENT_PRICE` holds.
 MAX_TYPICAL_RUN_COUNT = 18.0  # The most runs per plan that the price alone can justify.
 PLAN_EXTENSION = 1.35  # The offers that a plan names, over those that a typical store serves.
 TRIGGER_SHARE = 0.7  # The runs at the trigger, over those that a typical store serves.
-HOLD_SCALE = 0.33  # `hold_s`, over the time that a typical store needs for the runs after the first.
+HOLD_SCALE = 0.4  # `hold_s`, over the time that a typical store needs for the runs after the first.
 HOLD_PER_AGE = 2.5  # The largest `hold_s`, per second of the offers' age.
 PLAN_LENGTH_PER_AGE = 0.15  # A plan's most decisions after its first run, per checkout of a typical store so far.
 DENSE_LENGTH_PER_AGE = 2.8  # The same, for a plan that needs `min_offer_count` offers.
@@ -158,21 +158,19 @@ def _compute_plans(inputs: DemandInputs, requirement: Requirement, supply: Suppl
             np.minimum(requirement.min_offer_count, 1 + DENSE_LENGTH_PER_AGE * elapsed_run_count),
         ]
     ).clip(1, MAX_PLAN_OFFER_COUNT / PLAN_EXTENSION)
-    increment_count = np.maximum(row_count / run_count, requirement.row_count.max(axis=0))
-    weight = np.maximum(PLAN_EXTENSION * requirement.row_count / increment_count, requirement.spare_weight)
-    increment_count = np.minimum(increment_count, supply.increment_count)
+    weight = PLAN_EXTENSION * run_count * mix
+    required_count = np.minimum(run_count, np.minimum(weight, 1).sum(axis=0)).clip(1)
+    increment_count = np.minimum(row_count / required_count, supply.increment_count)
+    weight = np.maximum(weight, requirement.spare_weight)
     run_count = np.minimum(run_count, np.minimum(weight, 1).sum(axis=0)).clip(1)
     length = run_count * run_length
     fraction = _compute_shared_fraction(inputs, requirement, supply, mix, increment_count, length)
     # Busy stores spend their budget first, so the traffic that can take part falls faster than the budget.
     traffic_share = max(inputs.chain.budget_left_fraction, MIN_BUDGET_LEFT_FRACTION) ** TRAFFIC_BUDGET_EXPONENT
     fraction = np.minimum(fraction / traffic_share, MAX_DEMANDED_FRACTION)
-    start_factor = inputs.fit.drift.compute_start_factor(
-        inputs.chain.now_s, length / inputs.checkouts_per_s, inputs.fit.chain_variance[inputs.is_open] @ mix
-    )
     return _Plans(
         weight=weight,
-        start_probability=np.minimum(start_factor * fraction / (1 - fraction) / length, 1),
+        start_probability=np.minimum(fraction / (1 - fraction) / length, 1),
         shared_fraction=fraction,
         # Under privacy noise, half a run holds a quarter of the information.
         min_run_count=np.maximum(np.rint(TRIGGER_SHARE * run_count), 1),

@@ -162,7 +162,7 @@ def _compare_offers(fit: Fit, value: FloatArray, is_open: BoolArray) -> OfferCom
     shrinkage = np.exp(-TAIL_SHRINKAGE * measured_share * np.minimum(log_gap, 2))
     traffic_variance = LOG_TRAFFIC_VARIANCE * (fit.traffic_effect.slope**2 + fit.traffic_effect.slope_variance)
     store_variance = (fit.factors.total_variance + traffic_variance)[is_open, None]
-    drift_variance = LOOKAHEAD_DAYS * fit.drift.variance_per_day
+    drift_variance = LOOKAHEAD_DAYS * fit.components.drift_variance_per_day
     sd = np.sqrt(store_variance + cell_variance * shrinkage + drift_variance)
     threshold = _find_threshold(log_revenue, sd)
     closeness = np.exp(-0.5 * ((log_revenue - threshold) / (TAIL_WIDTH * sd)) ** 2) / np.sqrt(2 * np.pi)

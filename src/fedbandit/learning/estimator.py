@@ -21,7 +21,7 @@ from fedbandit.learning.traffic_effect import remove_traffic_effect
 
 DOWNLOAD_INTERVAL_PER_AGE = 0.1  # The suggested interval, over the time since the newest offer's first outcomes.
 SUSPECTED_DOWNLOAD_INTERVAL_S = 60.0  # The longest interval, times the probability of an unconfirmed shift.
-STORE_DRIFT_SHARE = 0.2  # The drift variance of a store-offer effect, relative to that of the segment mean.
+STORE_DRIFT_SHARE = 0.14  # The drift variance of a store-offer effect, relative to that of the segment mean.
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,10 +87,10 @@ def _build_priors(
             mean_rate=np.exp(segment_log_rate),
             mean_variance=segment_variance,
             store_variance=add_mixing_variance(store_variance, mixing_variance),
-            drift_variance_per_day=np.full(len(log_rate), fit.drift.variance_per_day),
+            drift_variance_per_day=np.full(len(log_rate), components.drift_variance_per_day),
             loadings=np.pad(factors.loadings, ((0, 0), (0, 1))),
             level_variance=np.log1p(spread.level_variance) + components.intercept_variance,
-            store_drift_variance_per_day=STORE_DRIFT_SHARE * fit.drift.variance_per_day,
+            store_drift_variance_per_day=STORE_DRIFT_SHARE * components.drift_variance_per_day,
             outlier_probability=outlier_probability,
             misfit_probability=spread.compute_misfit_probability(factors.unexplained_variance),
             pending_variance=np.append(segment_pending, 0),

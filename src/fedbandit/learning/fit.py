@@ -12,7 +12,6 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
-from fedbandit.learning.chain_drift import ChainDrift, update_chain_drift
 from fedbandit.learning.components import MIN_LOG_RATE, Components, update_components, update_variance
 from fedbandit.learning.evidence import ChainDescription
 from fedbandit.learning.factors import Factors, create_empty_factors, estimate_factors
@@ -94,7 +93,6 @@ class Fit:
     jump_odds: FloatArray
     jumps_per_day: float
     components: Components
-    drift: ChainDrift
     spread: Spread
     factors: Factors
     mixing_variance: FloatArray
@@ -134,67 +132,51 @@ class _Problem:
     cell: IndexArray
     parent: IndexArray
     elapsed_days: FloatArray
-    drift_days: FloatArray
-    campaign_start_s: float
 
 
 def fit_rates(rows: Observations, offers: OfferColumns, chain: ChainDescription, previous: Fit | None) -> Fit:
+    store_count, now_s = chain.get_store_counts(), chain.now_s
     shifts = previous.shifts if previous else Shifts.from_history(chain.shift_history)
-    if previous and len(previous.segment_level) != len(chain.segment_store_counts):
+    if previous and len(previous.segment_level) != len(store_count):
         previous = None
     # A pass weighs the rows at the previous fit, which many new rows may move far.
     pass_count = 1 + (len(rows.offer) > MAX_SINGLE_PASS_GROWTH * previous.row_count) if previous else COLD_PASS_COUNT
-    fit, knot, history = _run_passes(rows, offers, chain, shifts, previous, pass_count)
+    fit, knot, history = _run_passes(rows, offers, store_count, now_s, shifts, previous, pass_count)
     rate = np.exp(fit.compute_log_rates()[rows.offer, rows.segment, -1])
     spread = fit.spread.total_variance * rows.spread_share + fit.own_variance[rows.offer, rows.segment]
     shifts = detect_shifts(fit.shifts, remove_traffic_effect(rows, fit.traffic_effect), knot, rate, spread, history)
     if shifts.confirmed == fit.shifts.confirmed:
         return replace(fit, shifts=shifts)
     fit = replace(fit, log_path=shifts.apply_return(fit.knot_s, fit.log_path))
-    return _run_passes(rows, offers, chain, shifts, fit, SHIFT_PASS_COUNT)[0]
+    return _run_passes(rows, offers, store_count, now_s, shifts, fit, SHIFT_PASS_COUNT)[0]
 
 
 def _run_passes(
     rows: Observations,
     offers: OfferColumns,
-    chain: ChainDescription,
+    store_count: FloatArray,
+    now_s: float,
     shifts: Shifts,
     previous: Fit | None,
     pass_count: int,
 ) -> tuple[Fit, IndexArray, PathHistory]:
     """Return the fit, given `shifts`, each row's knot and the filtered paths."""
     shifts = shifts.select_observed(rows.time_s)
-    store_count = chain.get_store_counts()
-    drift = previous.drift if previous else ChainDrift()
-    knot, knot_s = _assign_knots(rows.time_s, chain.now_s, shifts, drift)
+    knot, knot_s = _assign_knots(rows.time_s, now_s, shifts)
     fit = _create_start(offers, len(store_count), knot_s, compute_reference_traffic(rows), shifts, previous)
     cell = (rows.offer * len(store_count) + rows.segment) * len(knot_s) + knot
     parent, offer_knot_s = shifts.find_parents(knot_s), np.maximum(knot_s, offers.start_s[:, None])
     elapsed_days = (offer_knot_s[:, 1:] - offer_knot_s[:, parent]) / DAY_S
-    knot_days = drift.count_days(offer_knot_s)
-    drift_days = knot_days[:, 1:] - knot_days[:, parent]
-    problem = _Problem(
-        rows,
-        offers,
-        store_count,
-        knot,
-        cell,
-        parent,
-        elapsed_days,
-        drift_days,
-        chain.catalogue.campaign_start_s,
-    )
+    problem = _Problem(rows, offers, store_count, knot, cell, parent, elapsed_days)
     for remaining_count in reversed(range(pass_count)):
-        # Far from convergence, every row looks like a jump or drift.
-        fit, history = _run_pass(problem, fit, detects_change=remaining_count < COLD_PASS_COUNT // 2)
+        # Far from convergence, every row looks like a jump.
+        fit, history = _run_pass(problem, fit, detects_jumps=remaining_count < COLD_PASS_COUNT // 2)
     return replace(fit, row_count=len(cell)), knot, history
 
 
-def _assign_knots(time_s: FloatArray, now_s: float, shifts: Shifts, drift: ChainDrift) -> tuple[IndexArray, FloatArray]:
+def _assign_knots(time_s: FloatArray, now_s: float, shifts: Shifts) -> tuple[IndexArray, FloatArray]:
     """Group the rows into intervals whose length grows with their age, each with a knot at its rows' mean time."""
-    # Counting drift as age keeps the rows before and after a daily step apart.
-    age_s = (now_s - time_s + DAY_S * (drift.count_days(np.array([now_s])) - drift.count_days(time_s))) / 2
-    age_rank = np.log1p(age_s / FIRST_KNOT_AGE_S) / np.log(KNOT_AGE_RATIO)
+    age_rank = np.log1p((now_s - time_s) / FIRST_KNOT_AGE_S) / np.log(KNOT_AGE_RATIO)
     interval = MAX_KNOT_COUNT - 1 - np.minimum(age_rank, MAX_KNOT_COUNT - 1).astype(np.intp)
     interval += shifts.find_epochs(time_s)  # No interval spans a shift.
     row_count = np.bincount(interval)
@@ -228,7 +210,6 @@ def _create_start(
         jumps_per_day=0.0,
         shifts=shifts,
         components=components,
-        drift=previous.drift if previous else ChainDrift(),
         spread=previous.spread if previous else Spread(),
         factors=create_empty_factors(offer_count),
         mixing_variance=np.zeros(shape),
@@ -248,7 +229,7 @@ def _create_start(
     return fit
 
 
-def _run_pass(problem: _Problem, fit: Fit, detects_change: bool) -> tuple[Fit, PathHistory]:
+def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> tuple[Fit, PathHistory]:
     problem = replace(problem, rows=remove_traffic_effect(problem.rows, fit.traffic_effect))
     rows, cell = problem.rows, problem.cell
     cell_rate = np.exp(fit.compute_log_rates())
@@ -273,17 +254,9 @@ def _run_pass(problem: _Problem, fit: Fit, detects_change: bool) -> tuple[Fit, P
     traffic_effect = update_traffic_effect(
         fit.traffic_effect, rows, problem.knot, fit.knot_s, offer_residual, precision
     )
-    if detects_change:
-        log_path = fit.log_path[rows.offer, problem.knot] + offer_residual
-        fit = replace(
-            fit,
-            drift=update_chain_drift(
-                fit.drift, rows, log_path, precision, fit.shifts, problem.campaign_start_s, fit.knot_s[-1]
-            ),
-        )
     fit, jump_variance = _detect_jumps(problem, replace(fit, traffic_effect=traffic_effect), rate, between_variance)
     mean_rate = cell_rate * (1 + cell_score / np.maximum(cell_precision, 1e-30))
-    fit, history = _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_change)
+    fit, history = _solve_cells(problem, fit, cell_precision / cell_rate**2, mean_rate, jump_variance * detects_jumps)
     return _fit_store_structure(problem, fit, precision / rate**2, robust_weight), history
 
 
@@ -344,7 +317,7 @@ def _detect_jumps(
     offers, elapsed_days = problem.offers, problem.elapsed_days
     step = fit.log_path[:, 1:] - fit.log_path[:, problem.parent]
     shift_variance = fit.shifts.compute_step_variance(fit.knot_s, offers.start_s)
-    is_jump = step**2 > MIN_JUMP**2 + 9 * (fit.drift.variance_per_day * problem.drift_days + shift_variance)
+    is_jump = step**2 > MIN_JUMP**2 + 9 * (fit.components.drift_variance_per_day * elapsed_days + shift_variance)
     jump_count = is_jump.any(axis=1).sum() + SHIFT_JUMP_COUNT * bool(fit.shifts.confirmed) + PRIOR_JUMP_COUNT
     jumps_per_day = jump_count / (elapsed_days.sum() + PRIOR_JUMP_OFFER_DAYS)
     is_started = offers.start_s <= fit.knot_s[-1]
@@ -369,25 +342,20 @@ def _solve_cells(
     """
     log_value = problem.offers.compute_centred_log_values()
     age_days = (fit.knot_s[-1] - fit.knot_s) / DAY_S
-    volatility = np.ones(len(age_days) - 1)
+    volatility, segment_share = np.ones(len(age_days) - 1), problem.store_count / problem.store_count.sum()
     for index in range(NEWTON_STEP_COUNT):
         components, log_rate = fit.components, fit.compute_log_rates()
         precision = weight * np.exp(2 * log_rate)
-        precision /= 1 + precision * (SEGMENT_DRIFT_SHARE * fit.drift.variance_per_day * age_days)
+        precision /= 1 + precision * (SEGMENT_DRIFT_SHARE * components.drift_variance_per_day * age_days)
         prior_mean = components.predict_log_rates(log_value)
         response = log_rate + mean_rate * np.exp(-log_rate) - 1 - prior_mean[:, None, None] - fit.segment_level[:, None]
-        drift_variance = fit.drift.variance_per_day * problem.drift_days * volatility + 1e-8
+        drift_variance = components.drift_variance_per_day * problem.elapsed_days * volatility + 1e-8
         sudden_variance = jump_variance + fit.shifts.compute_step_variance(fit.knot_s, problem.offers.start_s)
         step_variance = np.column_stack(
             [np.full(len(log_value), components.offer_variance), drift_variance + sudden_variance]
         )
         smoothed = smooth_paths(
-            precision,
-            response,
-            step_variance,
-            problem.parent,
-            components.segment_variance,
-            problem.store_count / problem.store_count.sum(),
+            precision, response, step_variance, problem.parent, components.segment_variance, segment_share
         )
 
         square = smoothed.step**2 / step_variance
@@ -418,7 +386,7 @@ def _solve_cells(
         )
     mean, variance = filter_paths(precision, response - smoothed.effect[:, :, None], step_variance, problem.parent)
     mean += prior_mean - fit.log_path[:, -1]
-    return fit, PathHistory(fit.knot_s, mean, variance, fit.drift.variance_per_day)
+    return fit, PathHistory(fit.knot_s, mean, variance, fit.components.drift_variance_per_day)
 
 
 def _limit_step(old: FloatArray, new: FloatArray) -> FloatArray:

@@ -7,26 +7,27 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, compute_decision_cost
+from fedbandit.protocol.clock import DAY_S
 
 PACE_RUN_EXPONENT = 0.8  # A run's length is inversely proportional to `round_pace` to this power.
-RUN_SCALE = 0.78  # Multiplies the run length at which privacy noise equals the spread between stores.
+RUN_SCALE = 0.7  # Multiplies the run length at which privacy noise equals the spread between stores.
 ROW_OVERHEAD_VARIANCE = 8.0  # A row's share of a budget lengthens its run as this much more noise would.
-SMALL_RUN_FACTOR = 0.38  # Multiplies `RUN_SCALE` in a small chain.
+SMALL_RUN_FACTOR = 0.42  # Multiplies `RUN_SCALE` in a small chain.
 EXPLORATION_RUN_FACTOR = 0.33  # A further factor. It shortens a run to about the trial that a store makes anyway.
 TRIGGER_STORE_COUNT = 1300.0  # Over the chain's size, a row's precision relative to the view's at the trigger.
 MAX_OWN_TRIGGER_SHARE = 0.4  # The trigger's largest precision, relative to that of a segment's own effect.
 MIN_RUN_LENGTH = 16.0  # In decisions. The trigger shortens no run below it.
 VALUE_SCALE = 0.85  # Multiplies the modelled regret of an error in a mean.
 OWN_VALUE_SCALE = 2.3  # A further factor, for a segment's own error.
-DRIFT_VALUE_SCALE = 0.6  # A further factor, for the error that drift adds.
+DRIFT_VALUE_SCALE = 0.5  # A further factor, for the error that drift adds.
 LOCAL_HORIZON = 15.0  # The time that a store takes to overrule its prior, in multiples of the prior's weight.
 SMALL_LEARNED_EXPONENT = 2.0  # How fast a small chain's horizon shrinks as its stores learn by themselves.
 UNEXPLORED_HORIZON_EXPONENT = 0.6  # How fast the horizon grows as an offer becomes less likely to be the best.
 HORIZON_PER_AGE = 20.0  # The longest horizon, in multiples of a typical store's checkouts so far.
 FIRST_ROUND_DECISION_COUNT = 400_000.0  # About what the whole chain needs to rank its offers once.
-MAX_PRECISION_GROWTH = 20.0  # Per round, so that poor offers are dropped before the next one.
+MAX_PRECISION_GROWTH = 24.0  # Per round, so that poor offers are dropped before the next one.
 
-SPARE_TARGET_SCALE = 0.3  # The target precision for rows that cost no budget, over the regular one, at a pace of 1.
+SPARE_TARGET_SCALE = 0.35  # The target precision for rows that cost no budget, over the regular one, at a pace of 1.
 SPARE_PACE_EXPONENT = 0.7  # That ratio is inversely proportional to the pace to this power.
 
 
@@ -137,7 +138,7 @@ def _compute_target_precisions(
     loss_per_checkout = VALUE_SCALE * inputs.store_count * comparison.best_revenue * comparison.density / 2
     static_target = np.sqrt((loss_per_checkout * horizon).sum(axis=1, keepdims=True) / chain_price)
     # Holding a Kalman filter at variance v takes q / v^2 of precision per checkout.
-    drift_per_checkout = inputs.fit.drift.predict_variance_per_s(inputs.chain.now_s) / inputs.checkouts_per_s
+    drift_per_checkout = inputs.fit.components.drift_variance_per_day / DAY_S / inputs.checkouts_per_s
     drift_loss = DRIFT_VALUE_SCALE * loss_per_checkout.sum(axis=1, keepdims=True)
     drift_target = np.cbrt(drift_loss / (2 * chain_price * drift_per_checkout))
     return np.minimum(static_target, drift_target), np.sqrt(OWN_VALUE_SCALE * loss_per_checkout * horizon / price)

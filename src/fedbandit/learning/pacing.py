@@ -16,7 +16,8 @@ SHORT_PERIOD_S = 3 * DAY_S  # The longest period with a scarcity of 1.
 MIN_PACE = 0.01
 STEADY_PACE = 0.5
 RECOVERY_EXPONENT = 0.7  # The part of a lower pace's log distance to `STEADY_PACE` that a large chain disregards.
-SHIFT_RESERVE = 0.35  # The part of the pace that a chain reserves for later shifts, once it has had one.
+CHANGING_RESERVE = 0.35  # The part of the pace that a chain with changing rates reserves for later changes.
+CHANGING_DRIFT_PER_DAY = 0.002  # The drift variance at which half of that applies.
 URGENT_LOSS = 0.02  # The relative regret at which the urgency is 63% of `MAX_URGENCY`.
 MAX_URGENCY = 0.6  # The part of the log pace that an urgent round disregards.
 
@@ -46,7 +47,9 @@ def compute_pace(chain: ChainDescription, fit: Fit) -> float:
     """Compare the budget left with the time left."""
     start_s, end_s = _get_period_s(chain, fit)
     time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
-    spendable_fraction = (1 - SHIFT_RESERVE * bool(fit.shifts.confirmed)) * chain.budget_left_fraction
+    change_share = 1 - 1 / (1 + (fit.components.drift_variance_per_day / CHANGING_DRIFT_PER_DAY) ** 2)
+    change_share = 1.0 if fit.shifts.confirmed else change_share
+    spendable_fraction = (1 - CHANGING_RESERVE * change_share) * chain.budget_left_fraction
     pace = float(np.clip(spendable_fraction / time_left_fraction, 1e-3, 1))
     # After an expensive shift, a chain would otherwise demand no evidence for days, and miss the next one.
     exponent = RECOVERY_EXPONENT * (1 - compute_small_chain_weight(sum(chain.segment_store_counts)))
