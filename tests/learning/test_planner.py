@@ -69,6 +69,18 @@ def test_a_store_with_a_slow_download_interval_downloads_soon_after_an_offer_sta
     assert download_s[-1] <= start_s + 90 or download_s[-2] > start_s - 600
 
 
+@pytest.mark.parametrize("min_interval_s", [0.0, 120.0, 200.0, 600.0])
+def test_frequent_offer_starts_do_not_lift_the_download_limits(min_interval_s):
+    offers = tuple(Offer(f"offer-{index}", index, start_s=index * (1.2 * min_interval_s + 1)) for index in range(700))
+    planner = StorePlanner(np.random.default_rng(0), min_interval_s)
+    planner.set_model(create_model(download_interval_s=5.0), Catalogue(offers))
+    download_s = [0.0]
+    while (next_s := download_s[-1] + planner.draw_download_delay_s(download_s[-1])) < DAY_S:
+        download_s.append(next_s)
+    assert np.diff(download_s).min() >= min_interval_s - 1e-6
+    assert len(download_s[1:]) <= DOWNLOAD_BURST + MAX_DOWNLOADS_PER_DAY
+
+
 @pytest.mark.parametrize(("view_age_s", "action_type"), [(100, Seal), (300, type(None))])
 def test_a_store_with_a_slow_download_interval_shares_only_soon_after_a_download(view_age_s, action_type):
     store = Store(create_model(download_interval_s=5.0), min_download_interval_s=600.0, view_age_s=view_age_s)

@@ -157,11 +157,11 @@ class Planner:
         token_s = DAY_S / MAX_DOWNLOADS_PER_DAY
         jitter = self._random_source.uniform(1 - DOWNLOAD_JITTER, 1 + DOWNLOAD_JITTER, len(stores))
         debt_s = self._download_debt_s[stores] + token_s
-        delay_s: FloatArray = np.maximum(self._download_interval_s[stores] * jitter, debt_s - DOWNLOAD_BURST * token_s)
-        delay_s = np.maximum(delay_s, self._min_download_interval_s)
+        min_delay_s = np.maximum(debt_s - DOWNLOAD_BURST * token_s, self._min_download_interval_s)
+        delay_s: FloatArray = np.maximum(self._download_interval_s[stores] * jitter, min_delay_s)
         if min_interval_s := self._slow_interval_s:
             kept_s = until_start_s + self.draw_start_lags_s(len(stores))
-            delay_s = np.where((min_interval_s <= kept_s) & (kept_s < delay_s + min_interval_s), kept_s, delay_s)
+            delay_s = np.where((min_delay_s <= kept_s) & (kept_s < delay_s + min_interval_s), kept_s, delay_s)
         self._download_debt_s[stores] = np.maximum(debt_s - delay_s, 0)
         return delay_s
 
