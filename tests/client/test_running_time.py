@@ -18,6 +18,7 @@ from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.engine import KEEP_ALIVE_REAL_S, STEP_PADDING_REAL_S
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_SCANNED_BLOCK_COUNT
+from fedbandit.learning.planner import MAX_START_LAG_SHARE, SLOW_INTERVAL_S
 from fedbandit.learning.prior import create_default_prior
 from fedbandit.learning.store_learner import Offer, StoreLearner
 from fedbandit.learning.store_planner import StorePlanner
@@ -26,6 +27,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import ViewReply
 from fedbandit.protocol.view import Totals
 from tests.client.harness import (
+    CATALOGUE,
     OFFER_IDS,
     START_S,
     WINDOW_CATALOGUE,
@@ -40,8 +42,8 @@ REFRESH_CALL, SAVE_CALL = ("posterior", "refresh_posterior"), ("store_learner", 
 SCAN_CALL = ("store_learner", "add_outcome_counts")
 
 
-def run_store(directory, slow_part, running_time_s, download_interval_s=30.0):
-    """Release one increment, while each call of `slow_part` takes `running_time_s`. Return the link."""
+def create_slow_store(directory, slow_part, running_time_s, *, catalogue, download_interval_s, min_interval_s=0.0):
+    """Return a store in which each call of `slow_part` takes `running_time_s`."""
     clock = ManualClock()
 
     def run_part(name):
@@ -51,6 +53,10 @@ def run_store(directory, slow_part, running_time_s, download_interval_s=30.0):
         def set_model(self, model, catalogue):
             run_part("learner")  # The learner is refreshed immediately before this call.
             super().set_model(model, catalogue)
+
+        def cancel_plan(self):
+            run_part("new draws")  # A store that learns of another copy replaces its draws immediately after this call.
+            super().cancel_plan()
 
     class SlowDatabase(Database):
         def commit_records(self, records, *, is_durable):
@@ -64,18 +70,25 @@ def run_store(directory, slow_part, running_time_s, download_interval_s=30.0):
         run_part("sampler")
         return list(values)
 
-    coordinator = Coordinator(clock)
+    coordinator = Coordinator(clock, catalogue=catalogue)
     coordinator.publish_demand(download_interval_s=download_interval_s)
-    store = Store(
+    return Store(
         coordinator,
         directory,
-        create_planner=lambda: SlowPlanner(np.random.default_rng(0)),
+        create_planner=lambda: SlowPlanner(np.random.default_rng(0), min_interval_s),
         client_class=SlowClient,
         sampler=add_noise_slowly,
     )
+
+
+def run_store(directory, slow_part, running_time_s, download_interval_s):
+    """Release one increment, and return the link."""
+    store = create_slow_store(
+        directory, slow_part, running_time_s, catalogue=CATALOGUE, download_interval_s=download_interval_s
+    )
     for second in range(1, 90):
         # An interval that divides the outcome window would put a step on a maturity time, within the clock's rounding.
-        store.run_for(START_S + 1.013 * second + 0.25 - clock.true_s)
+        store.run_for(START_S + 1.013 * second + 0.25 - store.clock.true_s)
         store.serve_customers(40)
     assert store.status.acknowledged_sequence == 1
     return store.link
@@ -93,6 +106,32 @@ def test_requests_and_disconnections_do_not_depend_on_running_time(tmp_path, slo
     assert fast.close_times_s or download_interval_s < KEEP_ALIVE_REAL_S
     assert fast.close_times_s == pytest.approx(slow.close_times_s, abs=1e-3)
     assert fast.list_increments() == slow.list_increments()
+
+
+@pytest.mark.parametrize("slow_part", ["learner", "commit", "new draws"])
+def test_download_after_the_start_of_an_offer_does_not_depend_on_running_time(tmp_path, slow_part):
+    """The wall clock is wrong, so the store takes the campaign time from the view."""
+    start_s = START_S + 1.5 * SLOW_INTERVAL_S
+    late_offer = msgspec.structs.replace(CATALOGUE.offers[-1], start_s=start_s)
+    catalogue = msgspec.structs.replace(CATALOGUE, offers=(*CATALOGUE.offers[:-1], late_offer))
+
+    def add_grant_to_another_copy(path, status, body):
+        reply = decode_message(body, ViewReply)
+        ledger = msgspec.structs.replace(reply.ledger, granted_sequence=1, granted_digest=bytes(32))
+        return status, encode_message(ViewReply(reply.view, ledger))
+
+    def get_download_time_s(running_time_s):
+        options = {"catalogue": catalogue, "download_interval_s": 30.0, "min_interval_s": SLOW_INTERVAL_S}
+        store = create_slow_store(tmp_path / str(running_time_s), slow_part, running_time_s, **options)
+        store.run_for(0.2)
+        store.clock.wall_error_s, store.link.rewrite_reply = HOUR_S, add_grant_to_another_copy
+        store.client.request_sync()
+        store.run_for(2 * SLOW_INTERVAL_S)
+        return store.link.exchanges[2].time_s
+
+    fast_s, slow_s = get_download_time_s(0.001), get_download_time_s(0.006)
+    assert start_s <= fast_s <= start_s + MAX_START_LAG_SHARE * SLOW_INTERVAL_S
+    assert fast_s == pytest.approx(slow_s, abs=1e-3)
 
 
 def test_snapshot_between_two_socket_operations_is_padded(store):
@@ -206,11 +245,13 @@ def record_calls(function):
     return calls
 
 
+@pytest.mark.parametrize("shift_time_s", [0.0, 0.5], ids=["no shift", "new shift"])
 @pytest.mark.parametrize("outlier_probability", [1e-9, 0.03])
-def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability):
+def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability, shift_time_s):
     """The histories differ in the Newton steps that they need, in change alarms and in the search for outliers."""
     offers = [Offer(offer_id) for offer_id in OFFER_IDS]
     prior = replace(create_default_prior(np.ones(len(offers)), 0.0), outlier_probability=outlier_probability)
+    next_prior = replace(prior, time_s=1.0, shift_time_s=shift_time_s, shift_step=np.array([-2.0, 0.0, 2.0]))
     traces = []
     for decision_count, redeemed_count in [(0, 0), (1, 1), (3_000, 0), (3_000, 100), (3_000, 3_000)]:
         learner = StoreLearner(0.0)
@@ -218,7 +259,7 @@ def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability):
         for index in range(decision_count):
             learner.add_decision("apple")
             learner.add_outcome("apple", index < redeemed_count)
-        traces.append(record_calls(functools.partial(learner.set_offers, offers, 1.0, prior)))
+        traces.append(record_calls(functools.partial(learner.set_offers, offers, 1.0, next_prior)))
     assert ("store_fit", "infer_factors") in traces[0]
     assert all(trace == traces[0] for trace in traces)
 

@@ -142,9 +142,10 @@ class Decider:
             self._blocked_offer_ids = offer_ids
             self._apply_offers()
 
-    def draw_download_delay_s(self) -> float:
+    def draw_download_delay_s(self, since_s: float) -> float:
+        """Return the delay from the elapsed time `since_s`. A reading of the clock would include the last refresh."""
         with self._lock:
-            return self._planner.draw_download_delay_s(self._timeline.get_campaign_s())
+            return self._planner.draw_download_delay_s(since_s + self._timeline.campaign_offset_s)
 
     def advance_plan(
         self, now_s: float, budget_left: int, earliest_seal_s: float

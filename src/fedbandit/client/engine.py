@@ -236,7 +236,7 @@ class Engine:
             self.decider.set_view(view)
             self._acknowledged_sequence = self._uploader.acknowledged_sequence
             # A planner that the caller supplies may not know the minimum.
-            delay_s = max(self.decider.draw_download_delay_s(), self._config.min_download_interval_s)
+            delay_s = max(self.decider.draw_download_delay_s(view.confirmed_s), self._config.min_download_interval_s)
             self.synchronizer.next_download_s = view.confirmed_s + delay_s
 
     def _is_disconnection_due(self, now_s: float) -> bool:

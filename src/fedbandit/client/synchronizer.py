@@ -112,11 +112,11 @@ class Synchronizer:
                 reply = decode_message(body, messages.ViewReply)
                 view = decode_view(reply.view, self.view, request.sent_s)
                 self._observe_ledger(reply.view.version, reply.ledger)
-                self._accept_view(reply.view, view, reply.ledger)
+                self._accept_view(reply.view, view, reply.ledger, now_s)
             elif request.path == messages.RESERVE_PATH:
                 self._handle_grant(request.release, decode_message(body, messages.Grant), now_s)
             else:
-                self._handle_upload_reply(request, request.release, decode_message(body, messages.UploadReply))
+                self._handle_upload_reply(request, request.release, decode_message(body, messages.UploadReply), now_s)
         except ProtocolError as error:
             self.handle_failure(request, str(error), now_s)
         else:
@@ -137,14 +137,16 @@ class Synchronizer:
         else:
             self._uploader.accept_grant(release, now_s)
 
-    def _handle_upload_reply(self, request: Request, release: Release, reply: messages.UploadReply) -> None:
+    def _handle_upload_reply(
+        self, request: Request, release: Release, reply: messages.UploadReply, now_s: float
+    ) -> None:
         release.check_answer(reply.acknowledgement)
         if reply.view.version < reply.acknowledgement.merged_version or reply.ledger.merged_sequence < release.sequence:
             raise ProtocolError(f"the view {reply.view.version} lacks the acknowledged sequence {release.sequence}")
         view = decode_view(reply.view, self.view, request.sent_s)
         self._observe_ledger(reply.view.version, reply.ledger)
         self._uploader.accept_acknowledgement(release, reply.acknowledgement)
-        self._accept_view(reply.view, view, reply.ledger)
+        self._accept_view(reply.view, view, reply.ledger, now_s)
 
     def _handle_refusal(self, request: Request, refusal: Refusal, now_s: float) -> None:
         release, reason = request.release, f"{refusal.code.value}: {refusal.message}"
@@ -180,7 +182,7 @@ class Synchronizer:
         if self._uploader.observe_ledger(version, ledger):
             self._discard_evidence()
 
-    def _accept_view(self, view: View, decoded_view: DecodedView, ledger: messages.Ledger) -> None:
+    def _accept_view(self, view: View, decoded_view: DecodedView, ledger: messages.Ledger, now_s: float) -> None:
         if self._uploader.resends:
             self.last_error = f"epoch {view.version.epoch} lacks acknowledged increments, which are being sent again"
             self.next_download_s = max(self.next_download_s, self._next_upload_s)
@@ -189,7 +191,7 @@ class Synchronizer:
             sequence = self._uploader.confirmed_sequence
             raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {sequence}")
         save_view(view, decoded_view.confirmed_s, self._unsaved)
-        self._timeline.set_coordinator_time(view.time_s)
+        self._timeline.set_coordinator_time(view.time_s, now_s)
         self.view, self.is_online, self.last_error = decoded_view, True, None
         if (lost_count := self._uploader.count_acknowledgements() - ledger.merged_count) > 0:
             self.last_error = f"the coordinator lacks {lost_count} acknowledged increments, and refused them again"

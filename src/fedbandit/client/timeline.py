@@ -63,11 +63,14 @@ class Timeline:
         if not self._has_coordinator_time:
             self.campaign_offset_s = self.clock.get_time_s() - self.get_elapsed_s()
 
-    def set_coordinator_time(self, time_s: float) -> None:
-        """Logged time advances in ticks, so the wall clock is the more precise one while the two agree."""
+    def set_coordinator_time(self, time_s: float, reply_s: float) -> None:
+        """Adopt the `time_s` of a reply that arrived at the elapsed time `reply_s`.
+
+        Logged time advances in ticks, so the wall clock is the more precise one while the two agree.
+        """
         wall_s = self.clock.get_time_s()
         is_close = abs(wall_s - time_s) <= WALL_CLOCK_TOLERANCE_S + LOGGED_TIME_LAG_REAL_S * self.clock.scale
-        self.campaign_offset_s = (wall_s if is_close else time_s) - self.get_elapsed_s()
+        self.campaign_offset_s = wall_s - self.get_elapsed_s() if is_close else time_s - reply_s
         self._has_coordinator_time = True
 
     def save_state(self, unsaved: Records) -> None:
