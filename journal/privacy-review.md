@@ -8,7 +8,8 @@ does not rely on them.
 
 The first review predates the change to Laplace noise ([noise-mechanism.md](noise-mechanism.md)) and the removal of the timing
 dependence ([timing-channels.md](timing-channels.md)), so its figures are those of Gaussian noise with padding alone.
-The [second review](#second-review) covers both, and the [third](#third-review) the final learner.
+The [second review](#second-review) covers both, the [third](#third-review) watermarks and held uploads, and the
+[fourth](#fourth-review) the final learner.
 
 ## Findings that were fixed
 
@@ -170,3 +171,38 @@ request other than through the noised values and the listed timing effects.
 - The timing effects in `docs/privacy.md` are outside ε.
 - Choosing the blocks to scan is linear in the open blocks and holds the decision lock.
 - The estimator and the demand were not read, because their inputs are noised. This review did not run the statistical audit.
+
+## Fourth review
+
+A fourth model that wrote none of the code read the changes from `02b5dfb` to `93a15a4` in the client, the store's learner and
+planner, and the model's encoding. The noise and the accounting did not change. No change lets an outcome into the contents of a
+request or lifts the budget.
+
+### Findings that were fixed
+
+All three need a `min_download_interval_s` of at least 120 s, from which a store keeps a download for an offer's start. The default is 0.
+
+| # | Finding | Evidence before the fix | Fix |
+|---|---|---|---|
+| 13 | The delay until that download came from a reading of the clock after the commit and the refresh, but was added to the time of the previous request. Their running time, which includes the rows of reported outcomes, thus bypassed the padding. Only the random lag, whose range is 18 s or more, masked it | In `test_download_after_the_start_of_an_offer_does_not_depend_on_running_time`, a commit or a refresh that took 5 ms longer moved the request by 5 ms | The delay is computed from the time of the previous request |
+| 14 | A view whose time is far from the wall clock set the campaign time from a reading of the clock after the store had replaced its noise draws. The coordinator can cause both, and the kept download then moved with the block's duration | The same test, with 5 ms more for the replacement | The offset is computed from the time of the reply |
+| 15 | The kept download ignored the token bucket. This leaked nothing, but broke the limit of 70 plus 230 downloads per day | A catalogue with frequent starts caused 595 downloads in a day at a minimum interval of 120 s, and 358 at 200 s | A download is kept only if the bucket allows it |
+
+The simulator does not run the code of 13 and 14. The fix for 15 changes no delay at an interval of 0 or of more than 376 s, so the
+regret benchmark's 0 and 600 s are unaffected.
+
+### Checked without a finding
+
+| Area | How |
+|---|---|
+| `apply_shift` | Its one branch compares times from views. The rest is array arithmetic. `test_refresh_makes_the_same_calls_for_all_outcomes` now includes a shift |
+| Errors for some outcomes only | A view can announce a shift every time, and each can multiply the evidence. 235 runs of 200 views in extreme cycles, with 40 offers and warnings as errors, raised none and stayed below 1e15, against 3e38 for the 32-bit save. This is a search, not a proof. `test_extreme_views.py` now varies shifts and `limits_trigger` |
+| The trigger's limit and a view's freshness | They read the demand, the view's age and the store's configuration. A seal still needs mature decisions, budget and the upload interval |
+| The minimum download interval | The planner and the engine each enforce it after every accepted view. As before, retries after a failure, `request_sync` and the first request after a restart are outside it and the bucket |
+| The model's new fields | NaN, infinite, negative and too large times, wrong types and a history of more than 16 shifts are refused. A step is one byte, within ±2. Stores do not read the history |
+| The client's other changes | The check of the database's inode runs at every commit, and a failure stops all releases. The blocklist's error appears only in `get_status`. A terminal now also reports a checkout whose eligible IDs are `numpy.str_` |
+
+### What remains
+
+- No case of the audit sets a minimum download interval, so it would not have found 13 or 14.
+- The estimator and the demand were not read, because their inputs are noised.
