@@ -106,7 +106,7 @@ Open at that point:
 
 - Unrelated-stores at 50 stores has a bias of about 5%, and single runs exceed the limit at 50 and 500.
 - The worst decile of local-favourites at 500 stores exceeds 1.05 in 5 of 14 runs, as before.
-- Sudden-change at 500 stores rose from 0.63 to 0.83 (± 0.07, 10 seeds). `check_requirement.VIEW_REVENUE_EXPONENT=0` gave 0.62 ± 0.06,
+- Sudden-change at 500 stores rose from 0.63 to 0.83 (± 0.07, 10 seeds). `requirements.VIEW_REVENUE_EXPONENT=0` gave 0.62 ± 0.06,
   but so did unrelated changes to the variance priors, so the cause is not isolated.
 
 ## One faulty store in a chain of 50

@@ -52,6 +52,7 @@ class Decider:
         self._decision_log = decision_log
         self._initial_catalogue = catalogue
         self._blocked_offer_ids: frozenset[str] = frozenset()
+        self.unknown_blocked_ids: list[str] = []
         self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
         self._next_learner_save_s = self._next_window_scan_s = -math.inf
         self._saved_plan = b""

@@ -11,7 +11,7 @@ from fedbandit.coordinator.estimation_job import EstimationJob, EstimationResult
 from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS, EVIDENCE_ROW_DTYPE, add_totals, trim_evidence
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, create_evidence_table
-from fedbandit.learning.fit import Fit
+from fedbandit.learning.fit_result import Fit
 from fedbandit.learning.model import decode_model
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.view import Estimates

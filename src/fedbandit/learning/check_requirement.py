@@ -4,13 +4,17 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand_inputs import DemandInputs
-from fedbandit.learning.requirements import Requirement, Supply, compute_decision_cost
+from fedbandit.learning.requirements import (
+    Requirement,
+    Supply,
+    compute_decision_cost,
+    compute_run_length,
+    compute_view_value,
+)
 from fedbandit.protocol.clock import DAY_S
 
 JUMP_LOSS = 0.008  # The expected regret of an unnoticed jump, as a fraction of the best revenue.
-VIEW_REVENUE_EXPONENT = 3.0  # `JUMP_LOSS` is proportional to `view_revenue_ratio` to this power.
 SMALL_LOSS_FACTOR = 0.1  # Multiplies `JUMP_LOSS` in a small chain.
 RARE_JUMPS_PER_DAY = 5e-4  # Above this jump rate, `JUMP_LOSS` grows in proportion to the rate.
 MAX_LOSS_FACTOR = 20.0  # Bounds that growth.
@@ -21,7 +25,7 @@ CHECK_ALARM_RANGE = (-3.0, 6.0)  # Of the log of a jump's odds over their thresh
 def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply: Supply) -> Requirement:
     """Checks every T seconds cost `cost / T`, and leave a jump unnoticed for T / 2: the best T bounds its odds."""
     comparison, fit = inputs.comparison, inputs.fit
-    length = size_runs(inputs, supply, CHECK_SCALE)
+    length = compute_run_length(inputs, supply, CHECK_SCALE)
     cost = (compute_decision_cost(inputs) * length).mean(axis=1, keepdims=True)
     jump_loss = JUMP_LOSS * SMALL_LOSS_FACTOR**inputs.small_chain_weight * compute_view_value(inputs)
     jump_loss *= np.clip(fit.jumps_per_day / RARE_JUMPS_PER_DAY, 1, MAX_LOSS_FACTOR)
@@ -38,15 +42,3 @@ def add_check_requirement(requirement: Requirement, inputs: DemandInputs, supply
         relative_loss=requirement.relative_loss + jump_loss * (np.minimum(odds, 1) * is_due).sum(),
         run_length=np.where(requirement.is_useful, requirement.run_length, length),
     )
-
-
-def compute_view_value(inputs: DemandInputs) -> float:
-    """A change costs less, and a check more, where the stores' own best offers earn more than the view's."""
-    return float(inputs.comparison.view_revenue_ratio**VIEW_REVENUE_EXPONENT)
-
-
-def size_runs(inputs: DemandInputs, supply: Supply, noise_sd_count: float) -> FloatArray:
-    """Return the run length at which a contender expects `noise_sd_count` standard deviations of noise."""
-    redemptions = noise_sd_count * np.sqrt(supply.single_noise_variance)
-    run_length: FloatArray = redemptions / inputs.comparison.contender_rate / inputs.eligibility
-    return run_length

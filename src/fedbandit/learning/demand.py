@@ -5,7 +5,7 @@ Arrays are as in `demand_inputs`. A `SMALL_` constant applies in proportion to `
 the constants here and in the requirements gain.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -112,10 +112,10 @@ def compute_demand(inputs: DemandInputs) -> ChainDemand:
     # At a launch, busy stores keep up with a rising trigger, which saves budget. After a shift few of them are left.
     limits_trigger = bool(inputs.fit.shifts.confirmed)
     demands = [
-        replace(
-            Demand(probability, cost, fraction, run_count, hold_s, *columns[:, :, index]), limits_trigger=limits_trigger
+        Demand(probability, cost, fraction, run_count, hold_s, weight, run_length, offer_deadline_s, limits_trigger)
+        for (probability, fraction, run_count, hold_s), (weight, run_length, offer_deadline_s) in zip(
+            scalars.tolist(), columns.transpose(2, 0, 1), strict=True
         )
-        for index, (probability, fraction, run_count, hold_s) in enumerate(scalars.tolist())
     ]
     demands = add_monitoring(demands, inputs, supply)
     return ChainDemand(demands, cohort_rules, _compute_pending_variance(inputs, requirement, supply, deadline_s))
@@ -208,14 +208,15 @@ def _compute_shared_fraction(
 
 
 def _compute_deadline_s(inputs: DemandInputs, requirement: Requirement, plans: _Plans) -> FloatArray:
-    typical_run_s = MIN_DEADLINE_RUN_COUNT * requirement.run_length / inputs.checkouts_per_s
+    """Exclude stores whose runs would end too late to be useful, but not a typical store while time is left."""
+    min_deadline_s = MIN_DEADLINE_RUN_COUNT * requirement.run_length / inputs.checkouts_per_s
     deadline_per_age = DEADLINE_PER_AGE * SMALL_DEADLINE_FACTOR**inputs.small_chain_weight
     remaining_per_run_s = inputs.remaining_s / plans.min_run_count
     limit_s = np.minimum(
         deadline_per_age * inputs.age_s / (inputs.comparison.gap**2 + 1e-6),
         MAX_PLAN_TIME_SHARE * SMALL_PLAN_TIME_FACTOR**inputs.small_chain_weight * remaining_per_run_s,
     )
-    floor_s = np.minimum(typical_run_s, TYPICAL_PLAN_TIME_SHARE * remaining_per_run_s)
+    floor_s = np.minimum(min_deadline_s, TYPICAL_PLAN_TIME_SHARE * remaining_per_run_s)
     deadline_s: FloatArray = np.maximum(limit_s, floor_s)
     return deadline_s
 

@@ -11,7 +11,7 @@ from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.chain_size import compute_small_chain_weight
 from fedbandit.learning.cohorts import estimate_pooled_store_counts
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
-from fedbandit.learning.fit import Fit, OfferColumns
+from fedbandit.learning.fit_result import Fit, OfferColumns
 from fedbandit.learning.outliers import OutlierEstimate
 from fedbandit.learning.pacing import compute_horizon_s, compute_pace, compute_round_pace, compute_scarcity
 from fedbandit.protocol.clock import DAY_S
@@ -76,7 +76,7 @@ class DemandInputs:
         remaining_s: The time for which the offer's evidence can be used.
         delay_s: The time from a run's last decision until other stores know of it.
         pace: See `pacing`.
-        scarcity: See `pacing`.
+        scarcity: See `pacing.compute_scarcity`. It is nearer to 1 just after a shift.
     """
 
     chain: ChainDescription

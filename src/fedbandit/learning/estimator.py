@@ -10,7 +10,8 @@ from fedbandit.learning.demand import compute_demand, create_empty_demand
 from fedbandit.learning.demand_inputs import build_demand_inputs
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.faulty_stores import find_faulty_rows
-from fedbandit.learning.fit import Fit, OfferColumns, fit_rates
+from fedbandit.learning.fit import fit_rates
+from fedbandit.learning.fit_result import Fit, OfferColumns
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.outliers import estimate_outliers

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IndexArray
 from fedbandit.learning.loadings import Cells, fit_loadings
-from fedbandit.learning.observations import Observations, sum_by_index
+from fedbandit.learning.observations import Observations, renumber_indexes, sum_by_index
 from fedbandit.learning.prior import MAX_RANK
 from fedbandit.learning.spread import TYPICAL_STORE_VARIANCE, Spread
 from fedbandit.learning.zero_rates import limit_store_variance
@@ -121,7 +121,7 @@ def _select_paired_rows(
     """
     offer_count = len(rows.eligibility)
     paired = np.flatnonzero((np.bincount(rows.group)[rows.group] > rows.repeat_count) & (weight > 0))
-    store = np.cumsum(np.bincount(rows.group[paired]) > 0)[rows.group[paired]] - 1
+    store = renumber_indexes(rows.group[paired])
     paired, store = paired[store < MAX_FACTOR_STORE_COUNT], store[store < MAX_FACTOR_STORE_COUNT]
     offer_weight = sum_by_index(rows.offer[paired], weight[paired], offer_count)
     offers = np.argsort(-offer_weight)[: min(MAX_FACTOR_OFFER_COUNT, np.count_nonzero(offer_weight))]

@@ -7,7 +7,7 @@ inflates every variance, so this test compares it with the other stores' pooled 
 import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
-from fedbandit.learning.observations import Observations, sum_by_index
+from fedbandit.learning.observations import Observations, renumber_indexes, sum_by_index
 
 MAX_RATE_RATIO = 5.0  # An honest store's rate over that of comparable stores.
 NOISE_MARGIN_SD = 4.0  # The margin for the noise in a store's total.
@@ -25,7 +25,7 @@ def find_faulty_rows(rows: Observations) -> BoolArray:
     """
     if not len(rows.group):
         return np.zeros(0, np.bool_)
-    store = np.cumsum(np.bincount(rows.group) > 0)[rows.group] - 1
+    store = renumber_indexes(rows.group)
     noise_variance = sum_by_index(store, rows.noise_variance * rows.exposure**2)
     row_excess = (rows.rate - MAX_RATE_RATIO * _compute_reference_rate(rows, store, noise_variance)) * rows.exposure
     largest_excess = np.zeros(len(noise_variance))

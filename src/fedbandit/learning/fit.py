@@ -11,12 +11,15 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
-from fedbandit.learning.components import MIN_LOG_RATE, Components, update_components, update_variance
+from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.components import Components, update_components, update_variance
 from fedbandit.learning.evidence import ChainDescription
-from fedbandit.learning.factors import Factors, create_empty_factors, estimate_factors
+from fedbandit.learning.factors import create_empty_factors, estimate_factors
+from fedbandit.learning.fit_result import Fit, OfferColumns
 from fedbandit.learning.jumps import JUMP_VARIANCE, compute_jump_factors, compute_jump_odds
+from fedbandit.learning.knots import assign_knots, build_interpolation
 from fedbandit.learning.observations import Observations, find_indexes, sum_by_index
+from fedbandit.learning.row_weights import compute_robust_weight, compute_sampling_variance
 from fedbandit.learning.segment_mixing import estimate_mixing_variance
 from fedbandit.learning.shift_detection import PathHistory, detect_shifts
 from fedbandit.learning.shifts import Shifts
@@ -36,15 +39,6 @@ MAX_SINGLE_PASS_GROWTH = 1.2  # If the row count has grown by a larger factor, t
 NEWTON_STEP_COUNT = 3  # Per pass.
 MAX_NEWTON_STEP = 0.7  # In log rate.
 
-FIRST_KNOT_AGE_S = 900.0  # The scale of the newest interval's length.
-KNOT_AGE_RATIO = 1.7  # The length of an interval over that of the next newer one.
-MAX_KNOT_COUNT = 22  # Plus one for each shift.
-EPOCH_GAP_S = 1e9  # Inserted at each shift, so that interpolating a path does not mix two epochs.
-
-OUTLIER_SD = 4.0  # A row with a larger standard score loses weight.
-NOISE_OUTLIER_SD = 7.0  # Laplace noise exceeds this as rarely as Gaussian noise exceeds 4.
-MIN_UPPER_QUARTILE = 0.8  # Of the squared standard scores. It is 1.3 for a Gaussian.
-MIN_QUANTILE_ROW_COUNT = 50  # With fewer rows, that quartile is not used.
 MAX_LEVERAGE = 0.5  # A row with this leverage has no weight in the spread.
 PRIOR_SEGMENT_LEVEL_VARIANCE = 0.02  # Of a segment's mean log rate over all offers.
 PRIOR_MEAN_LEVEL_PRECISION = 100.0  # Shrinks the mean of a segment's store levels towards 0.
@@ -54,65 +48,6 @@ MIN_JUMP = 0.25  # In log rate.
 SHIFT_JUMP_COUNT = 3.0  # Once rates have shifted, single jumps are likelier too, as if this many had been seen.
 PRIOR_JUMP_COUNT = 0.3  # The prior on the jump rate: this many jumps,
 PRIOR_JUMP_OFFER_DAYS = 600.0  # in this many days of one offer.
-
-
-@dataclass(frozen=True, slots=True)
-class OfferColumns:
-    """The offers that have not ended, in ascending order of their numbers."""
-
-    number: IntArray
-    value: FloatArray
-    start_s: FloatArray
-    end_s: FloatArray
-    outcome_window_s: FloatArray
-    is_paused: BoolArray
-
-    def compute_centred_log_values(self) -> FloatArray:
-        log_value: FloatArray = np.log(self.value)
-        return log_value - float(log_value.sum()) / max(len(log_value), 1)
-
-
-@dataclass(frozen=True, slots=True)
-class Fit:
-    """Log rates and their error variances (see `Smoothed`). `log_path` is indexed by (offer, knot).
-
-    Attributes:
-        jump_odds: By offer, the odds of a jump that `log_path` does not show yet.
-        jumps_per_day: The expected number of jumps of one offer.
-        mixing_variance: See `segment_mixing`.
-    """
-
-    offer_numbers: IntArray
-    knot_s: FloatArray
-    log_path: FloatArray
-    segment_effect: FloatArray
-    segment_level: FloatArray
-    chain_variance: FloatArray
-    knot_variance: FloatArray
-    own_variance: FloatArray
-    jump_odds: FloatArray
-    jumps_per_day: float
-    components: Components
-    spread: Spread
-    factors: Factors
-    mixing_variance: FloatArray
-    traffic_effect: TrafficEffect
-    shifts: Shifts
-    row_count: int = 0
-
-    @property
-    def shift_age_s(self) -> float:
-        return self.shifts.compute_age_s(float(self.knot_s[-1]))
-
-    @property
-    def cell_variance(self) -> FloatArray:
-        """The error variance of the log rates now, by (offer, segment)."""
-        return self.knot_variance[:, :, -1]
-
-    def compute_log_rates(self) -> FloatArray:
-        """Return the log mean rates at every (offer, segment, knot)."""
-        log_rates = self.log_path[:, None, :] + (self.segment_effect + self.segment_level)[:, :, None]
-        return np.clip(log_rates, MIN_LOG_RATE, 0)
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,6 +70,7 @@ class _Problem:
 
 
 def fit_rates(rows: Observations, offers: OfferColumns, chain: ChainDescription, previous: Fit | None) -> Fit:
+    """Fit with the shifts known so far, test the rows for a shift, and fit again if the confirmed shifts change."""
     store_count, now_s = chain.get_store_counts(), chain.now_s
     shifts = previous.shifts if previous else Shifts.from_history(chain.shift_history)
     if previous and len(previous.segment_level) != len(store_count):
@@ -143,8 +79,8 @@ def fit_rates(rows: Observations, offers: OfferColumns, chain: ChainDescription,
     pass_count = 1 + (len(rows.offer) > MAX_SINGLE_PASS_GROWTH * previous.row_count) if previous else COLD_PASS_COUNT
     fit, knot, history = _run_passes(rows, offers, store_count, now_s, shifts, previous, pass_count)
     rate = np.exp(fit.compute_log_rates()[rows.offer, rows.segment, -1])
-    spread = fit.spread.total_variance * rows.spread_share + fit.own_variance[rows.offer, rows.segment]
-    shifts = detect_shifts(fit.shifts, remove_traffic_effect(rows, fit.traffic_effect), knot, rate, spread, history)
+    variance = fit.spread.total_variance * rows.spread_share + fit.own_variance[rows.offer, rows.segment]
+    shifts = detect_shifts(fit.shifts, remove_traffic_effect(rows, fit.traffic_effect), knot, rate, variance, history)
     if shifts.confirmed == fit.shifts.confirmed:
         return replace(fit, shifts=shifts)
     fit = replace(fit, log_path=shifts.apply_return(fit.knot_s, fit.log_path))
@@ -162,7 +98,7 @@ def _run_passes(
 ) -> tuple[Fit, IndexArray, PathHistory]:
     """Return the fit, given `shifts`, each row's knot and the filtered paths."""
     shifts = shifts.select_observed(rows.time_s)
-    knot, knot_s = _assign_knots(rows.time_s, now_s, shifts)
+    knot, knot_s = assign_knots(rows.time_s, now_s, shifts)
     fit = _create_start(offers, len(store_count), knot_s, compute_reference_traffic(rows), shifts, previous)
     cell = (rows.offer * len(store_count) + rows.segment) * len(knot_s) + knot
     parent, offer_knot_s = shifts.find_parents(knot_s), np.maximum(knot_s, offers.start_s[:, None])
@@ -172,17 +108,6 @@ def _run_passes(
         # Far from convergence, every row looks like a jump.
         fit, history = _run_pass(problem, fit, detects_jumps=remaining_count < COLD_PASS_COUNT // 2)
     return replace(fit, row_count=len(cell)), knot, history
-
-
-def _assign_knots(time_s: FloatArray, now_s: float, shifts: Shifts) -> tuple[IndexArray, FloatArray]:
-    """Group the rows into intervals whose length grows with their age, each with a knot at its rows' mean time."""
-    age_rank = np.log1p((now_s - time_s) / FIRST_KNOT_AGE_S) / np.log(KNOT_AGE_RATIO)
-    interval = MAX_KNOT_COUNT - 1 - np.minimum(age_rank, MAX_KNOT_COUNT - 1).astype(np.intp)
-    interval += shifts.find_epochs(time_s)  # No interval spans a shift.
-    row_count = np.bincount(interval)
-    is_used = row_count > 0
-    knot_s = sum_by_index(interval, time_s)[is_used] / row_count[is_used]
-    return (np.cumsum(is_used) - 1)[interval], np.append(np.minimum(knot_s, now_s), now_s)
 
 
 def _create_start(
@@ -218,8 +143,7 @@ def _create_start(
     if previous:
         source = find_indexes(previous.offer_numbers, offers.number)
         is_known = source >= 0
-        old_s, new_s = (each_s + EPOCH_GAP_S * shifts.find_epochs(each_s) for each_s in (previous.knot_s, knot_s))
-        interpolation = np.array([np.interp(new_s, old_s, unit) for unit in np.eye(len(old_s))])
+        interpolation = build_interpolation(previous.knot_s, knot_s, shifts)
         fit.log_path[is_known] = previous.log_path[source[is_known]] @ interpolation
         fit.segment_effect[is_known] = previous.segment_effect[source[is_known]]
         fit.knot_variance[is_known] = previous.knot_variance[source[is_known]] @ interpolation
@@ -236,9 +160,9 @@ def _run_pass(problem: _Problem, fit: Fit, detects_jumps: bool) -> tuple[Fit, Pa
     rate = cell_rate.ravel()[cell]
     fit_variance = fit.knot_variance.ravel()[cell] + fit.components.intercept_variance
     residual = rows.rate / rate - 1
-    sampling_variance = _compute_sampling_variance(rows, rate)
+    sampling_variance = compute_sampling_variance(rows, rate)
     between_variance = fit.spread.total_variance * rows.spread_share + fit_variance
-    robust_weight = _compute_robust_weight(residual, sampling_variance, rows.noise_variance / rate**2, between_variance)
+    robust_weight = compute_robust_weight(residual, sampling_variance, rows.noise_variance / rate**2, between_variance)
 
     store_variance = fit.spread.store_variance * rows.spread_share * rows.repeat_count
     level, level_variance = estimate_other_level(
@@ -281,33 +205,12 @@ def _fit_store_structure(problem: _Problem, fit: Fit, row_precision: FloatArray,
     residual = (rows.rate / rate - 1) / np.sqrt(1 - leverage)
     # In a row of m stores, any error of the fit would count as m times as much spread.
     moment_weight = robust_weight * (1 - leverage / MAX_LEVERAGE) * (rows.spread_share == 1)
-    moments = (rows, residual, _compute_sampling_variance(rows, rate), moment_weight)
+    moments = (rows, residual, compute_sampling_variance(rows, rate), moment_weight)
     spread = estimate_spread(*moments, fit.spread, problem.store_count.sum())
     mixing_variance = estimate_mixing_variance(*moments, spread, fit.segment_effect)
     return replace(
         fit, spread=spread, factors=estimate_factors(*moments, spread, rate), mixing_variance=mixing_variance
     )
-
-
-def _compute_sampling_variance(rows: Observations, rate: FloatArray) -> FloatArray:
-    """Return the variance of a residual relative to `rate`, if all stores were equal."""
-    variance: FloatArray = (rows.noise_variance / rate + np.maximum(1 - rate, 0.1) / rows.exposure) / rate
-    return variance
-
-
-def _compute_robust_weight(
-    residual: FloatArray, sampling_variance: FloatArray, noise_variance: FloatArray, between_variance: FloatArray
-) -> FloatArray:
-    """Return the factor of each row's weight: 1, or less for a residual beyond the outlier threshold."""
-    if len(residual) >= MIN_QUANTILE_ROW_COUNT:
-        # Outliers that had inflated the spread would otherwise keep the threshold above themselves.
-        quartile = np.quantile(residual**2 / (sampling_variance + between_variance), 0.75)
-        between_variance = between_variance * min(1, quartile / MIN_UPPER_QUARTILE)
-    # Rates are skewed to the right, so the threshold grows faster than their standard deviation.
-    limit = OUTLIER_SD**2 * (sampling_variance + between_variance * (1 + 4 * np.sqrt(between_variance)))
-    limit += (NOISE_OUTLIER_SD**2 - OUTLIER_SD**2) * noise_variance
-    robust_weight: FloatArray = np.minimum(1, limit / np.maximum(residual**2, 1e-12)) ** 2
-    return robust_weight
 
 
 def _detect_jumps(

@@ -16,7 +16,7 @@ from fedbandit.learning.observations import sum_by_index
 from fedbandit.learning.spread import Spread
 
 ITERATION_COUNT = 5
-STEP = 0.9  # Damps every update.
+DAMPING = 0.9  # The share of each update that is applied.
 MAX_SCORE_SD = 5.0  # Bounds one row's influence, in standard deviations of its prediction.
 RELEVANCE_PENALTY = 1.3  # Divides a factor's prior variance, so that a factor of noise shrinks to 0.
 MIN_PRIOR_VARIANCE = 1e-4  # Of a loading.
@@ -78,17 +78,18 @@ def fit_loadings(cells: Cells, start: FloatArray, spread: Spread) -> Loadings:
         row_precision = precision / (1 + precision * own_variance)
         row_score = (information - precision * offset) / (1 + precision * own_variance)
         cell_precision = cells.sum_by_cell(row_precision)
-        covariance = np.linalg.inv(np.eye(design.shape[1]) + np.tensordot(cell_precision, _square(design), 1))
+        design_products = _compute_outer_products(design)
+        covariance = np.linalg.inv(np.eye(design.shape[1]) + np.tensordot(cell_precision, design_products, 1))
         factors = np.einsum("sab,sb->sa", covariance, cells.sum_by_cell(row_score) @ design)
         mean = (factors @ design.T)[cells.store, cells.offer]
-        variance = np.tensordot(covariance, _square(design), ((1, 2), (1, 2)))[cells.store, cells.offer]
+        variance = np.tensordot(covariance, design_products, ((1, 2), (1, 2)))[cells.store, cells.offer]
 
         residual = row_score - row_precision * mean
         gradient = cells.sum_by_cell(residual).T @ factors
         gradient -= np.einsum("kab,kb->ka", np.tensordot(cell_precision.T, covariance, 1), design)
-        hessian = np.tensordot(cell_precision.T, _square(factors[:, 1:]), 1) + np.diag(1 / prior_variance)
-        error = np.linalg.inv(hessian)
-        design[:, 1:] += STEP * np.einsum("kab,kb->ka", error, gradient[:, 1:] - design[:, 1:] / prior_variance)
+        hessian = np.tensordot(cell_precision.T, _compute_outer_products(factors[:, 1:]), 1)
+        error = np.linalg.inv(hessian + np.diag(1 / prior_variance))
+        design[:, 1:] += DAMPING * np.einsum("kab,kb->ka", error, gradient[:, 1:] - design[:, 1:] / prior_variance)
         design = design.clip(-MAX_LOADING, MAX_LOADING)
         measured_count = (1 - np.einsum("kaa->ka", error) / prior_variance).sum(axis=0) + 1
         prior_variance = (design[:, 1:] ** 2).sum(axis=0) / measured_count / RELEVANCE_PENALTY + MIN_PRIOR_VARIANCE
@@ -97,14 +98,14 @@ def fit_loadings(cells: Cells, start: FloatArray, spread: Spread) -> Loadings:
         curvature = row_precision * other_share
         other_mean = offset + (mean - variance * row_score) / other_share
         new_precision, new_information = _linearize_rows(cells, other_mean, variance / other_share + own_variance)
-        precision += STEP * (new_precision - precision)
-        information += STEP * (new_information - information)
+        precision += DAMPING * (new_precision - precision)
+        information += DAMPING * (new_information - information)
         excess = (residual**2 / cells.weight - curvature).sum() / (curvature**2 / cells.weight).sum()
-        own_variance = float(np.clip(own_variance + STEP * excess, MIN_OWN_SHARE * store_variance, store_variance))
+        own_variance = float(np.clip(own_variance + DAMPING * excess, MIN_OWN_SHARE * store_variance, store_variance))
     return Loadings(design[:, 1:], np.einsum("kaa->k", error), float(prior_variance.sum()), own_variance)
 
 
-def _square(vectors: FloatArray) -> FloatArray:
+def _compute_outer_products(vectors: FloatArray) -> FloatArray:
     return vectors[:, :, None] * vectors[:, None, :]
 
 

@@ -9,16 +9,15 @@ from dataclasses import replace
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.check_requirement import compute_view_value, size_runs
 from fedbandit.learning.demand_inputs import DemandInputs
 from fedbandit.learning.model import Demand
-from fedbandit.learning.requirements import Supply
+from fedbandit.learning.requirements import Supply, compute_run_length, compute_view_value
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 # A share is the part of the budget left that monitoring would spend in the time left, if it kept its present rate.
 ROUTINE_SHARE = 0.25  # At an `overdue_s` of one hour,
-OVERDUE_EXPONENT = 0.8  # to whose power it is proportional.
-MAX_ROUTINE_SHARE = 8.0
+OVERDUE_EXPONENT = 0.8  # and proportional to `overdue_s` to this power.
+MAX_ROUTINE_SHARE = 8.0  # Its upper bound.
 SMALL_ROUTINE_FACTOR = 0.025  # Multiplies that bound, because a small chain's checks are always overdue.
 SHIFT_SHARE = 12.0  # Per probability of an unconfirmed shift.
 SMALL_SHIFT_SHARE = 84.0  # Added in a small chain, which needs as many rows to confirm a shift as a large one,
@@ -28,7 +27,7 @@ HALF_SHARE_JUMP_ODDS = 0.25  # The odds of a jump at which half of that applies.
 SUSPECTED_JUMP_RATIO = 5.0  # Up to this multiple of the median odds, a jump is left to the regular checks.
 MIN_TIME_LEFT_S = 7 * DAY_S  # A shorter time left raises the rate no further.
 
-RUN_SCALE = 4.0  # As `CHECK_SCALE`. A shift changes a leading offer less than a jump would.
+RUN_SCALE = 4.0  # As `check_requirement.CHECK_SCALE`. A shift changes a leading offer less than a jump would.
 TRIGGER_RUN_COUNT = 1.5  # The `min_run_count` of a monitoring plan.
 DEADLINE_S = 2 * HOUR_S  # For a run of an offer that only monitoring asks for.
 MIN_WEIGHT = 0.1  # A leading offer with a lower weight is not monitored.
@@ -47,7 +46,7 @@ def add_monitoring(demands: list[Demand], inputs: DemandInputs, supply: Supply) 
     share = shift_share + jump_share.sum() + 1e-30
     weight, run_length = np.zeros((2, len(inputs.is_open), len(demands)))
     weight[inputs.is_open] = np.minimum((shift_share * shift_weight + TRIGGER_RUN_COUNT * jump_share) / share, 1)
-    run_length[inputs.is_open] = size_runs(inputs, supply, RUN_SCALE)
+    run_length[inputs.is_open] = compute_run_length(inputs, supply, RUN_SCALE)
     start_probability = share / (inputs.checkouts_per_s * max(float(inputs.remaining_s.max()), MIN_TIME_LEFT_S))
     return list(map(_mix_plans, demands, start_probability.tolist(), weight.T, run_length.T))
 
@@ -78,7 +77,7 @@ def _weigh_offers(inputs: DemandInputs) -> FloatArray:
 
 
 def _mix_plans(demand: Demand, start_probability: float, weight: FloatArray, run_length: FloatArray) -> Demand:
-    """The other plans take the monitored offers along too, which costs no budget."""
+    """The demand's other plans also name the monitored offers, which costs no further budget."""
     if not weight.any():
         return demand
     share = start_probability / (start_probability + demand.start_probability)

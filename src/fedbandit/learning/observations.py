@@ -54,6 +54,11 @@ def find_indexes(numbers: IntArray, queries: IntArray) -> IndexArray:
     return np.where(np.append(numbers, -1)[indexes] == queries, indexes, -1)
 
 
+def renumber_indexes(indexes: IndexArray) -> IndexArray:
+    """Replace each index by its rank among the distinct `indexes`."""
+    return np.cumsum(np.bincount(indexes) > 0)[indexes] - 1
+
+
 def sum_by_index(indexes: IndexArray, values: FloatArray, length: int = 0) -> FloatArray:
     return np.bincount(indexes, values, length).astype(np.float64, copy=False)
 

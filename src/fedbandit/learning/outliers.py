@@ -12,7 +12,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IndexArray, Number
 from fedbandit.learning.chain_size import compute_small_chain_weight
-from fedbandit.learning.fit import Fit, OfferColumns
+from fedbandit.learning.fit_result import Fit, OfferColumns
 from fedbandit.learning.observations import Observations, compute_poisson_density, sum_by_index
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
 from fedbandit.learning.small_chain import compute_spread_margin

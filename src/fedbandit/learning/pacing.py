@@ -8,7 +8,7 @@ import numpy as np
 
 from fedbandit.learning.chain_size import compute_small_chain_weight
 from fedbandit.learning.evidence import ChainDescription
-from fedbandit.learning.fit import Fit
+from fedbandit.learning.fit_result import Fit
 from fedbandit.protocol.clock import DAY_S
 
 DEFAULT_HORIZON_S = 28 * DAY_S
@@ -30,7 +30,7 @@ def compute_horizon_s(chain: ChainDescription) -> float:
     return chain.now_s + max(DEFAULT_HORIZON_S, chain.now_s - start_s if start_s else 0)
 
 
-def _get_period_s(chain: ChainDescription, fit: Fit) -> tuple[float, float]:
+def _compute_period_s(chain: ChainDescription, fit: Fit) -> tuple[float, float]:
     """Return the span that the budget must cover. A period whose start is not set began with the first evidence."""
     start_s = max(chain.catalogue.campaign_start_s, chain.budget_start_s) or float(fit.knot_s[0])
     return start_s, min(compute_horizon_s(chain), chain.budget_end_s or np.inf)
@@ -38,17 +38,17 @@ def _get_period_s(chain: ChainDescription, fit: Fit) -> tuple[float, float]:
 
 def compute_scarcity(chain: ChainDescription, fit: Fit) -> float:
     """Return a factor of an increment's price: in a long period, a large chain needs its budget for more changes."""
-    start_s, end_s = _get_period_s(chain, fit)
+    start_s, end_s = _compute_period_s(chain, fit)
     exponent = 2 * (1 - compute_small_chain_weight(sum(chain.segment_store_counts)))
     return float(max((end_s - start_s) / SHORT_PERIOD_S, 1) ** exponent)
 
 
 def compute_pace(chain: ChainDescription, fit: Fit) -> float:
     """Compare the budget left with the time left."""
-    start_s, end_s = _get_period_s(chain, fit)
+    start_s, end_s = _compute_period_s(chain, fit)
     time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
-    change_share = 1 - 1 / (1 + (fit.components.drift_variance_per_day / CHANGING_DRIFT_PER_DAY) ** 2)
-    change_share = 1.0 if fit.shifts.confirmed else change_share
+    drift_ratio = fit.components.drift_variance_per_day / CHANGING_DRIFT_PER_DAY
+    change_share = 1.0 if fit.shifts.confirmed else 1 - 1 / (1 + drift_ratio**2)
     spendable_fraction = (1 - CHANGING_RESERVE * change_share) * chain.budget_left_fraction
     pace = float(np.clip(spendable_fraction / time_left_fraction, 1e-3, 1))
     # After an expensive shift, a chain would otherwise demand no evidence for days, and miss the next one.

@@ -31,9 +31,9 @@ TRAFFIC_MEMORY_S = 1_800.0  # and by another in this time.
 DOWNLOAD_JITTER = 0.3  # The largest relative deviation from the suggested interval.
 MAX_DOWNLOADS_PER_DAY = 230.0  # The refill rate of the downloads' token bucket.
 DOWNLOAD_BURST = 70.0  # Its capacity.
-SLOW_INTERVAL_S = 120.0  # A minimum download interval from which these two shares of it apply:
-MAX_START_LAG_SHARE = 0.15  # The longest time from an offer's start until the download that is kept for it.
-FRESH_SHARE = 0.2  # The age up to which a view is fresh, whatever interval it suggests.
+SLOW_INTERVAL_S = 120.0  # A `min_download_interval_s` of at least this is a slow interval.
+MAX_START_LAG_SHARE = 0.15  # Of a slow interval: the longest time from an offer's start until its reserved download.
+FRESH_SHARE = 0.2  # Of a slow interval: the age up to which a view is fresh, whatever interval it suggests.
 
 
 class Planner:
@@ -43,7 +43,7 @@ class Planner:
         self, store_count: int, random_source: np.random.Generator, min_download_interval_s: float = 0.0
     ) -> None:
         self._random_source, self._min_download_interval_s = random_source, min_download_interval_s
-        self._slow_interval_s = min_download_interval_s * (min_download_interval_s >= SLOW_INTERVAL_S)
+        self._slow_interval_s = min_download_interval_s if min_download_interval_s >= SLOW_INTERVAL_S else 0.0
         shape = (store_count, MAX_PLAN_OFFER_COUNT)
         self.offers = np.full(shape, NO_OFFER, dtype=np.intp)
         self.shared_counts = np.zeros(shape, dtype=np.int64)
@@ -92,7 +92,7 @@ class Planner:
         self._recent_checkout_count = retention * self._recent_checkout_count + checkout_counts
         self._recent_duration_s = retention * self._recent_duration_s + elapsed_s
         may_start = ~self.has_plan & (view_age_s < DEMAND_LIFETIME_S) & self._has_budget(budget_left)
-        if self._slow_interval_s:  # A later plan would wait for the next download, and be overtaken.
+        if self._slow_interval_s:  # A plan from an older view could not be sealed before the next download.
             may_start &= view_age_s <= self._get_max_view_age_s()
         stores = np.flatnonzero(may_start & (checkout_counts > 0) & (self._start_probability > 0))
         wait_counts = np.floor(self._random_source.standard_exponential(len(stores)) / self._start_probability[stores])
@@ -152,7 +152,7 @@ class Planner:
     def draw_download_delays_s(self, stores: IndexArray, until_start_s: FloatArray | float) -> FloatArray:
         """Return the time until the next download: the suggested interval with jitter, within a token bucket.
 
-        A store with a slow interval keeps a download for shortly after the next offer starts, in `until_start_s`.
+        A store with a slow interval reserves a download for shortly after the next offer starts, in `until_start_s`.
         """
         token_s = DAY_S / MAX_DOWNLOADS_PER_DAY
         jitter = self._random_source.uniform(1 - DOWNLOAD_JITTER, 1 + DOWNLOAD_JITTER, len(stores))
@@ -160,13 +160,14 @@ class Planner:
         min_delay_s = np.maximum(debt_s - DOWNLOAD_BURST * token_s, self._min_download_interval_s)
         delay_s: FloatArray = np.maximum(self._download_interval_s[stores] * jitter, min_delay_s)
         if min_interval_s := self._slow_interval_s:
-            kept_s = until_start_s + self.draw_start_lags_s(len(stores))
-            delay_s = np.where((min_delay_s <= kept_s) & (kept_s < delay_s + min_interval_s), kept_s, delay_s)
+            reserved_s = until_start_s + self.draw_start_lags_s(len(stores))
+            is_next = (min_delay_s <= reserved_s) & (reserved_s < delay_s + min_interval_s)
+            delay_s = np.where(is_next, reserved_s, delay_s)
         self._download_debt_s[stores] = np.maximum(debt_s - delay_s, 0)
         return delay_s
 
     def draw_start_lags_s(self, count: int) -> FloatArray:
-        """Return times from an offer's start until a download. The first stores gather what the others receive."""
+        """Return times from an offer's start until a download. Later downloads include the first stores' evidence."""
         return self._slow_interval_s * MAX_START_LAG_SHARE * self._random_source.random(count)
 
     def _get_max_view_age_s(self) -> FloatArray:

@@ -47,9 +47,9 @@ class Prior:
         pending_variance: The part of `mean_variance` that the chain is about to resolve, so that the store need not
             explore on account of it. None means 0.
         traffic_slope: The slope of the log rate in the log of a store's traffic. None means 0.
+        reference_checkouts_per_day: The traffic at which `mean_rate` holds.
         shift_time_s: The time of the last shift that the chain has confirmed.
         shift_step: The change of the log of `mean_rate` since just before that shift. None means that there was none.
-        reference_checkouts_per_day: The traffic at which `mean_rate` holds.
     """
 
     time_s: float

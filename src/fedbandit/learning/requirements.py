@@ -16,6 +16,7 @@ LOCAL_LEARNING_COUNT = 1500.0  # The decisions in which a store alone gains half
 EXPLORATION_DISCOUNT = 0.8  # The part of `final_gap - gap` that is not charged before a store has explored.
 KEEP_FACTOR = 1.15  # A row in progress is finished until the precision is this many times its target.
 SETTLED_VARIANCE = 0.06  # The contenders' mean error variance at which the settled share is 1 / e.
+VIEW_REVENUE_EXPONENT = 3.0  # The regret of an unnoticed change is proportional to `view_revenue_ratio` to this power.
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,3 +93,15 @@ def compute_settled_share(inputs: DemandInputs) -> float:
     comparison = inputs.comparison
     mean_variance = (comparison.density * comparison.chain_variance).sum() / comparison.density.sum()
     return float(np.exp(-mean_variance / SETTLED_VARIANCE))
+
+
+def compute_view_value(inputs: DemandInputs) -> float:
+    """A change costs less, and a check more, where the stores' own best offers earn more than the view's."""
+    return float(inputs.comparison.view_revenue_ratio**VIEW_REVENUE_EXPONENT)
+
+
+def compute_run_length(inputs: DemandInputs, supply: Supply, noise_sd_count: float) -> FloatArray:
+    """Return the run length at which a contender expects `noise_sd_count` standard deviations of noise."""
+    redemptions = noise_sd_count * np.sqrt(supply.single_noise_variance)
+    run_length: FloatArray = redemptions / inputs.comparison.contender_rate / inputs.eligibility
+    return run_length

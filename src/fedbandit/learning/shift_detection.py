@@ -41,12 +41,12 @@ class PathHistory:
     knot_s: FloatArray
     log_rate: FloatArray
     variance: FloatArray
-    drift_per_day: float
+    drift_variance_per_day: float
 
     def predict_grid(self, knot: int, step_variance: float) -> FloatArray:
         """Return, by (offer, grid point), the distribution of rates that continue from `knot` with one step."""
         drift_days = max((self.knot_s[-1] - self.knot_s[knot]) / DAY_S, MIN_DRIFT_DAYS)
-        variance = self.variance[knot] + self.drift_per_day * drift_days + step_variance + MIN_ERROR_VARIANCE
+        variance = self.variance[knot] + self.drift_variance_per_day * drift_days + step_variance + MIN_ERROR_VARIANCE
         density = np.exp(-0.5 * (LOG_RATE_GRID - self.log_rate[knot, :, None]) ** 2 / variance[:, None]) + 1e-30
         probability: FloatArray = density / density.sum(axis=1, keepdims=True)
         return probability
@@ -81,9 +81,9 @@ class _Candidate:
 
 
 def detect_shifts(
-    shifts: Shifts, rows: Observations, knot: IndexArray, rate: FloatArray, spread: FloatArray, history: PathHistory
+    shifts: Shifts, rows: Observations, knot: IndexArray, rate: FloatArray, variance: FloatArray, history: PathHistory
 ) -> Shifts:
-    """`knot`, the estimate for now `rate`, and the relative variance around it, `spread`, are by row."""
+    """Return `shifts`, updated. By row, `rate` is the estimate for now, and `variance` is relative to its square."""
     knot_s = history.knot_s
     later_row_count = np.bincount(knot, minlength=len(knot_s))[::-1].cumsum()[::-1]
     is_recent = (later_row_count <= MAX_ROW_COUNT) & (knot_s >= knot_s[-1] - MAX_AGE_S)
@@ -92,7 +92,7 @@ def detect_shifts(
     is_used = knot >= first_knot
     recent, rate = rows.select_rows(is_used), rate[is_used]
     grid_rate = np.minimum(np.outer(np.exp(LOG_RATE_GRID), rate), 1)
-    density = compute_row_density(recent, grid_rate, spread[is_used] + MIN_SPREAD_VARIANCE, 2 * rate)
+    density = compute_row_density(recent, grid_rate, variance[is_used] + MIN_SPREAD_VARIANCE, 2 * rate)
     evidence = _Evidence(
         recent.offer, recent.group, recent.time_s, knot[is_used], (np.log(density) / recent.repeat_count).T
     )
@@ -124,9 +124,9 @@ def _test_knots(shifts: Shifts, evidence: _Evidence, knots: range, history: Path
     total_log_odds = np.logaddexp.reduce(log_odds, initial=np.log(prior_odds[-1]))
     if candidates and total_log_odds > CONFIRMED_LOG_ODDS:
         best = candidates[int(log_odds.argmax())]
-        is_trusted = (evidence.knot >= best.knot) & ~_find_influential_rows(evidence, best.knot, history)
-        trusted = _evaluate_knot(shifts, evidence, best.knot, is_trusted, history)
-        if total_log_odds + trusted.log_factor - best.log_factor > CONFIRMED_LOG_ODDS:
+        is_retained = (evidence.knot >= best.knot) & ~_find_influential_rows(evidence, best.knot, history)
+        robust = _evaluate_knot(shifts, evidence, best.knot, is_retained, history)
+        if total_log_odds + robust.log_factor - best.log_factor > CONFIRMED_LOG_ODDS:
             return shifts.add_shift(best.shift)
     odds = float(np.exp(min(total_log_odds, 30)))
     return Shifts(shifts.confirmed, odds, float(odds / shifts_per_s))

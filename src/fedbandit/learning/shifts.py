@@ -18,7 +18,7 @@ MAX_SHIFT_COUNT = 16  # Older shifts are left to the drift and the jumps.
 STEP_VARIANCE = 0.2  # The prior variance of an offer's step in a shift.
 RETURN_VARIANCE = 0.005  # The same, from the rates of the epoch to which a shift returns.
 VARIANCE_PRIOR_WEIGHT = 3.0  # In offers whose step is measured exactly.
-MIN_AGE_S = 300.0  # Added to the age of a shift.
+AGE_OFFSET_S = 300.0  # Added to the time since a shift was confirmed.
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,11 +72,11 @@ class Shifts:
 
     def compute_age_s(self, now_s: float) -> float:
         """Return the time since the last shift to unknown rates was confirmed, or infinity."""
-        ages_s = (max(now_s - shift.confirmed_s, 0) + MIN_AGE_S for shift in self.confirmed if not shift.is_return)
+        ages_s = (max(now_s - shift.confirmed_s, 0) + AGE_OFFSET_S for shift in self.confirmed if not shift.is_return)
         return min(ages_s, default=np.inf)
 
     def add_shift(self, shift: Shift) -> Self:
-        """A shift from before the last one was confirmed is the same shift, which the later rows date better."""
+        """Append `shift`. If it precedes the last shift's `confirmed_s`, it only corrects that shift's `time_s`."""
         if not self.confirmed or self.confirmed[-1].confirmed_s < shift.time_s:
             return type(self)((*self.confirmed, shift))
         *earlier, last = self.confirmed

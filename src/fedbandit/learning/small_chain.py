@@ -8,7 +8,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.chain_size import compute_small_chain_weight
-from fedbandit.learning.fit import Fit
+from fedbandit.learning.fit_result import Fit
 from fedbandit.learning.prior import DEFAULT_MEAN_VARIANCE, DEFAULT_STORE_VARIANCE
 from fedbandit.learning.spread import Spread
 

@@ -99,7 +99,7 @@ def apply_shift(table: FloatArray, store: FloatArray, prior: FloatArray, now_s: 
     table[layout.CHAIN_DRIFT_SHARE] = (table[layout.CHAIN_DRIFT_SHARE] + chain_loss) / loss
     table[layout.VIEW_LOG_MEAN] = prior[layout.PRIOR_LOG_MEAN]
     table[layout.VIEW_VARIANCE] = prior[layout.PRIOR_MEAN_VARIANCE]
-    table[layout.RISE_CUSUM : layout.LAST_BLOCK_EXPOSURE + 1] = 0.0  # The shift is no news to the store's own tests.
+    table[layout.RISE_CUSUM : layout.LAST_BLOCK_EXPOSURE + 1] = 0.0  # The shift must not raise an alarm too.
 
 
 def detect_sudden_change(table: FloatArray, tuning: Tuning) -> bool:

@@ -8,9 +8,7 @@ from fedbandit.learning.mean_requirement import Targets
 from fedbandit.learning.requirements import KEEP_FACTOR, Requirement, Supply, add_dense_rows, compute_settled_share
 from fedbandit.learning.spread import MIN_RELEVANT_VARIANCE
 
-SPREAD_SETTLED_EXPONENT = (
-    8.0  # A large chain's rows for the spread are proportional to the settled share to this power.
-)
+SPREAD_SETTLED_EXPONENT = 8.0  # In a large chain, the spread's rows grow with this power of the settled share.
 SPREAD_ERROR_SCALE = 1.3  # Proportional to the relative error that is accepted in the store-offer variance.
 EXPLORATION_COUNT = 5000.0  # The decisions in which a store does most of its exploration.
 SMALL_LATENESS_EXPONENT = 4.0  # How fast a small chain's target falls after `EXPLORATION_COUNT` checkouts.

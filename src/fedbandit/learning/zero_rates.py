@@ -14,7 +14,7 @@ ZERO_SHARES = np.array([0, 0.05, 0.1, 0.2, 0.3, 0.45, 0.6])
 ZERO_PRIOR_ODDS = 0.02  # Of each positive share, against a share of 0.
 VARIANCES = np.geomspace(0.04, 1.0, 12)  # Of the log of the positive rates. Their prior is uniform.
 LOG_RATIO_NODES = np.arange(-3.0, 2.6, 0.25)
-STRAY_PROBABILITY = 1e-3  # That a row is unrelated to its mean.
+OUTLIER_PROBABILITY = 1e-3  # That a row is unrelated to its mean.
 
 
 def _build_node_weights() -> FloatArray:
@@ -23,7 +23,7 @@ def _build_node_weights() -> FloatArray:
     weight = np.exp(-0.5 * (LOG_RATIO_NODES + np.log1p(-share) + variance / 2) ** 2 / variance)
     weight *= (1 - share) / weight.sum(axis=2, keepdims=True)
     weight = np.concatenate([weight, 1 - weight.sum(axis=2, keepdims=True)], axis=2)
-    mixed_weight: FloatArray = weight + STRAY_PROBABILITY / weight.shape[2]
+    mixed_weight: FloatArray = weight + OUTLIER_PROBABILITY / weight.shape[2]
     return mixed_weight
 
 

@@ -10,7 +10,7 @@ from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.cohorts import STORE_NOISE_SHARE, CohortRule, pool_cohort_rows
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import ChainDescription, EvidenceTable, create_evidence_table
-from fedbandit.learning.fit import Fit
+from fedbandit.learning.fit_result import Fit
 from fedbandit.learning.model import SegmentModel, decode_model
 from fedbandit.privacy.budget import compute_share_cost, convert_to_epsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
