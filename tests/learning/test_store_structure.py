@@ -116,3 +116,13 @@ def test_extreme_rows_among_factors_give_valid_models(seed):
         abs(np.corrcoef(prior.loadings[np.abs(prior.loadings).sum(axis=1).argmax(), :-1], chain.loadings)[0, 1]) > 0.9
     )
     assert np.median(prior.store_variance) < 0.3
+
+
+def test_a_large_cohort_with_a_tiny_cost_does_not_change_the_view():
+    table = SampleChain.create(OFFER_COUNT).draw_rows(200)
+    is_noisy = table["store_index"] < 50
+    table["sum_cost"][is_noisy], table["noise_variance_factor"][is_noisy] = 1, 8
+    table["decision_count"][is_noisy] = table["noised_count"][is_noisy] = table["noised_sum"][is_noisy] = 2**24
+    prior, expected = estimate_prior(table), estimate_prior(table[~is_noisy])
+    np.testing.assert_allclose(prior.store_variance, expected.store_variance, rtol=0.1)
+    assert prior.misfit_probability == pytest.approx(expected.misfit_probability, rel=0.1)

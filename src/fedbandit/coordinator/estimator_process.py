@@ -3,6 +3,7 @@
 import os
 import socket
 import time
+from contextlib import suppress
 
 import numpy as np
 
@@ -10,10 +11,11 @@ from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
 from fedbandit.coordinator.estimation_job import EstimationJob, EstimationResult
 from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS, EVIDENCE_ROW_DTYPE, add_totals, trim_evidence
 from fedbandit.learning.estimator import estimate_models
-from fedbandit.learning.evidence import ChainDescription, create_evidence_table
+from fedbandit.learning.evidence import ChainDescription, ShiftHistory, create_evidence_table
 from fedbandit.learning.fit_result import Fit
 from fedbandit.learning.model import decode_model
 from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Estimates
 from fedbandit.server.channel import Channel
 
@@ -42,7 +44,7 @@ class JobRunner:
             budget_left_fraction=job.budget.mean_left_fraction,
             budget_end_s=job.budget.period_end_s,
             budget_start_s=job.budget.period_start_s,
-            shift_history=next((decode_model(each.model).shift_history for each in published if each.model), ()),
+            shift_history=_read_shift_history(published),
         )
         estimate = estimate_models(create_evidence_table(time_s=rows["time_ms"] / 1000, **columns), chain, self._fit)
         self._fit = estimate.fit
@@ -54,6 +56,14 @@ class JobRunner:
             segments.append(SegmentEstimates(segment.name, encoded, segment.recent, cohort_rule))
         command = PublishEstimates(job.previous_revision, job.basis, tuple(segments))
         return EstimationResult(command, time.process_time() - start_s)
+
+
+def _read_shift_history(published: list[Estimates]) -> ShiftHistory:
+    """Skip a model that is empty, invalid or of another format version: only a completed job can replace it."""
+    for estimates in published:
+        with suppress(ProtocolError):
+            return decode_model(estimates.model).shift_history
+    return ()
 
 
 async def run_estimator(connection: socket.socket, settings: None) -> None:

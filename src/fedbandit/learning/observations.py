@@ -9,6 +9,7 @@ from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArra
 from fedbandit.learning.evidence import COHORT_STORE_INDEX, EvidenceTable
 from fedbandit.privacy.budget import compute_noise_bound, compute_noise_variance
 
+MAX_SUM_NOISE_VARIANCE = 1e12  # A noisier row holds no information, and rounding errors would dominate its density.
 MIN_ELIGIBILITY = 0.01
 MAX_ELIGIBILITY = 1.05  # Above 1, so that clipping a noised estimate of 1 does not bias it.
 PRIOR_ELIGIBILITY_WEIGHT = 10.0  # The precision of the prior that every customer is eligible.
@@ -83,13 +84,14 @@ def compute_poisson_density(
 def extract_observations(
     table: EvidenceTable, offer_numbers: IntArray, segment_count: int, now_s: float
 ) -> Observations:
-    """Keep the rows of `offer_numbers` whose values an honest store could have produced."""
+    """Keep the rows of `offer_numbers` whose values an honest store could have produced, and are not all noise."""
     offer = find_indexes(offer_numbers, table["offer_number"])
     decision_count = table["decision_count"]
     variance_factor = table["noise_variance_factor"].astype(np.float64)
     count_variance = variance_factor * compute_noise_variance(table["count_cost"])
     sum_variance = variance_factor * compute_noise_variance(table["sum_cost"])
     is_valid = (offer >= 0) & (table["segment_index"] < segment_count) & (decision_count > 0)
+    is_valid &= sum_variance <= MAX_SUM_NOISE_VARIANCE
     for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):
         margin = compute_noise_bound(table[cost], variance_factor)
         is_valid &= np.abs(table[value] - decision_count / 2) <= decision_count / 2 + margin
