@@ -59,7 +59,8 @@ def test_a_chain_of_one_segment_measures_the_spread_at_a_small_epsilon(budget_le
     )
     estimate = estimate_models(table, chain)
     assert estimate.cohort_rules == [CohortRule(1, 0.0)]
-    assert decode_model(estimate.models[0]).demand.min_run_count > 1.95
+    # A contrast needs two runs. Monitoring plans are shorter, and lower the mean slightly.
+    assert decode_model(estimate.models[0]).demand.min_run_count == pytest.approx(2, abs=0.01)
 
 
 def test_a_change_between_pooled_cohorts_is_not_taken_for_spread():

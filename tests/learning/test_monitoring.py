@@ -1,8 +1,15 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from fedbandit.learning.demand import compute_demand
+from fedbandit.learning.demand_inputs import build_demand_inputs
 from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.fit_result import OfferColumns
 from fedbandit.learning.model import decode_model
+from fedbandit.learning.outliers import OutlierEstimate
+from fedbandit.learning.shifts import Shifts
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.evidence_samples import SampleChain, describe_chain
 
@@ -35,7 +42,28 @@ def test_monitoring_speeds_up_after_a_night_without_rows():
     assert overdue.start_probability > 2 * routine.start_probability
 
 
-def test_a_suspected_jump_gets_short_plans_in_spite_of_a_low_pace():
-    usual, suspected = (estimate_demand(late_rate_factor=factor, budget_left_fraction=0.05) for factor in (1, 9))
-    assert suspected.start_probability * suspected.weight[1] > 10 * usual.start_probability * usual.weight[1]
-    assert suspected.min_run_count < 4
+def test_an_offer_that_has_jumped_gets_short_plans_in_spite_of_a_low_pace():
+    usual, jumped = (estimate_demand(late_rate_factor=factor, budget_left_fraction=0.05) for factor in (1, 9))
+    assert jumped.start_probability * jumped.weight[1] > 10 * usual.start_probability * usual.weight[1]
+    assert jumped.min_run_count < 4
+
+
+def compute_demand_with_odds(jump_odds=0.0, shift_odds=0.0):
+    """Replace the fit's odds of a shift and of a jump of offer 1, because rows that raise them also change the fit."""
+    table = SampleChain.create(OFFER_COUNT, segment_sd=0.03, store_sd=0.05).draw_rows(4000, 0, NOW_S)
+    chain = describe_chain(OFFER_COUNT, NOW_S, budget_left_fraction=0.05)
+    number, ones, zeros = np.arange(OFFER_COUNT), np.ones(OFFER_COUNT), np.zeros(OFFER_COUNT)
+    fit = replace(
+        estimate_models(table, chain).fit, jump_odds=jump_odds * (number == 1), shifts=Shifts(odds=shift_odds)
+    )
+    offers = OfferColumns(number, ones, zeros, np.inf * ones, zeros, zeros.astype(bool))
+    inputs = build_demand_inputs(chain, fit, OutlierEstimate(0.0, 0.0, 0.0), offers, ones, table, 600.0)
+    return compute_demand(inputs).demands[0]
+
+
+@pytest.mark.parametrize("odds", [{"jump_odds": 0.5}, {"shift_odds": 0.5}], ids=["jump", "shift"])
+def test_a_suspected_change_starts_short_plans_in_spite_of_a_low_pace(odds):
+    usual, suspected = compute_demand_with_odds(), compute_demand_with_odds(**odds)
+    assert suspected.start_probability > 10 * usual.start_probability
+    assert suspected.weight[1] > usual.weight[1]
+    assert suspected.min_run_count < 2

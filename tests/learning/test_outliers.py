@@ -68,7 +68,7 @@ def test_chain_searches_on_an_upper_bound_once_its_survey_ends_undecided():
         table["noised_sum"][np.flatnonzero(table["offer_number"] == offer_number)[0]] = 0.3 * RUN_LENGTH
     # The table holds more than `MAX_SURVEY_ROWS_PER_STORE` decisive rows per store only for the smaller chain.
     assert estimate_probability(table, 2000) > 8e-4
-    assert estimate_probability(table, 12_000) < 1e-4
+    assert estimate_probability(table, 12_000) < NEGLIGIBLE_PROBABILITY
 
 
 def test_survey_asks_for_long_runs_of_poor_offers_until_outliers_are_ruled_out():

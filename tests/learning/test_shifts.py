@@ -32,11 +32,12 @@ def test_a_shift_in_the_measured_offers_makes_the_others_uncertain_and_downloads
     assert [shift.variance > 0.05 for shift in fit.shifts.confirmed] == [True]
     assert fit.chain_variance[MEASURED_COUNT:].min() > 0.05
     assert model.download_interval_s < constant_model.download_interval_s
+    assert model.demand.start_probability > 5 * constant_model.demand.start_probability
     rows_per_checkout, constant_rows_per_checkout = (
         each.demand.start_probability * each.demand.weight[MEASURED_COUNT:].clip(max=1).sum()
         for each in (model, constant_model)
     )
-    assert rows_per_checkout > 5 * constant_rows_per_checkout
+    assert rows_per_checkout > 30 * constant_rows_per_checkout
 
 
 @pytest.mark.parametrize("seed", range(3))
