@@ -101,6 +101,47 @@ Not changed:
   numpy type.
 - `Ledger.next_grant_s` is read only by the fault tests' checker. Removing it would change the wire format.
 
+## Fourth review: the changes after commit 4c0ae22
+
+Those changes added persistent shifts, monitoring, fitted loadings and the tests for zero rates and faulty stores. Another
+model that wrote none of them read the diff of `src/` and most of that of `tests/learning/`, but not `tests/faults/`. Four
+runs of `experiments/sharing_variants.py` (sudden-change, store-types and faulty-stores at 500 stores, launch-day at
+3,000) printed identical figures before and after its edits. A search for repeated blocks found only similar signatures
+and dataclasses in the new code.
+
+It also fuzzed `estimate_models` with sequences of up to ten calls: 0 to 20 offers, extreme values and costs, lost rows
+and segments, a clock that goes back, and new leaders. 14 of about 1,000 sequences gave NaN, all from the first bug
+below. After the fix, none of 1,240 raised an exception or a warning, or gave NaN or an undecodable model.
+
+| Bug | Change |
+|---|---|
+| A cohort's noise is that of its smallest cost. At 1 nanoepsilon and about 600 stores, rounding made `compute_poisson_density` overflow, and no model could be decoded | A row whose noise variance exceeds 1e12 is dropped |
+| Every job decoded a published model for its shifts, so an invalid model, or one of another format version, stopped the estimator permanently | Such a model is skipped |
+
+| Finding | Change |
+|---|---|
+| `fit.py` held the result types, the knots, the row weights and the solver | `fit_result`, `knots` and `row_weights`; 297 lines remain |
+| Three modules renumbered indexes inline; `monitoring` imported its helpers from `check_requirement` | `observations.renumber_indexes`; moved to `requirements` |
+| `size_runs`, `_square`, `STEP`, `STRAY_PROBABILITY`, `trusted`, `kept_s` | `compute_run_length`, `_compute_outer_products`, `DAMPING`, `OUTLIER_PROBABILITY`, `robust`, `reserved_s` |
+
+To check that the new tests can fail, 23 mechanisms were disabled or distorted in turn. Tests failed for 20, among them
+`traffic_effect.MAX_REPORT_ERROR=0`. Monitoring's `JUMP_SHARE` and `SHIFT_SHARE` had no effective test, and now have one.
+Three assertions had been relaxed with the launch's rework:
+
+| Test | Value | With the mechanism disabled | Assertion now |
+|---|---|---|---|
+| `test_cohorts`: runs per plan | 1.998 | 1.001 | Within 0.01 of 2 |
+| `test_outliers`: probability after an undecided survey | 9.8e-4 | 2.0e-4 | Above 8e-4, as relaxed. The large chain's bound falls from 1e-4 to 1e-5 |
+| `test_shifts`: rows of unmeasured offers, over those without a shift | 39 to 70 | Fails | Above 30, not 5. The replaced assertion on `start_probability` is back |
+
+Not changed:
+
+- With 60 offers, 200,000 rows and no true factors, the test for factors passed its threshold in two of four seeds. The
+  false loadings were about 0.03, and the fit takes about three times as long. The cause is not confirmed; the skew of
+  the residuals' products may bias the squared scores. A fix would change results.
+- No test in `tests/learning` guards `structure_requirement.SPREAD_SETTLED_EXPONENT`.
+- The client's engine applies `min_download_interval_s` although the planner does too, because a caller can supply a planner.
+
 ## Left by the first review
 
 - Four modules open an HTTPS connection and four open SQLite. They look alike, but differ in pooling, locking and what
