@@ -234,7 +234,7 @@ thread that also does the handshakes. A read that takes longer misses the round.
 | 4,000 | 8 ms | 18%, 24%, 35% | 23%, 41%, 55% |
 | 4,000 | No sleep | 0% | 16%, 43%, 58% |
 
-That machine's latencies varied fivefold between equal runs, so the effect on the p99 is not confirmed. The sleep stays: it saves
+That machine's latencies varied fivefold between equal runs, so we repeated it on an idle one, three times in turn: the p99 was 258, 239 and 228 ms with the sleep, and 192, 230 and 198 ms without it, at 5% fewer exchanges per core-second. The sleep stays: it saves
 CPU time, whose target is missed, and the p99 target at 12,000 is met. `python -m experiments.storm_variants --read-duration 0.02` runs without it.
 
 The ratio to `postgres` at 4,000 stores was 2.9 to 3.4 in different series, so that target had no margin. The last profile found
