@@ -159,7 +159,7 @@ What went wrong in this review:
   operator's command was in flight, and the admin client's timeout for a response is 60 s. It then succeeded.
   docs/operations.md named only the 15 s, and now has both.
 
-The subsets in docs/promises.md pass `--fault NAME` for each of these:
+Two of its runs used subsets, which pass `--fault NAME` for each of these:
 
 | Subset | Names |
 |---|---|
@@ -194,6 +194,12 @@ and in runs with real processes the flag turns true within the recorded decision
 A deadline of one second before the kill would be simpler than the bound from requests. It would give false alarms on a full disk, and
 for a thread that gets no CPU time.
 
+Both planted store bugs were at first caught only after a long search. The outage before the kill was often too short for two requests,
+and a round that ends the run restarts no store. The fault now waits 6 s and restarts the stores within its round.
+
+The runs found no bug in the product. Before the final ones in docs/promises.md, five runs (seeds 9901 and 9903 to 9906) had 426 faults
+and 40,827 increments, with 1, 3 and 5 replicas, both privacy modes and restores. The changes of this review had no second reader.
+
 ## Earlier published runs
 
 | Commit | Runs | Result |
@@ -202,3 +208,4 @@ for a thread that gets no CPU time.
 | `45308d7` and `76e6de7` | Separate machines, local privacy | 638 faults, 98,742 increments, no violation |
 | `2dfccf8` | 7 on one machine, and both privacy modes on separate machines | 1,433 faults, 186,532 increments, no violation |
 | `4bf636b` | 4,000 `StoreClient` processes on eight machines, all uploading within a second | p99 1.0 s after an outage of the links, and 12.3 s at the instant at which every replica was started again |
+| `02b5dfb` to `be50603` | 7 on one machine (seeds 8301 to 8307), separate machines and storms | 922 faults, 98,605 increments, no violation; one distributed storm was stopped early |
