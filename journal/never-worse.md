@@ -155,3 +155,24 @@ itself that took 30 minutes at 150 stores from 1.05 to 1.01, and changed nothing
   happens to assume the true variance there, so any sharing is a loss. Equal means gave 1.05, a misfit probability of 0.02 gave 1.07, a total
   variance of 0.35 gave 1.06, no pending variance 1.07, and a firmer prior on the segment variance 1.08. No single part of the view is the
   cause. At 500 stores it is 1.00 to 1.02 (± 0.02, 6 seeds).
+
+## A large chain whose budget is exhausted
+
+Without renewal, the last month of `half-year` rose from 2.85 to 7.93 times `centralized` on the report seeds 11 to 13, and one seed
+lost three times as much as `local-only`. The budget now ended at 0.0% in place of 0.8%. Cutting all budgets on day 4 of a 30-day
+workload did not reproduce it, and we first suspected a store-offer variance that had fallen to 0.01.
+
+Tuning seeds at 3,000 stores did reproduce it. We recorded the views and replayed them to 300 stores with one field changed, once
+less than 5% of the budget was left. A new offer was five times as good as its prior, and no rows came to say so.
+
+| Regret in ten days | Seed 2, days 80 to 90 | Seed 5, days 70 to 80 |
+|---|---|---|
+| The views as recorded | 815 | 2,572 |
+| `local-only` | 302 | 140 |
+| A store-offer variance larger by 0.05 | 606 | |
+| A mean variance of at least 0.3 | 726 | |
+| More drift, or a wider store level | 796, 838 | |
+| A lone store's outlier probability (chosen) | 221 | 174 |
+
+A large chain told its stores not to search, because it checks the offers itself. It now hands the search back once the budget left
+is below 7.5 to 15% of the time left. On seed 4, which had no such offer, that cost 2%.

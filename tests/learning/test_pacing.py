@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.evidence import create_evidence_table
 from fedbandit.learning.pacing import MIN_PACE, compute_pace, compute_round_pace, compute_scarcity
+from fedbandit.learning.prior import UNINFORMED_OUTLIER_PROBABILITY
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 from tests.learning.evidence_samples import SampleChain, create_catalogue, describe_chain, estimate_first_model
@@ -37,6 +38,16 @@ def test_a_long_period_raises_the_scarcity_of_a_large_chain_only():
     assert compute_campaign_scarcity(2, 12_000) == 1
     assert compute_campaign_scarcity(14, 12_000) > 10
     assert compute_campaign_scarcity(14, 50) < 1.05
+
+
+def test_stores_search_for_outliers_as_if_alone_once_the_budget_is_exhausted():
+    table = SampleChain.create(10).draw_rows(2000)
+    exhausted, sufficient = (
+        estimate_first_model(table, describe_chain(10, 7 * DAY_S, budget_left_fraction=fraction)).prior
+        for fraction in (0.02, 0.2)
+    )
+    assert exhausted.outlier_probability > 0.9 * UNINFORMED_OUTLIER_PROBABILITY
+    assert sufficient.outlier_probability < 0.1 * UNINFORMED_OUTLIER_PROBABILITY
 
 
 def test_only_an_urgent_round_has_a_higher_pace():

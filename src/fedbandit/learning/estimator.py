@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.chain_size import compute_small_chain_weight
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.learning.demand import compute_demand, create_empty_demand
 from fedbandit.learning.demand_inputs import build_demand_inputs
@@ -15,7 +16,8 @@ from fedbandit.learning.fit_result import Fit, OfferColumns
 from fedbandit.learning.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.observations import extract_observations
 from fedbandit.learning.outliers import estimate_outliers
-from fedbandit.learning.prior import Prior
+from fedbandit.learning.pacing import compute_exhaustion
+from fedbandit.learning.prior import UNINFORMED_OUTLIER_PROBABILITY, Prior
 from fedbandit.learning.segment_mixing import add_mixing_variance
 from fedbandit.learning.small_chain import bound_store_variance
 from fedbandit.learning.traffic_effect import remove_traffic_effect
@@ -49,7 +51,11 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
         demand = create_empty_demand(len(offers.number), len(store_count), chain.budget_limit)
     evidence_time_s = np.full(len(offers.number), -np.inf)
     np.maximum.at(evidence_time_s, rows.offer, rows.time_s)
-    priors = _build_priors(fit, demand.pending_variance, outliers.probability, store_count.sum())
+    # An offer that the chain can no longer check may be far better than its prior says, so stores search as if alone.
+    # A small chain's probability is an upper bound already.
+    search_weight = compute_exhaustion(chain, fit) * (1 - compute_small_chain_weight(store_count.sum()))
+    outlier_probability = max(outliers.probability, search_weight * UNINFORMED_OUTLIER_PROBABILITY)
+    priors = _build_priors(fit, demand.pending_variance, outlier_probability, store_count.sum())
     evidence_age_s, shift_history = chain.now_s - evidence_time_s, fit.shifts.history
     models = [
         encode_model(SegmentModel(offers.number, prior, segment_demand, evidence_age_s, interval_s, shift_history))

@@ -18,6 +18,7 @@ STEADY_PACE = 0.5
 RECOVERY_EXPONENT = 0.7  # The part of a lower pace's log distance to `STEADY_PACE` that a large chain disregards.
 CHANGING_RESERVE = 0.35  # The part of the pace that a chain with changing rates reserves for later changes.
 CHANGING_DRIFT_PER_DAY = 0.002  # The drift variance at which half of that applies.
+EXHAUSTED_BUDGET_RATIOS = (0.075, 0.15)  # The exhaustion falls from 1 to 0 between these.
 URGENT_LOSS = 0.02  # The relative regret at which the urgency is 63% of `MAX_URGENCY`.
 MAX_URGENCY = 0.6  # The part of the log pace that an urgent round disregards.
 
@@ -43,14 +44,22 @@ def compute_scarcity(chain: ChainDescription, fit: Fit) -> float:
     return float(max((end_s - start_s) / SHORT_PERIOD_S, 1) ** exponent)
 
 
+def _compute_budget_ratio(chain: ChainDescription, fit: Fit) -> float:
+    """Return the fraction of the budget left over the fraction of the period left."""
+    start_s, end_s = _compute_period_s(chain, fit)
+    return chain.budget_left_fraction / float(np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1))
+
+
+def compute_exhaustion(chain: ChainDescription, fit: Fit) -> float:
+    """Return 1 once the budget is too low for the chain to check its offers, and 0 while it can."""
+    return float(np.interp(_compute_budget_ratio(chain, fit), EXHAUSTED_BUDGET_RATIOS, (1, 0)))
+
+
 def compute_pace(chain: ChainDescription, fit: Fit) -> float:
     """Compare the budget left with the time left."""
-    start_s, end_s = _compute_period_s(chain, fit)
-    time_left_fraction = np.clip((end_s - chain.now_s) / max(end_s - start_s, 1), 1e-3, 1)
     drift_ratio = fit.components.drift_variance_per_day / CHANGING_DRIFT_PER_DAY
     change_share = 1.0 if fit.shifts.confirmed else 1 - 1 / (1 + drift_ratio**2)
-    spendable_fraction = (1 - CHANGING_RESERVE * change_share) * chain.budget_left_fraction
-    pace = float(np.clip(spendable_fraction / time_left_fraction, 1e-3, 1))
+    pace = float(np.clip((1 - CHANGING_RESERVE * change_share) * _compute_budget_ratio(chain, fit), 1e-3, 1))
     # After an expensive shift, a chain would otherwise demand no evidence for days, and miss the next one.
     exponent = RECOVERY_EXPONENT * (1 - compute_small_chain_weight(sum(chain.segment_store_counts)))
     return max(pace * float(max(STEADY_PACE / pace, 1) ** exponent), MIN_PACE)
