@@ -204,5 +204,8 @@ regret benchmark's 0 and 600 s are unaffected.
 
 ### What remains
 
-- No case of the audit sets a minimum download interval, so it would not have found 13 or 14.
+- The whole audit ran once, on `93a15a4` before these fixes, and passed. No case sets a minimum download interval, so it would not
+  have found 13 or 14.
+- The planted block of one draw gave 1.03, against 4.07 in the previous run. The load average reached 130, which is the likely cause.
+  The timing cases have less power on such a machine.
 - The estimator and the demand were not read, because their inputs are noised.
