@@ -176,3 +176,7 @@ less than 5% of the budget was left. A new offer was five times as good as its p
 
 A large chain told its stores not to search, because it checks the offers itself. It now hands the search back once the budget left
 is below 7.5 to 15% of the time left. On seed 4, which had no such offer, that cost 2%.
+
+On the report seeds, the last month then had 0.79 times the regret of `local-only` at the median and 1.04 at worst. The earlier learner,
+which kept 0.8% of the budget to the end, had 0.40 and 0.66. We did not isolate what spends it sooner; monitoring, which is exempt
+from the pace, is the first suspect.
