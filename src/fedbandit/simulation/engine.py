@@ -36,6 +36,8 @@ class Settings:
     epsilon: float = 1.0
     privacy: Literal["local", "distributed"] = "local"
     outcome_delay_s: float = 0.0
+    keyed_share: float = 0.7
+    redemption_delay_s: float = 0.0
     repeat_probability: float = 0.0
     eligibility: float = 1.0
     end_s: float = np.inf

@@ -60,6 +60,12 @@ class Workload(Campaign):
     bandwidth_kbit_s: FloatArray
     reply_loss: FloatArray
 
+    @property
+    def checkouts_per_day(self) -> FloatArray:
+        """Per store, the expected number in a mean day of its traffic profile."""
+        mean_traffic: FloatArray = self.traffic_profile.mean(axis=1)
+        return self.peak_decisions_per_s * mean_traffic[self.time_zone] * DAY_S
+
     def select_first_stores(self, store_count: int) -> "Workload":
         if not 1 <= store_count <= self.store_count:
             raise InputError(f"store count {store_count} is not between 1 and the workload's {self.store_count}")
