@@ -95,7 +95,7 @@ part of the limit. The rest is the first hour or two of a morning, in which few 
 
 Figures are for 12,000 stores and tuning seeds, with private decisions at every 12th store (every 24th where noted). A ratio is
 the geometric mean over `centralized`. The mean of six seeds still varies by about 8%, mostly through the time at which the single
-rising offer of `sudden-change` is found. `experiments/shift_workloads.py` defines the four workloads that are not built in.
+rising offer of `sudden-change` is found. `experiments/shift_workloads.py` at commit ce64bd3 defines the four workloads that are not built in.
 
     python experiments/shift_workloads.py --workloads sudden-change weekends --seeds 0 1 2 3 4 5 --variants sample=12
 

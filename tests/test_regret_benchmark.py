@@ -1,45 +1,58 @@
-from collections import defaultdict
-
 import msgspec
 import pytest
 from click.testing import CliRunner
 
-from benchmarks.regret import report, runs
-from benchmarks.regret.__main__ import main, read_records
+from benchmarks.regret import report
+from benchmarks.regret.__main__ import LEARNERS, main, plan_runs
+from benchmarks.regret.runs import Record, Run, RunError, execute_in_subprocess, read_records
+from benchmarks.regret.studies import CONDITIONS, RELEASE, STUDIES
+from fedbandit.simulation.engine import Settings
+
+FIGURE_NAMES = {ratio.figure for study in STUDIES.values() for ratio in study.ratios}
+
+
+def create_record(run, figure):
+    return Record(run, dict.fromkeys(FIGURE_NAMES, figure))
 
 
 def test_each_run_is_planned_once_and_the_longest_come_first():
-    planned = runs.plan_runs([*runs.STUDIES, "standard"], range(2))
+    planned = plan_runs([*STUDIES, "standard"], LEARNERS, range(6), range(1))
     assert len(planned) == len(set(planned))
-    assert (planned[0].workload, planned[-1].store_count) == ("half-year", min(runs.SMALL_STORE_COUNTS))
-    comparator_conditions = {run.condition for run in planned if run.learner != "federated"}
-    assert comparator_conditions == set(runs.CONDITIONS_FOR_ALL_LEARNERS)
+    assert (planned[0].workload, planned[-1].workload) == ("half-year", "small-chain")
+    assert {run.condition for run in planned} == set(CONDITIONS)
+    assert len({Settings(**arguments) for arguments in CONDITIONS.values()}) == len(CONDITIONS)
+
+
+def test_delay_study_runs_the_selected_learners_on_chains_with_real_traffic():
+    planned = plan_runs(["delay"], ["federated"], range(6, 12), range(1))
+    assert set(planned) == {Run("random-chain", seed, "federated", "2-day delay") for seed in (6, 7, 8, 9)}
 
 
 def test_a_failed_run_is_named():
-    with pytest.raises(runs.RunError, match="learner='unknown'"):
-        runs.execute_run(runs.Run("launch-day", "unknown", seed=0, store_count=1))
+    with pytest.raises(RunError, match=r"(?s)learner='unknown'.*unknown learner"):
+        execute_in_subprocess(Run("small-chain", 0, "unknown"))
 
 
 def test_a_study_resumes_with_the_runs_that_have_no_record(tmp_path):
-    *finished, missing = runs.plan_runs(["small-chains"], [0])
+    *finished, missing = plan_runs(["small-chains"], LEARNERS, range(2), range(1))
     path = tmp_path / "records.jsonl"
-    path.write_bytes(msgspec.json.Encoder().encode_lines([runs.Record(run, {}, []) for run in finished]))
-    options = ["--study", "small-chains", "--seeds", "1", "--first-seed", "0", "--processes", "1"]
-    thread_variables = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS"])
-    assert CliRunner(env=thread_variables).invoke(main, ["run", str(path), *options]).exit_code == 0
+    path.write_bytes(msgspec.json.Encoder().encode_lines([Record(run, {}) for run in finished]))
+    assert CliRunner().invoke(main, ["run", str(path), "--study", "small-chains", "--chains", "0", "2"]).exit_code == 0
     records = read_records(path)
     assert [record.run for record in records] == [*finished, missing]
-    assert records[-1].figures["regret_per_store"] > 0
+    assert all(records[-1].figures[name] > 0 for name in FIGURE_NAMES)
 
 
-@pytest.mark.parametrize("studies", [["half-year"], runs.STUDIES])
-def test_the_report_has_ratios_and_core_hours_for_the_recorded_studies(studies):
-    def create_record(run):
-        figure = 3.0 if run.learner == "federated" else 2.0
-        return runs.Record(run, defaultdict(lambda: figure, cpu_time_s=1800.0), [])
+def test_report_has_the_mean_median_and_worst_ratio_and_a_verdict():
+    records = [create_record(Run("small-chain", seed, "local-only"), 2.0) for seed in range(4)]
+    records += [create_record(Run("small-chain", seed, "federated"), figure) for seed, figure in enumerate((1, 54, 4))]
+    tables = report.format_tables(records, has_details=True)
+    assert "| federated / local-only | 3 | 3.000 | 2.000 | 27.000 | small-chain 1 | median ≤ 1.05 MISSED |" in tables
+    assert "| small-chain 0 | 0.50 |" in tables and "random-chain" not in tables
 
-    tables = report.format_tables(report.Results(map(create_record, runs.plan_runs(studies, [0]))))
-    assert "| no renewal | 1.50 (1.50) | 1.50 (1.50) | 1.50 (1.50) |" in tables
-    assert "| half-year | 4 | 2.00 |" in tables
-    assert ("**1.50**" in tables) == ("standard" in studies)
+
+def test_report_divides_by_the_recorded_release():
+    release = {record.run: record.figures["regret"] for record in report.read_release_records()}
+    regret = release[Run("random-chain", 21, "federated", RELEASE)]
+    tables = report.format_tables([create_record(Run("random-chain", 21, "federated"), regret / 2)])
+    assert "federated (release) | 1 | 0.500 | 0.500 | 0.500 | random-chain 21 | mean ≤ 0.7 met |" in tables

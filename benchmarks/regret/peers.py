@@ -76,4 +76,4 @@ PEERS = {
         )
     },
 }
-"""By library and setting. The report takes each library's best setting for each workload."""
+"""By library and setting."""

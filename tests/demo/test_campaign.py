@@ -31,7 +31,9 @@ def list_periods(workload, store_index):
 
 
 def test_periods_follow_the_phases_offers_and_traffic_of_the_workload():
-    workload = generate_workload("novelty", store_count=6)
+    workload = generate_workload("rotation", store_count=6)
+    rates = workload.redemption_rate * np.linspace(1, 0.5, 28, dtype=np.float32)[:, None, None]
+    workload = dataclasses.replace(workload, redemption_rate=rates, phase_start_s=np.arange(28) * DAY_S / 2)
     periods = list_periods(workload, store_index=4)
     assert len(periods) == 14 * np.count_nonzero(workload.traffic_profile[0])
     for period in periods:

@@ -9,6 +9,7 @@ from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.engine import Settings
 from fedbandit.simulation.learners import simulate_learner
+from fedbandit.simulation.random_chains import generate_random_chain
 from fedbandit.simulation.scenarios import SCENARIOS, generate_workload
 
 TRUE_STORE_VARIANCE = 0.04
@@ -19,11 +20,10 @@ def estimate_statistics(name, store_count, **settings):
     return simulate_learner(workload, "centralized", Settings(**settings)).statistics
 
 
-@pytest.mark.parametrize(
-    ("name", "has_outliers"), [("local-favourites", True), ("heavy-tails", True), ("store-types", False)]
-)
-def test_stores_search_for_outliers_only_where_they_occur(name, has_outliers):
-    statistics = estimate_statistics(name, 2_000, end_s=10 * HOUR_S)
+@pytest.mark.parametrize(("effect_name", "has_outliers"), [("heavy-tails", True), ("segments", False)])
+def test_stores_search_for_outliers_only_where_they_occur(effect_name, has_outliers):
+    workload, _ = generate_random_chain(4, 2_000, [effect_name])
+    statistics = simulate_learner(workload, "centralized", Settings(end_s=20 * HOUR_S)).statistics
     assert (statistics["outlier_probability"] > DEFAULT_OUTLIER_PROBABILITY) == has_outliers
 
 
@@ -49,20 +49,28 @@ def test_small_store_variance_is_neither_lost_nor_taken_for_factors(seed):
 
 
 def test_chain_wide_jump_is_not_taken_for_outliers_or_for_a_smaller_spread():
-    statistics = estimate_statistics("sudden-change", 1_500, end_s=8.5 * DAY_S)
+    workload = generate_workload("week", 1_500)
+    rates = np.concatenate([workload.redemption_rate, workload.redemption_rate[:, :, ::-1]])
+    workload = replace(workload, redemption_rate=rates, phase_start_s=np.array([0, 3 * DAY_S]))
+    statistics = simulate_learner(workload, "centralized", Settings()).statistics
     assert statistics["outlier_probability"] == DEFAULT_OUTLIER_PROBABILITY
     assert statistics["store_variance"] > 0.75 * TRUE_STORE_VARIANCE
 
 
-@pytest.mark.parametrize(("name", "slope_variance"), [("size-bias", 0.35**2), ("store-types", 0.0)])
-def test_traffic_slopes_are_fitted_only_where_rates_depend_on_traffic(name, slope_variance):
-    statistics = estimate_statistics(name, 2_000, end_s=10 * HOUR_S)
+@pytest.mark.parametrize("slope_variance", [0.35**2, 0.0])
+def test_traffic_slopes_are_fitted_only_where_rates_depend_on_traffic(slope_variance):
+    workload = generate_workload("week", 2_000)
+    slopes = np.random.default_rng(0).normal(0, slope_variance**0.5, workload.offer_count)
+    log_traffic = np.log(workload.peak_decisions_per_s)
+    rates = np.minimum(workload.redemption_rate * np.exp(np.outer(log_traffic - log_traffic.mean(), slopes)), 0.9)
+    workload = replace(workload, redemption_rate=rates.astype(np.float32))
+    statistics = simulate_learner(workload, "centralized", Settings(end_s=10 * HOUR_S)).statistics
     assert statistics["traffic_slope_variance"] == pytest.approx(slope_variance, rel=0.6)
 
 
 def test_poor_offer_that_alone_becomes_the_best_is_typically_found_within_two_days():
     """The time of detection is random, and rounding changes it. About one run in ten takes longer."""
-    workload = generate_workload("sudden-change", 1_500)
+    workload = generate_workload("week", 1_500)
     rates = np.repeat(workload.redemption_rate[:1], 3, axis=0)
     mean_rate = rates[0].mean(axis=0)
     offer = np.argsort(mean_rate)[15]

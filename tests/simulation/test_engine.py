@@ -69,7 +69,7 @@ class FixedOfferLearner(Learner):
 
 @pytest.mark.parametrize("is_too_wide_for_simd", [False, True])
 def test_population_and_store_learner_make_the_same_decisions(is_too_wide_for_simd):
-    workload = generate_workload("price-ladder", 4)
+    workload = replace(generate_workload("week", 4), offer_value=np.linspace(0.5, 2, 60))
     if is_too_wide_for_simd:
         copies = np.arange(simd.MAX_WIDTH + 20) % workload.offer_count
         scale = np.random.default_rng(0).uniform(0.5, 1, len(copies))
@@ -88,7 +88,7 @@ def test_population_and_store_learner_make_the_same_decisions(is_too_wide_for_si
 
 
 def test_regret_of_a_fixed_offer_matches_the_closed_form():
-    workload = generate_workload("price-ladder", 20)
+    workload = replace(generate_workload("week", 20), offer_value=np.linspace(0.5, 2, 60))
     result = run_learner(workload, FixedOfferLearner, Settings())
     values = workload.redemption_rate[0] * workload.offer_value
     assert result.regret / result.best_value == pytest.approx(1 - values[:, 0] / values.max(axis=1))

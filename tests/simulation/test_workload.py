@@ -6,13 +6,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.protocol.errors import InputError
-from fedbandit.simulation.scenarios import SCENARIOS, generate_workload
+from fedbandit.simulation.scenarios import WORKLOAD_NAMES, generate_workload
 from fedbandit.simulation.workload import build_workload, load_workload, save_workload
 
 ARRAYS = vars(generate_workload("launch-day", store_count=6))
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
+@pytest.mark.parametrize("name", WORKLOAD_NAMES)
 @pytest.mark.parametrize("store_count", [1, 40])
 def test_built_in_workload_is_reproduced_by_its_file(name, store_count, tmp_path):
     save_workload(generate_workload(name, store_count, seed=3), tmp_path / "workload.npz")

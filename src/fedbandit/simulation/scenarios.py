@@ -1,4 +1,4 @@
-"""Built-in workloads: seven standard ones from a log-normal model, and stress workloads that violate that model."""
+"""Built-in workloads by name: random chains, and scenarios that draw their rates from a log-normal model."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,12 +8,16 @@ import numpy as np
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation import distortions
+from fedbandit.simulation.random_chains import generate_random_chain
 from fedbandit.simulation.workload import Workload, build_workload
 
 # Traffic relative to the peak for each hour, starting at 09:00 local time.
 _HOURLY_TRAFFIC = (0.4, 0.55, 0.7, 0.9, 0.8, 0.7, 0.75, 0.9, 1, 1, 0.8, 0.5, 0.25, *[0] * 9, 0.1, 0.25)
 _TIME_ZONE_COUNT = 3
 _FACTOR_COUNT = 3
+DEFAULT_STORE_COUNT = 12_000
+RANDOM_CHAIN_NAME = "random-chain"
+SMALL_CHAIN_NAME = "small-chain"
 
 
 @dataclass(frozen=True)
@@ -25,9 +29,8 @@ class Scenario:
     active_offer_count: int = 60
     new_offers_per_day: int = 0
     segment_count: int = 8
-    segment_size_exponent: float = 0.0
-    """The n-th segment's expected size is proportional to 1 / n to this power."""
     median_rate: float = 0.035
+    max_rate: float = distortions.MAX_RATE
     offer_sd: float = 0.5
     segment_sd: float = 0.15
     level_sd: float = 0.2
@@ -38,54 +41,63 @@ class Scenario:
     """The chain-wide step between phases. Each store adds its own step, a third as large."""
     phase_count: int = 1
     distort: Callable[[Workload, np.random.Generator], Workload] | None = None
+    store_count: int = DEFAULT_STORE_COUNT
+    seed_offset: int = 0
+    """Distinct for each scenario, so that two scenarios with one seed are independent."""
 
 
 STANDARD_SCENARIOS = {
     "launch-day": Scenario(1),
-    "week": Scenario(7),
-    "rotation": Scenario(14, new_offers_per_day=4, value_sd=0.4),
-    "thin-traffic": Scenario(14, 0.03),
-    "similar-stores": Scenario(3, segment_sd=0.03, store_offer_sd=0.04),
-    "store-types": Scenario(7, 0.3, segment_sd=0.05, factor_sd=0.35),
-    "drift": Scenario(14, 0.3, drift_sd=0.1, phase_count=14),
+    "week": Scenario(7, seed_offset=1),
+    "rotation": Scenario(14, new_offers_per_day=4, value_sd=0.4, seed_offset=2),
+    "thin-traffic": Scenario(14, 0.03, seed_offset=3),
+    "similar-stores": Scenario(3, segment_sd=0.03, store_offer_sd=0.04, seed_offset=4),
+    "store-types": Scenario(7, 0.3, segment_sd=0.05, factor_sd=0.35, seed_offset=5),
+    "drift": Scenario(14, 0.3, drift_sd=0.1, phase_count=14, seed_offset=6),
 }
 STRESS_SCENARIOS = {
-    "identical-stores": Scenario(3, 0.5, segment_sd=0, level_sd=0, store_offer_sd=0),
-    "unrelated-stores": Scenario(7, 0.5, offer_sd=0.05, segment_sd=0, store_offer_sd=0.6),
-    "many-segments": Scenario(7, 0.5, segment_count=64, offer_sd=0.2, segment_sd=0.5, store_offer_sd=0.1),
-    "many-offers": Scenario(7, 0.5, active_offer_count=200, value_sd=0.6),
-    "equal-offers": Scenario(3, 0.5, offer_sd=0.03, segment_sd=0.02, store_offer_sd=0.03),
-    "rare-redemptions": Scenario(14, 1.0, median_rate=0.003),
-    "frequent-redemptions": Scenario(3, 0.3, median_rate=0.3, offer_sd=0.35),
-    "price-ladder": Scenario(7, 0.5, value_sd=1.0, distort=distortions.divide_rates_by_value),
-    "sudden-change": Scenario(14, 0.5, phase_count=3, distort=distortions.swap_best_offers),
-    "novelty": Scenario(14, 0.5, new_offers_per_day=3, phase_count=28, distort=distortions.add_novelty_decay),
-    "local-favourites": Scenario(7, 0.5, distort=distortions.add_local_favourites),
-    "contrarian-stores": Scenario(7, 0.5, distort=distortions.reverse_some_rankings),
-    "faulty-stores": Scenario(7, 0.5, distort=distortions.add_faulty_stores),
-    "long-outages": Scenario(14, 0.3, drift_sd=0.1, phase_count=14, distort=distortions.add_long_outages),
-    "size-bias": Scenario(7, 0.5, distort=distortions.tie_rates_to_traffic),
-    "heavy-tails": Scenario(7, 0.5, store_offer_sd=0, distort=distortions.add_heavy_tails),
-    "rare-favourites": Scenario(7, 0.5, distort=distortions.add_rare_favourites),
-    "two-clusters": Scenario(7, 0.5, distort=distortions.split_into_opposite_clusters),
-    "wrong-segments": Scenario(7, 0.5, offer_sd=0.3, segment_sd=0.45, distort=distortions.mislabel_segments),
-    "uneven-segments": Scenario(7, 0.5, segment_count=32, segment_size_exponent=1.5, segment_sd=0.35),
-    "weekends": Scenario(14, 0.3, phase_count=14, distort=distortions.add_weekend_effects),
-    "daily-cycles": Scenario(4, 0.5, phase_count=32, distort=distortions.add_daily_cycles),
-    "unstocked-offers": Scenario(7, 0.5, distort=distortions.remove_unstocked_offers),
-    "store-drift": Scenario(14, 0.3, phase_count=14, distort=distortions.add_store_drift),
+    "identical-stores": Scenario(3, 0.5, segment_sd=0, level_sd=0, store_offer_sd=0, seed_offset=7),
+    "unrelated-stores": Scenario(7, 0.5, offer_sd=0.05, segment_sd=0, store_offer_sd=0.6, seed_offset=8),
+    "many-offers": Scenario(7, 0.5, active_offer_count=200, value_sd=0.6, seed_offset=10),
+    "equal-offers": Scenario(3, 0.5, offer_sd=0.03, segment_sd=0.02, store_offer_sd=0.03, seed_offset=11),
+    "rare-redemptions": Scenario(14, 1.0, median_rate=0.003, seed_offset=12),
+    "frequent-redemptions": Scenario(3, 0.3, median_rate=0.3, offer_sd=0.35, seed_offset=13),
+    "contrarian-stores": Scenario(7, 0.5, distort=distortions.reverse_some_rankings, seed_offset=18),
+    "faulty-stores": Scenario(7, 0.5, distort=distortions.add_faulty_stores, seed_offset=19),
+    "long-outages": Scenario(
+        14, 0.3, drift_sd=0.1, phase_count=14, distort=distortions.add_long_outages, seed_offset=20
+    ),
+    "store-drift": Scenario(14, 0.3, phase_count=14, distort=distortions.add_store_drift, seed_offset=30),
 }
+"""Conditions that the random chains do not reach."""
 SCENARIOS = {
     **STANDARD_SCENARIOS,
     **STRESS_SCENARIOS,
-    "half-year": Scenario(180, 0.3, new_offers_per_day=1, value_sd=0.3, drift_sd=0.1, phase_count=60),
+    "half-year": Scenario(180, 0.3, new_offers_per_day=1, value_sd=0.3, drift_sd=0.1, phase_count=60, seed_offset=31),
 }
+WORKLOAD_NAMES = (RANDOM_CHAIN_NAME, SMALL_CHAIN_NAME, *SCENARIOS)
 
 
-def _draw_segments(scenario: Scenario, store_count: int, random_source: np.random.Generator) -> np.ndarray:
-    weight = np.arange(1.0, scenario.segment_count + 1) ** -scenario.segment_size_exponent
-    share = weight / weight.sum() if scenario.segment_size_exponent else None
-    return random_source.choice(scenario.segment_count, store_count, p=share)
+def _draw_small_chain(seed: int) -> Scenario:
+    """Return a scenario with 5 to 100 stores, 2 to 10 offers and rates up to 100%."""
+    (random_source,) = np.random.default_rng(seed).spawn(1)
+
+    def draw_log_uniform(low: float, high: float) -> float:
+        return float(low * (high / low) ** random_source.random())
+
+    return Scenario(
+        day_count=int(random_source.choice([3, 7, 14, 28])),
+        peak_decisions_per_s=draw_log_uniform(0.02, 0.5),
+        active_offer_count=int(random_source.integers(2, 11)),
+        segment_count=int(random_source.integers(1, 4)),
+        median_rate=draw_log_uniform(0.02, 0.9),
+        max_rate=1.0,
+        offer_sd=random_source.uniform(0.1, 0.6),
+        store_offer_sd=random_source.uniform(0.02, 0.4),
+        value_sd=float(random_source.choice([0.0, 0.3])),
+        store_count=round(draw_log_uniform(5, 100)),
+        seed_offset=32,
+    )
 
 
 def _draw_rates(
@@ -101,7 +113,7 @@ def _draw_rates(
     rates = np.empty((scenario.phase_count, *log_rate.shape), dtype=np.float32)
     for phase, chain_step in enumerate(normal(0, scenario.drift_sd, (scenario.phase_count, offer_count))):
         log_rate += chain_step + normal(0, scenario.drift_sd / 3, log_rate.shape)
-        rates[phase] = np.minimum(np.exp(log_rate), distortions.MAX_RATE)
+        rates[phase] = np.minimum(np.exp(log_rate), scenario.max_rate)
     return rates
 
 
@@ -116,16 +128,20 @@ def _draw_outages(scenario: Scenario, store_count: int, random_source: np.random
     return np.array([*zip(store, start_s, end_s, strict=True), *regional])
 
 
-def generate_workload(name: str, store_count: int = 12_000, seed: int = 0) -> Workload:
-    if name not in SCENARIOS:
-        raise InputError(f"unknown workload {name!r}; the built-in workloads are {', '.join(SCENARIOS)}")
-    scenario = SCENARIOS[name]
-    random_source = np.random.default_rng(1000 * seed + list(SCENARIOS).index(name))
+def generate_workload(name: str, store_count: int | None = None, seed: int = 0) -> Workload:
+    """Without `store_count`, a random or small chain draws its own, and a scenario has `DEFAULT_STORE_COUNT`."""
+    if name not in WORKLOAD_NAMES:
+        raise InputError(f"unknown workload {name!r}; the built-in workloads are {', '.join(WORKLOAD_NAMES)}")
+    if name == RANDOM_CHAIN_NAME:
+        return generate_random_chain(seed, store_count)[0]
+    scenario = _draw_small_chain(seed) if name == SMALL_CHAIN_NAME else SCENARIOS[name]
+    store_count = store_count or scenario.store_count
+    random_source = np.random.default_rng(1000 * seed + scenario.seed_offset)
     duration_s = scenario.day_count * DAY_S
     # Each new offer replaces the oldest active one.
     replacement_s = np.repeat(np.arange(1, scenario.day_count) * DAY_S, scenario.new_offers_per_day)
     offer_count = scenario.active_offer_count + len(replacement_s)
-    segment = _draw_segments(scenario, store_count, random_source)
+    segment = random_source.choice(scenario.segment_count, store_count)
     rates = _draw_rates(scenario, segment, offer_count, random_source)
     store_size = random_source.lognormal(0, 0.8, store_count)
     workload = build_workload(
