@@ -5,7 +5,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 .PHONY: install install-benchmarks demo test lint model-check lock
 
 install: .venv/installed
-	@command -v etcd >/dev/null || $(BIN)/python tools/install_etcd.py
+	@$(BIN)/python tools/install_etcd.py
 
 .venv/installed: requirements.lock pyproject.toml
 	$(PYTHON) -m venv .venv

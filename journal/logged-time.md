@@ -23,3 +23,11 @@ Three additions came from walking through fault schedules, not from measurements
   time is within 3 s of its clock. It gives up after 2 s of committed ticks, because then its own clock is the wrong one.
 - A single replica has no second opinion. While it runs, its monotonic clock bounds forward jumps. At its start, an outage
   and a wrong clock look the same, so the wall clock is trusted and the store's own ledger is the remaining guard.
+
+## The half tick added up
+
+The first rule reported *current* logged time plus half a tick whenever the clock was behind it, even by 30 ms. That report
+is ahead of real time, and with two fast clocks of five it is the third. The other correct clocks are then behind too, and
+each adds its half tick: up to 1.45 times real time, without end. The step now starts from the logged time that the replica
+saw one interval *earlier*, so steps overlap instead of adding up, and a clock within one interval reports itself. Lead over
+an hour, in 32 simulated runs: 0.0 s.

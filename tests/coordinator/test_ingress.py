@@ -113,6 +113,18 @@ def test_probes_need_no_token(client):
     assert client.send("GET", "/readyz", None, {}) == (200, b"ready: leader\n")
 
 
+@pytest.mark.parametrize("path", ["/healthz", "/readyz"])
+def test_head_has_the_headers_of_get_and_no_body(client, path):
+    with client.connect() as connection:
+        lengths = []
+        for method in ("HEAD", "GET"):  # A body after the first response would corrupt the second.
+            connection.request(method, path)
+            response = connection.getresponse()
+            assert (response.status, bool(response.read())) == (200, method == "GET")
+            lengths.append(response.getheader("content-length"))
+    assert lengths[0] in (None, lengths[1])
+
+
 def test_stalled_bodies_block_no_request(client):
     with contextlib.ExitStack() as stack:
         for _ in range(3 * MAX_REQUESTS_PER_TOKEN):

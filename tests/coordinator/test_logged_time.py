@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from fedbandit.coordinator.clock_reporter import choose_report_s
 from fedbandit.coordinator.commands import Tick
-from fedbandit.coordinator.logged_time import REPORT_LIFETIME_TICKS, LoggedTime
+from fedbandit.coordinator.logged_time import REPORT_LIFETIME_TICKS, LoggedTime, to_milliseconds
 
 
 @given(st.sampled_from([3, 5]), st.lists(st.tuples(st.integers(0, 4), st.integers(0, 10**14))))
@@ -31,6 +31,25 @@ def test_wrong_report_of_a_stopped_replica_expires():
 
 def test_clock_behind_logged_time_still_reports_progress():
     assert choose_report_s(clock_s=5, logged_s=100, tick_interval_s=1, ceiling_s=math.inf) == 100.5
+
+
+@given(st.lists(st.sampled_from([0, 0.03, -0.1, -0.9, -2, -7200]), min_size=3, max_size=3), st.randoms())
+def test_two_fast_clocks_and_the_steps_of_slow_ones_never_lead_real_time(slow_offsets_s, generator):
+    offsets_s, now_s = [7200, 7200, *slow_offsets_s], 10_000.0
+    logged, observations = LoggedTime(to_milliseconds(now_s)), [(now_s, now_s)] * 5
+    for _ in range(100):
+        now_s += generator.random()
+        index = generator.randrange(5)
+        logged_s, observed_at_s = observations[index]
+        report_s = choose_report_s(
+            clock_s=now_s + offsets_s[index],
+            logged_s=logged_s,
+            tick_interval_s=now_s - observed_at_s,
+            ceiling_s=math.inf,
+        )
+        logged = logged.apply_tick(Tick(str(index), 5, to_milliseconds(report_s)))
+        observations[index] = logged.time_ms / 1000, now_s
+        assert logged.time_ms / 1000 <= now_s + 0.1
 
 
 def test_forward_jump_is_limited_by_the_ceiling():

@@ -14,7 +14,7 @@ import psutil
 
 from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.certificates import create_authority, issue_peer_certificate, write_bundle
-from fedbandit.replication.configuration import Member, ReplicationConfiguration
+from fedbandit.replication.configuration import Member, ReplicationConfiguration, find_etcd
 from fedbandit.replication.lifecycle import initialize_data_directory
 from fedbandit.replication.log import LogUnavailableError
 from tests.waiting import wait_for_processes, wait_until
@@ -31,6 +31,13 @@ def retry_until(get_result, describe_failure):
             return get_result()
 
     return wait_until(try_once, describe_failure)
+
+
+def write_etcd_wrapper(directory, shell_command):
+    """Return an executable that runs `shell_command`, and then the real etcd."""
+    path = directory / "etcd-wrapper"
+    write_atomically(path, f'#!/bin/sh\n{shell_command}\nexec {find_etcd()} "$@"\n'.encode(), mode=0o755)
+    return path
 
 
 class Deployment:
@@ -114,7 +121,7 @@ class Cluster(Deployment):
 
     def get_etcd_processes(self, name):
         with suppress(psutil.NoSuchProcess):
-            return self.processes[name].children()
+            return [child for child in self.processes[name].children() if child.name() != "timeout"]
         return []
 
     def call(self, name, method, *arguments, timeout_s=20):

@@ -17,6 +17,7 @@ from fedbandit.replication.certificates import (
     write_bundle,
 )
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
+from fedbandit.replication.etcd.process import get_peer_listen_address
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.control import MAX_MESSAGE_BYTES, ControlTransport
 from fedbandit.replication.supervisor.messages import Done, GetFingerprint, Propose
@@ -81,6 +82,16 @@ def test_only_a_peer_certificate_from_the_bundle_is_accepted(deployment):
     sender = use_credential(deployment, issue_server_certificate(authority, "b", [deployment.host]))
     with pytest.raises(LogUnavailableError, match="unreachable"):
         send_request(deployment, sender)
+
+
+@pytest.mark.parametrize(
+    ("host", "listen_host", "expected"),
+    [("a.test", None, "0.0.0.0"), ("localhost", None, "127.0.0.1"), ("::1", None, "::1"), ("a.test", "::1", "::1")],
+)
+def test_replica_does_not_listen_on_what_its_own_name_resolves_to(deployment, host, listen_host, expected):
+    deployment.members["a"] = replace(deployment.members["a"], host=host)
+    configuration = replace(deployment.get_configuration("a"), listen_host=listen_host)
+    assert get_peer_listen_address(configuration)[0] == expected
 
 
 def test_oversized_request_is_dropped(deployment):

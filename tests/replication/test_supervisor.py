@@ -1,6 +1,7 @@
 """Faults on real replica processes. After each, every replica must serve every acknowledged record."""
 
 import asyncio
+import time
 
 import msgspec
 import pytest
@@ -9,6 +10,7 @@ from fedbandit.replication.etcd.wal import read_raft_state
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.start_rules import TERM_STRIDE
+from tests.replication.cluster import write_etcd_wrapper
 from tests.waiting import wait_until
 
 
@@ -162,6 +164,41 @@ def test_forced_start_keeps_the_records_and_excludes_the_old_epoch(create_cluste
     cluster.start("c")
     cluster.assert_acknowledged_records()
     assert all(list((cluster.directory / name).glob("superseded-*/etcd")) for name in "abc")
+
+
+def test_log_of_a_learner_can_be_read_for_a_forced_start(create_cluster):
+    cluster = create_cluster(3)
+    cluster.kill("c")
+    cluster.wipe_disk("c")
+    # The supervisor is paused before it can request the promotion.
+    cluster.start("c")
+    while not (cluster.directory / "c/etcd-socket").exists() or not cluster.get_etcd_processes("c"):
+        time.sleep(0.001)
+    cluster.processes["c"].suspend()
+    wait_until(lambda: (state := read_state(cluster, "c")) and state.commit_index > max(cluster.acknowledged) + 6)
+    cluster.kill(*"abc")
+    state = read_state(cluster, "c")
+    assert state.member_id not in state.latest_voter_ids
+    _, *entries = asyncio.run(read_log_offline(cluster.get_configuration("c")))
+    assert cluster.acknowledged.items() <= {entry.position: entry.record.decode() for entry in entries}.items()
+
+
+def test_space_alarm_is_cleared_once_the_quota_is_gone(create_cluster, tmp_path):
+    etcd_path = write_etcd_wrapper(tmp_path, "export ETCD_QUOTA_BACKEND_BYTES=200000")
+    cluster = create_cluster(3, etcd_path=str(etcd_path))
+
+    def is_quota_exceeded():
+        try:
+            cluster.call("a", "append_padding", 5, 50_000)
+        except LogUnavailableError as error:
+            return "space exceeded" in str(error)
+
+    wait_until(is_quota_exceeded)
+    cluster.kill(*"abc")
+    write_etcd_wrapper(tmp_path, "")
+    cluster.start(*"abc")
+    cluster.append("a")
+    cluster.assert_acknowledged_records()
 
 
 def test_serving_replica_stops_when_it_sees_a_newer_epoch(create_cluster):

@@ -4,6 +4,7 @@ Invariant: a replica's certificate verifies against every authority that a store
 signs its successor, and the replicas send those cross certificates after their own.
 """
 
+from datetime import datetime
 from pathlib import Path
 
 import msgspec
@@ -32,6 +33,15 @@ class Authority:
         self._key_path = directory.path / CA_KEY_FILE_NAME
         self._chain_path = directory.path / CROSS_CERTIFICATE_FILE_NAME
         self._credential = certificates.Credential.load(self._bundle_path, self._key_path)
+
+    @property
+    def expiry(self) -> datetime:
+        return self._credential.certificate.not_valid_after_utc
+
+    @property
+    def is_rotation_due(self) -> bool:
+        """Whether the authority's own expiry shortens the certificates that it issues."""
+        return certificates.compute_certificate_expiry(self._credential) == self.expiry
 
     def issue_certificates(self, replica_config_path: Path) -> None:
         config = load_replica_config(replica_config_path)

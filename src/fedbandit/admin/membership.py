@@ -10,10 +10,10 @@ from fedbandit.admin.authority import Authority
 from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import write_atomically
-from fedbandit.replication.configuration import Member
+from fedbandit.replication.configuration import Member, choose_listen_address
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.server.config import ReplicaConfig
-from fedbandit.server.deployment import PORTS_PER_REPLICA, REPLICA_FILE_NAME, choose_listen_address, create_member
+from fedbandit.server.deployment import PORTS_PER_REPLICA, REPLICA_FILE_NAME, create_member
 
 Configs = Mapping[Path, ReplicaConfig]
 

@@ -23,8 +23,12 @@ MAX_SINGLE_CLOCK_RATE = 1.1
 
 
 def choose_report_s(*, clock_s: float, logged_s: float, tick_interval_s: float, ceiling_s: float) -> float:
-    """Return the time to report. Behind logged time, that is a small step, so a slow clock cannot stop logged time."""
-    if clock_s < logged_s:
+    """Return the time to report, given that logged time was `logged_s` at least `tick_interval_s` ago.
+
+    A clock that is more than that interval behind reports half of the interval as progress, so it cannot stop logged
+    time. That report is not ahead of real time unless `logged_s` was, and such reports cannot add up.
+    """
+    if clock_s + tick_interval_s < logged_s:
         return logged_s + tick_interval_s / 2
     return min(clock_s, ceiling_s, MAX_TIME_S / 2)
 
@@ -53,14 +57,15 @@ class ClockReporter:
         await self._group_commit.wait_for_state()
         clock, machine = self._clock, self._group_commit.replicated.machine
         report_s, reported_at_s, catalogue_revision = math.inf, clock.get_monotonic_s(), 0
+        logged_s, observed_at_s = machine.state.time_ms / 1000, reported_at_s
         while True:
             # A single replica has no other clock to check against, so its monotonic clock bounds forward jumps.
             elapsed_s = clock.get_monotonic_s() - reported_at_s
             reported_at_s += elapsed_s
             report_s = choose_report_s(
                 clock_s=clock.get_time_s(),
-                logged_s=machine.state.time_ms / 1000,
-                tick_interval_s=self._interval_s * clock.scale,
+                logged_s=logged_s,
+                tick_interval_s=reported_at_s - observed_at_s,
                 ceiling_s=report_s + elapsed_s * MAX_SINGLE_CLOCK_RATE if self._replica_count == 1 else math.inf,
             )
             store_ids, self.contacted_store_ids = tuple(self.contacted_store_ids), set()
@@ -73,6 +78,7 @@ class ClockReporter:
             except LogUnavailableError:
                 self._next_tick_deadline_s = -math.inf
                 continue
+            logged_s, observed_at_s = machine.state.time_ms / 1000, clock.get_monotonic_s()
             now_s = time.monotonic()
             if now_s > self._next_tick_deadline_s:
                 self._grace_end_s = now_s + STALE_TIME_GRACE_S

@@ -21,8 +21,8 @@ from fedbandit.protocol.files import write_atomically
 
 AUTHORITY_VALIDITY = timedelta(days=3650)
 CERTIFICATE_VALIDITY = timedelta(days=825)
-# A host whose clock is behind must still accept a new certificate.
-BACKDATING = timedelta(days=30)
+VALIDITY_START = datetime(1970, 1, 1, tzinfo=UTC)
+"""A later start would protect nothing, and would cut off every host whose clock is behind it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,11 +64,31 @@ class Credential:
         write_atomically(key_path, key_pem)
 
 
+@dataclass(frozen=True, slots=True)
+class Validity:
+    start: datetime
+    end: datetime
+
+    def check_clock(self) -> None:
+        if not self.start <= (now := datetime.now(UTC)) <= self.end:
+            raise ConfigurationError(
+                f"this host's clock reads {now:%F %R} UTC, but its certificate is valid from {self.start:%F %R} to "
+                f"{self.end:%F %R}; correct the clock, or run `fedbandit certificates renew`"
+            )
+
+
 def read_bundle(path: Path) -> list[x509.Certificate]:
     try:
         return x509.load_pem_x509_certificates(path.read_bytes())
     except (OSError, ValueError) as error:
         raise ConfigurationError(f"cannot load {path}: {error}") from error
+
+
+def read_validity(certificate_path: Path, ca_path: Path) -> Validity:
+    """Return the period in which both the certificate and the authority that signed it are valid."""
+    certificate = read_bundle(certificate_path)[0]
+    chain = [certificate, *(item for item in read_bundle(ca_path) if item.subject == certificate.issuer)]
+    return Validity(max(item.not_valid_before_utc for item in chain), min(item.not_valid_after_utc for item in chain))
 
 
 def write_bundle(path: Path, certificates: Iterable[x509.Certificate]) -> None:
@@ -83,16 +103,20 @@ def create_authority(name: str) -> Credential:
     subject = x509.Name(
         [x509.NameAttribute(NameOID.COMMON_NAME, name), x509.NameAttribute(NameOID.SERIAL_NUMBER, key_identifier[:8])]
     )
-    builder = _create_builder(subject, private_key, AUTHORITY_VALIDITY, is_authority=True).issuer_name(subject)
+    expiry = datetime.now(UTC) + AUTHORITY_VALIDITY
+    builder = _create_builder(subject, private_key, expiry, is_authority=True).issuer_name(subject)
     return Credential(builder.sign(private_key, hashes.SHA256()), private_key)
 
 
 def cross_sign_authority(predecessor: Credential, successor: Credential) -> x509.Certificate:
     """Return a certificate by which a peer that trusts only `predecessor` accepts what `successor` signs."""
-    builder = _create_builder(
-        successor.certificate.subject, successor.private_key, AUTHORITY_VALIDITY, is_authority=True
-    )
+    subject, expiry = successor.certificate.subject, successor.certificate.not_valid_after_utc
+    builder = _create_builder(subject, successor.private_key, expiry, is_authority=True)
     return _sign_certificate(builder, predecessor)
+
+
+def compute_certificate_expiry(authority: Credential) -> datetime:
+    return min(datetime.now(UTC) + CERTIFICATE_VALIDITY, authority.certificate.not_valid_after_utc)
 
 
 def issue_server_certificate(authority: Credential, name: str, hosts: Sequence[str]) -> Credential:
@@ -112,7 +136,7 @@ def _issue_certificate(
     private_key = ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
     builder = (
-        _create_builder(subject, private_key, CERTIFICATE_VALIDITY, is_authority=False)
+        _create_builder(subject, private_key, compute_certificate_expiry(authority), is_authority=False)
         .add_extension(x509.SubjectAlternativeName(map(_parse_host, dict.fromkeys(hosts))), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     )
@@ -126,9 +150,8 @@ def _sign_certificate(builder: x509.CertificateBuilder, authority: Credential) -
 
 
 def _create_builder(
-    subject: x509.Name, private_key: ec.EllipticCurvePrivateKey, validity: timedelta, *, is_authority: bool
+    subject: x509.Name, private_key: ec.EllipticCurvePrivateKey, expiry: datetime, *, is_authority: bool
 ) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
     key_usage = x509.KeyUsage(
         digital_signature=True,
         key_cert_sign=is_authority,
@@ -145,8 +168,8 @@ def _create_builder(
         .subject_name(subject)
         .public_key(private_key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - BACKDATING)
-        .not_valid_after(now + validity)
+        .not_valid_before(VALIDITY_START)
+        .not_valid_after(expiry)
         .add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
         .add_extension(key_usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(private_key.public_key()), critical=False)

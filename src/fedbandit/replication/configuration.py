@@ -11,9 +11,11 @@ from typing import Annotated, Self
 import msgspec
 
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.replication.etcd.versions import SUPPORTED_VERSIONS_TEXT, read_etcd_version
 
 SUPPORTED_MEMBER_COUNTS = (1, 3, 5)
 DEFAULT_ELECTION_TIMEOUT_S = 0.5
+ALL_INTERFACES = "0.0.0.0"
 
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -26,6 +28,14 @@ def validate_host(host: str) -> None:
             ipaddress.IPv6Address(host)
         except ValueError:
             raise ValueError(f"host {host!r} is neither a host name nor an IP address") from None
+
+
+def choose_listen_address(host: str) -> str:
+    """A name means all interfaces, because a host often resolves its own name to a loopback address."""
+    try:
+        return str(ipaddress.ip_address(host))
+    except ValueError:
+        return "127.0.0.1" if host == "localhost" else ALL_INTERFACES
 
 
 def format_address(host: str, port: int) -> str:
@@ -67,7 +77,8 @@ class ReplicationConfiguration(
     etcd_path: str | None = None
     """Default: `etcd` beside the Python executable, then on PATH."""
     listen_host: str | None = None
-    """The three `listen_` settings default to this member's advertised values. Set them behind NAT or a proxy."""
+    """Default: this member's `host` if that is an IP address, otherwise all interfaces. The two ports default to the
+    advertised ones. Set the three behind NAT or a proxy."""
     listen_peer_port: Port | None = None
     listen_control_port: Port | None = None
     election_timeout_s: Annotated[float, msgspec.Meta(ge=0.1, le=50)] = DEFAULT_ELECTION_TIMEOUT_S
@@ -96,6 +107,10 @@ class ReplicationConfiguration(
         return next(member for member in self.members if member.name == self.name)
 
     @property
+    def effective_listen_host(self) -> str:
+        return self.listen_host or choose_listen_address(self.local_member.host)
+
+    @property
     def is_embedded(self) -> bool:
         return len(self.members) == 1
 
@@ -119,15 +134,15 @@ def find_etcd(etcd_path: str | None = None) -> Path:
     executable = shutil.which(etcd_path or "etcd", path=search_path)
     if executable is None:
         raise ConfigurationError(
-            f"{etcd_path or 'etcd'} is not an executable; three or five replicas need etcd 3.4 or later "
-            "(Debian: etcd-server, conda-forge: etcd) on PATH or at etcd_path"
+            f"{etcd_path or 'etcd'} is not an executable; three or five replicas need etcd on PATH or at etcd_path "
+            f"({SUPPORTED_VERSIONS_TEXT}; Debian: etcd-server, conda-forge: etcd)"
         )
     return Path(executable).absolute()
 
 
 def is_etcd_available() -> bool:
     try:
-        find_etcd()
-    except ConfigurationError:
+        read_etcd_version(find_etcd())
+    except (ConfigurationError, OSError):
         return False
     return True

@@ -16,6 +16,7 @@ import msgspec
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import remove_durably, sync_directory, write_atomically
 from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
+from fedbandit.replication.etcd.versions import EtcdVersion
 
 FORMAT_VERSION = 1
 
@@ -40,6 +41,7 @@ class DataDirectory:
         self._genesis_path = self.path / "genesis"
         self.sqlite_directory = self.path / "sqlite"
         self.etcd_directory = self.path / "etcd"
+        self._etcd_version_path = self.path / "etcd-version"
         self.socket_directory = self.path / "etcd-socket"
 
     @contextmanager
@@ -92,8 +94,18 @@ class DataDirectory:
     def remove_genesis(self) -> None:
         remove_durably(self._genesis_path)
 
+    def read_etcd_version(self) -> EtcdVersion | None:
+        """Return the version that last served from `etcd_directory`, if that is known."""
+        content = _read_verified(self._etcd_version_path) if self.etcd_directory.exists() else None
+        return EtcdVersion.parse(content.decode()) if content else None
+
+    def write_etcd_version(self, version: EtcdVersion) -> None:
+        if version != self.read_etcd_version():
+            write_atomically(self._etcd_version_path, add_checksum(f"etcd version: {version}".encode()))
+
     def remove_etcd_data(self) -> None:
         """Rename first, so that a crash cannot leave a partial log that looks usable."""
+        remove_durably(self._etcd_version_path)
         discarded_directory = self.path / "etcd.discarded"
         shutil.rmtree(discarded_directory, ignore_errors=True)
         if self.etcd_directory.exists():
@@ -103,7 +115,7 @@ class DataDirectory:
 
     def list_log_paths(self) -> list[Path]:
         log_paths = (self._marker_path, self._genesis_path, self.etcd_directory, self.sqlite_directory)
-        return [path for path in (*log_paths, self._identity_path) if path.exists()]
+        return [path for path in (*log_paths, self._etcd_version_path, self._identity_path) if path.exists()]
 
     def archive_log(self) -> None:
         """Move the log into a new `superseded-*` directory, which only an operator deletes."""

@@ -1,7 +1,6 @@
 """Creates the files of a replicated service: a certificate authority, and a directory to copy to each replica."""
 
 import contextlib
-import ipaddress
 import secrets
 import shutil
 import socket
@@ -21,6 +20,7 @@ from fedbandit.replication.configuration import (
     SUPPORTED_MEMBER_COUNTS,
     Member,
     ReplicationConfiguration,
+    choose_listen_address,
 )
 from fedbandit.replication.lifecycle import initialize_data_directory
 from fedbandit.server.config import DEFAULT_SNAPSHOT_INTERVAL_BYTES, ReplicaConfig, load_replica_config
@@ -143,13 +143,6 @@ def _build_configs(options: ClusterOptions) -> list[ReplicaConfig]:
         for member, port in zip(members, ports, strict=True)
     ]
     return msgspec.convert(msgspec.to_builtins(configs), list[ReplicaConfig])
-
-
-def choose_listen_address(host: str) -> str:
-    try:
-        return str(ipaddress.ip_address(host))
-    except ValueError:
-        return "127.0.0.1" if host == "localhost" else "0.0.0.0"
 
 
 def find_free_ports(count: int) -> int:

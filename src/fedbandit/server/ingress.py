@@ -116,9 +116,10 @@ class Ingress:
         _check_body_length(scope, MAX_AUTHORIZED_BODY_BYTES)
         authorization = scope.headers.get("authorization", "")
         token_hash = _hash_bearer_token(authorization)
-        if not token_hash and scope.method == "GET":  # A browser adds Basic credentials to forged requests too.
+        method = "GET" if scope.method == "HEAD" else scope.method  # The HTTP server omits the response's body.
+        if not token_hash and method == "GET":  # A browser adds Basic credentials to forged requests too.
             token_hash = _hash_basic_password(authorization)
-        request = HttpRequest(scope.method, scope.path, scope.query_string, token_hash, body)
+        request = HttpRequest(method, scope.path, scope.query_string, token_hash, body)
         self._forward(request, protocol, request)
 
     def _forward(self, request: object, protocol: HTTPProtocol, context: bytes | HttpRequest) -> None:

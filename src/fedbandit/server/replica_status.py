@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedbandit.replication.certificates import read_bundle
+from fedbandit.replication.certificates import read_validity
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.routes import RouteContext
 
@@ -21,6 +21,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     epoch: int | None
     position: int
     certificate_expiry_s: float
+    """Of the certificate or of its authority, whichever is earlier."""
 
 
 class StatusReporter:
@@ -28,7 +29,8 @@ class StatusReporter:
 
     def __init__(self, config: ReplicaConfig) -> None:
         self._name = config.name
-        self._certificate_expiry_s = read_bundle(Path(config.certificate_path))[0].not_valid_after_utc.timestamp()
+        validity = read_validity(Path(config.certificate_path), Path(config.replication.ca_path))
+        self._certificate_expiry_s = validity.end.timestamp()
 
     def build_status(self, service: RouteContext, epoch: int | None = None) -> ReplicaStatus:
         log_status = service.group_commit.log.get_status()

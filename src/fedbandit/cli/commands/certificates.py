@@ -19,8 +19,13 @@ def command() -> None:
 @session_option
 def renew_certificates(session: AdminSession) -> None:
     """Issue new keys and certificates to every replica. Stores need no change."""
-    _load_authority(session).renew_certificates()
+    authority = _load_authority(session)
+    authority.renew_certificates()
     click.echo(f"Issued new certificates. {_RESTART_ADVICE}")
+    if authority.is_rotation_due:
+        click.echo(
+            f"They expire with their authority on {authority.expiry:%F}. Run `fedbandit certificates rotate-authority`."
+        )
 
 
 @command.command("rotate-authority")

@@ -133,8 +133,8 @@ def _choose_replica_count(replicas: str | None) -> int:
     if replicas == "1" or is_etcd_available():
         return int(replicas or 3)
     if replicas is not None:
-        raise InputError(f"--replicas {replicas} needs etcd, which is not on PATH; install it or use --replicas 1")
-    click.echo("etcd is not on PATH, so the demo uses one embedded replica (SQLite) in place of three.")
+        raise InputError(f"--replicas {replicas} needs a supported etcd on PATH; install one or use --replicas 1")
+    click.echo("No supported etcd is on PATH, so the demo uses one embedded replica (SQLite) in place of three.")
     return 1
 
 

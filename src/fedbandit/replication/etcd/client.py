@@ -38,6 +38,7 @@ class EtcdClient:
         """0 while the member knows no leader, or does not answer."""
         self.term = 0
         self.is_learner = False
+        self.has_space_alarm = False
         self._monitor_task = asyncio.create_task(self._monitor_leader())
 
     @property
@@ -84,6 +85,13 @@ class EtcdClient:
 
     async def compact(self, revision: int) -> None:
         await self._call_method("KV/Compact", rpc.CompactionRequest(revision=revision))
+
+    async def clear_space_alarms(self) -> None:
+        """An alarm is stored in the log, and refuses all writes even after its quota is gone."""
+        for alarm in (await self._call_method("Maintenance/Alarm", rpc.AlarmRequest())).alarms:
+            request = rpc.AlarmRequest(action="DEACTIVATE", memberID=alarm.memberID, alarm="NOSPACE")
+            await self._call_method("Maintenance/Alarm", request)
+        await self.refresh_status()
 
     def watch(self, key: bytes, start_revision: int) -> "Watch":
         self._require_open()
@@ -153,6 +161,7 @@ class EtcdClient:
         else:
             self.member_id, self.is_learner = status.header.member_id, status.isLearner
             self.leader_id, self.term = status.leader, status.raftTerm
+            self.has_space_alarm = any("NOSPACE" in error for error in status.errors)
         if (self.leader_id, self.term) != previous:
             self._read_index_recovery_time = time.monotonic() + READ_INDEX_RECOVERY_S
             for call in self._open_calls:

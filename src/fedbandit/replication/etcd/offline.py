@@ -6,14 +6,15 @@ import tempfile
 from contextlib import aclosing
 from pathlib import Path
 
-from fedbandit.protocol.errors import StorageError
+from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.etcd import store
 from fedbandit.replication.etcd.client import BUSY_POLL_INTERVAL_S, EtcdClient
 from fedbandit.replication.etcd.process import EtcdProcess
-from fedbandit.replication.etcd.wal import advance_hard_state, read_raft_state
+from fedbandit.replication.etcd.versions import read_etcd_version, validate_upgrade
+from fedbandit.replication.etcd.wal import advance_hard_state, append_promotion, read_raft_state
 from fedbandit.replication.log import Entry, LogUnavailableError, Snapshot, read_until
 
 TIMEOUT_S = 120.0
@@ -33,11 +34,18 @@ async def read_stopped_member(
     try:
         state = read_raft_state(directory.etcd_directory)
         if state is not None:
+            executable = find_etcd(configuration.etcd_path)
+            validate_upgrade(directory.read_etcd_version(), read_etcd_version(executable))
             with tempfile.TemporaryDirectory(prefix="offline-", dir=directory.path) as temporary_directory:
                 copy = Path(shutil.copytree(directory.etcd_directory, Path(temporary_directory) / "etcd"))
-                # A forced new cluster discards the entries after the commit index, which etcd does not fsync.
-                advance_hard_state(copy, commit_index=state.last_entry[1])
-                if items := await _read_copy(find_etcd(configuration.etcd_path), copy):
+                last_index = state.last_entry[1]
+                if state.member_id not in state.latest_voter_ids:
+                    # A forced new cluster removes the other voters, and etcd panics if none is left.
+                    append_promotion(copy, state)
+                    last_index += 1
+                # It also discards the entries after the commit index, which etcd does not fsync.
+                advance_hard_state(copy, commit_index=last_index)
+                if items := await _read_copy(executable, copy):
                     return items
     except (DamagedDataError, LogUnavailableError, TimeoutError) as error:
         raise StorageError(f"cannot read the log in {directory.path} ({error}); use another replica") from error
@@ -54,6 +62,10 @@ async def _read_copy(executable: Path, etcd_directory: Path) -> list[Snapshot | 
         async with asyncio.timeout(TIMEOUT_S):
             while not client.leader_id:
                 if process.get_exit_code() is not None:
+                    if process.version_error:
+                        raise ConfigurationError(
+                            f"{executable} is the wrong version for this log: {process.version_error}"
+                        )
                     raise DamagedDataError(f"etcd exited: {process.last_error}")
                 await asyncio.sleep(BUSY_POLL_INTERVAL_S)
             if not await store.has_snapshot(client):

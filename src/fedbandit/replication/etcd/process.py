@@ -11,6 +11,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, format_address
+from fedbandit.replication.etcd.versions import VERSION_ERROR_PATTERN, EtcdVersion
 from fedbandit.replication.processes import start_process
 
 logger = logging.getLogger(__name__)
@@ -32,7 +33,8 @@ _COMMON_SETTINGS = {
     "ETCD_LOG_OUTPUTS": "stderr",
     "ETCD_LOG_LEVEL": "error",
     "ETCD_PRE_VOTE": "true",
-    "ETCD_QUOTA_BACKEND_BYTES": str(8 << 30),
+    # No quota: it would also refuse the snapshot that lets the history be compacted.
+    "ETCD_QUOTA_BACKEND_BYTES": "-1",
     # The Raft log since the last Raft snapshot stays in memory and is replayed at a start.
     "ETCD_SNAPSHOT_COUNT": "2000",
     # The write-ahead log makes a write durable. Each commit of the database costs two more fsyncs.
@@ -41,8 +43,6 @@ _COMMON_SETTINGS = {
     "ETCD_MAX_WALS": "2",
     # The check refuses to add a member while another is down. `membership` enforces its own rules.
     "ETCD_STRICT_RECONFIG_CHECK": "false",
-    # A peer is authenticated by its certificate, not by its source address, which NAT changes.
-    "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
 }
 
 
@@ -57,17 +57,24 @@ def compute_founder_id(member: Member, cluster_token: str) -> int:
 
 
 def get_peer_listen_address(configuration: ReplicationConfiguration) -> tuple[str, int]:
-    member = configuration.local_member
-    return configuration.listen_host or member.host, configuration.listen_peer_port or member.peer_port
+    return configuration.effective_listen_host, configuration.listen_peer_port or configuration.local_member.peer_port
 
 
 def build_member_settings(
-    configuration: ReplicationConfiguration, epoch: int, listen_ip: str, joined_peer_urls: Mapping[str, str] | None
+    configuration: ReplicationConfiguration,
+    version: EtcdVersion,
+    epoch: int,
+    listen_ip: str,
+    joined_peer_urls: Mapping[str, str] | None,
 ) -> dict[str, str]:
     """`joined_peer_urls` lists a running cluster that has just added this member. A member with data ignores it."""
     peer_urls = joined_peer_urls or {member.name: member.peer_url for member in configuration.members}
     election_timeout_ms = round(configuration.election_timeout_s * 1000)
+    # etcd 3.6 knows both names of this setting, and exits if both are set.
+    experimental_prefix = "EXPERIMENTAL_" if version < EtcdVersion(3, 7) else ""
     return {
+        # A peer is authenticated by its certificate, not by its source address, which NAT changes.
+        f"ETCD_{experimental_prefix}PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
         "ETCD_NAME": configuration.name,
         "ETCD_LISTEN_PEER_URLS": f"https://{format_address(listen_ip, get_peer_listen_address(configuration)[1])}",
         "ETCD_INITIAL_ADVERTISE_PEER_URLS": configuration.local_member.peer_url,
@@ -92,6 +99,7 @@ class EtcdProcess:
         socket_directory.mkdir(mode=0o700, exist_ok=True)
         (socket_directory / SOCKET_NAME).unlink(missing_ok=True)
         self.last_error = ""
+        self.version_error = ""
         self._process = start_process(
             [str(executable)],
             TIMER_SLACK_NS,
@@ -108,7 +116,8 @@ class EtcdProcess:
         self._output_thread.start()
 
     def get_exit_code(self) -> int | None:
-        return self._process.poll()
+        """Return None until etcd has exited and all of its output has been read."""
+        return None if self._output_thread.is_alive() else self._process.poll()
 
     async def kill(self) -> None:
         """etcd's graceful shutdown takes seconds without a quorum, and makes nothing more durable."""
@@ -129,3 +138,5 @@ class EtcdProcess:
                 logger.debug("etcd: %s", line.rstrip())
                 if line.startswith(("{", "panic", "fatal")) or not self.last_error:
                     self.last_error = line.strip()[:400]
+                if VERSION_ERROR_PATTERN.search(line) and not self.version_error:
+                    self.version_error = line.strip()[:400]

@@ -59,7 +59,7 @@ _Metadata = _define_message("Metadata", member_id=int)
 _Entry = _define_message("Entry", type=int, term=int, index=int, data=bytes)
 _HardState = _define_message("HardState", term=int, vote=int, commit=int)
 _SnapshotRecord = _define_message("SnapshotRecord", index=int, term=int)
-_ConfChange = _define_message("ConfChange", id=int, type=int, member_id=int)
+_ConfChange = _define_message("ConfChange", id=int, type=int, member_id=int, context=bytes)
 _SnapshotFile = _define_message("SnapshotFile", crc=int, data=bytes)
 _Snapshot = _define_message("Snapshot", data=bytes, metadata=bytes)
 _SnapshotMetadata = _define_message("SnapshotMetadata", conf_state=bytes)
@@ -174,10 +174,24 @@ def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int
         vote=0 if term > previous.term else previous.vote,
         commit=max(commit_index, previous.commit),
     ).SerializeToString()
-    record = _Record(type=_RecordType.STATE, crc=google_crc32c.extend(replay.crc, data), data=data).SerializeToString()
+    _append_record(paths[-1], replay, _RecordType.STATE, data)
+
+
+def append_promotion(etcd_directory: Path, state: RaftState) -> None:
+    """Append an entry that makes the stopped member a voter. This forks its log, so it is only for an isolated copy."""
+    paths = list_wal_files(etcd_directory)
+    context = msgspec.json.encode({"id": state.member_id, "isPromote": True})
+    change = _ConfChange(type=_ChangeType.ADD_VOTER, member_id=state.member_id, context=context)
+    term, index = state.last_entry
+    entry = _Entry(type=_CONF_CHANGE_ENTRY, term=term, index=index + 1, data=change.SerializeToString())
+    _append_record(paths[-1], _replay_wal(paths[-1:]), _RecordType.ENTRY, entry.SerializeToString())
+
+
+def _append_record(path: Path, replay: _Replay, record_type: _RecordType, data: bytes) -> None:
+    record = _Record(type=record_type, crc=google_crc32c.extend(replay.crc, data), data=data).SerializeToString()
     padding = -len(record) % 8
     header = len(record) | ((_PADDING_FLAG | padding) << _LENGTH_BITS if padding else 0)
-    with paths[-1].open("r+b") as file:
+    with path.open("r+b") as file:
         file.truncate(replay.end_offset)
         file.seek(replay.end_offset)
         file.write(_FRAME_HEADER.pack(header) + record + bytes(padding))

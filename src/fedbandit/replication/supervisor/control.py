@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
-from fedbandit.replication.configuration import Member, ReplicationConfiguration
+from fedbandit.replication.configuration import ALL_INTERFACES, Member, ReplicationConfiguration
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.messages import PROTOCOL_VERSION, Envelope, Propose, Refusal, Reply, Request
 
@@ -89,10 +89,12 @@ class ControlTransport:
                 if not writer.is_closing():
                     _write_message(writer, reply)
 
-        host = configuration.listen_host or configuration.local_member.host
+        host = configuration.effective_listen_host
         port = configuration.listen_control_port or configuration.local_member.control_port
         try:
-            return await asyncio.start_server(handle_connection, host, port, ssl=self._server_context)
+            # None includes IPv6, as etcd's listener does.
+            interface = None if host == ALL_INTERFACES else host
+            return await asyncio.start_server(handle_connection, interface, port, ssl=self._server_context)
         except OSError as error:
             raise ConfigurationError(f"cannot listen on host {host}, control_port {port}: {error}") from error
 

@@ -10,9 +10,12 @@ import shutil
 import socket
 import time
 from collections.abc import Mapping
+from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.replication.certificates import read_validity
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
@@ -24,6 +27,7 @@ from fedbandit.replication.etcd.process import (
     get_cluster_token,
     get_peer_listen_address,
 )
+from fedbandit.replication.etcd.versions import EtcdVersion, read_etcd_version, validate_upgrade
 from fedbandit.replication.etcd.wal import RaftState, advance_hard_state, list_wal_files, read_raft_state
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.messages import Report
@@ -59,6 +63,8 @@ class LocalMember:
         self._wal_signature: object = None
         self._host_problem = "the data directory has not been read yet"
         self._listen_ip = ""
+        self._etcd_version = EtcdVersion(0, 0)
+        self._version_errors: dict[EtcdVersion, str] = {}
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
 
@@ -94,7 +100,10 @@ class LocalMember:
     def notify_change(self) -> None:
         self._changed.set()
 
-    def mark_verified(self, client: EtcdClient) -> None:
+    async def mark_verified(self, client: EtcdClient) -> None:
+        async with self._lock:
+            if client is self.client:
+                await asyncio.to_thread(self.directory.write_etcd_version, self._etcd_version)
         if client is self.client and not self._must_stop:
             self._is_verified = self.has_served = True
             self.notify_change()
@@ -112,7 +121,9 @@ class LocalMember:
         async with self._lock:
             if self._process and self.client and (exit_code := self._process.get_exit_code()) is not None:
                 cause = f"etcd exited with code {exit_code}: {self._process.last_error}"
-                if exit_code > 0 and not self._check_free_space():
+                if self._process.version_error:
+                    self._version_errors[self._etcd_version] = self._process.version_error
+                elif exit_code > 0 and not self._check_free_space():
                     self.record_failure(self.client, cause, is_damage=False)
                 else:
                     logger.warning("%s: %s", self.configuration.name, cause)
@@ -148,7 +159,9 @@ class LocalMember:
             await self._require_token(start_token)
             self.start_token = secrets.token_hex(8)
             await asyncio.to_thread(self._prepare_disk, joined_peer_urls is not None)
-            settings = build_member_settings(self.configuration, self.epoch, self._listen_ip, joined_peer_urls)
+            settings = build_member_settings(
+                self.configuration, self._etcd_version, self.epoch, self._listen_ip, joined_peer_urls
+            )
             self._process = EtcdProcess(
                 self._executable, self.directory.etcd_directory, self.directory.socket_directory, settings
             )
@@ -193,10 +206,13 @@ class LocalMember:
     def _inspect_host(self) -> None:
         try:
             # The port is checked first: while it is in use, a previous etcd process may still write to the disk.
-            problem = self._check_peer_port()
-            if not problem:
-                self._read_disk()
-            self._host_problem = problem or self._check_free_space()
+            self._check_peer_port()
+            self._check_etcd_version()
+            self._read_disk()
+            self._host_problem = self._check_free_space()
+            read_validity(Path(self.configuration.certificate_path), Path(self.configuration.ca_path)).check_clock()
+        except ConfigurationError as error:
+            self._host_problem = str(error)
         except OSError as error:
             self._host_problem = f"cannot use data_directory {self.directory.path}: {error}"
 
@@ -238,16 +254,24 @@ class LocalMember:
             latest_voter_ids=voter_ids,
         )
 
-    def _check_peer_port(self) -> str:
+    def _check_etcd_version(self) -> None:
+        try:
+            self._etcd_version = version = read_etcd_version(self._executable)
+        except OSError as error:
+            raise ConfigurationError(f"cannot run {self._executable}: {error}") from error
+        validate_upgrade(self.directory.read_etcd_version(), version)
+        if cause := self._version_errors.get(version):
+            raise ConfigurationError(f"etcd {version} cannot open this log; install the previous version: {cause}")
+
+    def _check_peer_port(self) -> None:
         host, port = get_peer_listen_address(self.configuration)
         try:
             # etcd listens only on an IP address. For a host name, Go dials IPv4 addresses too.
             family, _, _, _, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
             socket.create_server(address, family=family).close()
         except OSError as error:
-            return f"cannot listen on host {host}, peer_port {port}: {error}"
+            raise ConfigurationError(f"cannot listen on host {host}, peer_port {port}: {error}") from error
         self._listen_ip = str(address[0])
-        return ""
 
     def _check_free_space(self) -> str:
         self.directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)

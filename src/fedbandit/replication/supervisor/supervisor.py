@@ -178,6 +178,8 @@ class Supervisor:
                 await self._peers.send(leader_name, messages.Promote(client.member_id), Done)
                 await client.refresh_status()
             return "catching up as a learner"
+        if client.has_space_alarm:
+            await client.clear_space_alarms()
         if not self._local.is_verified:
             await self._verify_member(client)
             self._stall_count = self._admission_count = 0
@@ -257,7 +259,7 @@ class Supervisor:
         if not await store.has_snapshot(client):
             raise LogUnavailableError("waiting for the replica that has the genesis to store it")
         await asyncio.to_thread(directory.remove_genesis)
-        self._local.mark_verified(client)
+        await self._local.mark_verified(client)
 
 
 def _compute_backoff_s(initial_s: float, attempt_count: int) -> float:

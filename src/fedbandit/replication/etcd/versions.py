@@ -1,0 +1,75 @@
+"""Which etcd may run, and on which data. The supervisor reads and writes etcd's files, so no other version starts."""
+
+import functools
+import os
+import re
+import subprocess
+from pathlib import Path
+from typing import NamedTuple, Self
+
+from fedbandit.protocol.errors import ConfigurationError
+
+VERSION_TIMEOUT_S = 30
+
+
+class EtcdVersion(NamedTuple):
+    major: int
+    minor: int
+    patch: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.major}.{self.minor}.{self.patch}"
+
+    @classmethod
+    def parse(cls, text: str) -> Self | None:
+        match = re.search(r"(?i)etcd version: (\d{1,9})\.(\d{1,9})\.(\d{1,9})\b", text)
+        return cls(*map(int, match.groups())) if match else None
+
+
+SUPPORTED_RANGES = ((EtcdVersion(3, 4, 16), EtcdVersion(3, 5)), (EtcdVersion(3, 5, 3), EtcdVersion(3, 8)))
+"""Half-open. After a crash, 3.5.0 to 3.5.2 can skip committed entries (etcd issue 13766)."""
+SUPPORTED_VERSIONS_TEXT = "3.4.16 to 3.7, except 3.5.0 to 3.5.2"
+FIRST_UPGRADABLE_3_5 = EtcdVersion(3, 5, 26)
+"""It repairs the copy of the membership that 3.6 reads, which earlier versions leave stale (etcd issue 19557)."""
+
+VERSION_ERROR_PATTERN = re.compile("invalid downgrade|cannot be downgraded|too many learner member")
+"""What etcd logs when it exits because another version wrote its data."""
+
+
+def read_etcd_version(executable: Path) -> EtcdVersion:
+    """Raise ConfigurationError unless the version is supported. The executable runs again only after it changed."""
+    status = executable.stat()
+    version = _run_version_command(executable, (status.st_ino, status.st_ctime_ns))
+    if not any(start <= version < end for start, end in SUPPORTED_RANGES):
+        raise ConfigurationError(f"{executable} is etcd {version}; supported are {SUPPORTED_VERSIONS_TEXT}")
+    return version
+
+
+def validate_upgrade(previous: EtcdVersion | None, version: EtcdVersion) -> None:
+    """Raise ConfigurationError unless `version` can open the data that `previous` wrote."""
+    if previous is None or version[:2] == previous[:2]:
+        return
+    if version < previous:
+        remedy = f"install {previous.major}.{previous.minor} again"
+    elif previous[:2] == FIRST_UPGRADABLE_3_5[:2] and previous < FIRST_UPGRADABLE_3_5:
+        remedy = f"first run {FIRST_UPGRADABLE_3_5} or a later 3.5 on every replica"
+    elif version[:2] > (previous.major, previous.minor + 1):
+        remedy = f"first run {previous.major}.{previous.minor + 1} on every replica"
+    else:
+        return
+    raise ConfigurationError(f"etcd {version} cannot open the log of etcd {previous}; {remedy}")
+
+
+@functools.cache
+def _run_version_command(executable: Path, file_signature: object) -> EtcdVersion:
+    # For a wrapper script: `timeout` also ends its children, and no server starts if it drops its arguments.
+    result = subprocess.run(
+        ["timeout", str(VERSION_TIMEOUT_S), executable, "--version"],
+        env={"PATH": os.pathsep.join(os.get_exec_path()), "ETCD_DATA_DIR": os.devnull},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+    )
+    output = result.stdout.decode(errors="replace")
+    if version := EtcdVersion.parse(output):
+        return version
+    raise ConfigurationError(f"`{executable} --version` prints no etcd version: {output[:200]!r}")
