@@ -89,3 +89,64 @@ as the real estimator and links do. The number of uploads in a launch does depen
 
 The full `launch-day` was not run. In ten minutes it needs an estimated 150 cores or more, and one coordinator machine
 would then allow a download only every nine campaign minutes, which would measure the acceleration and not the fleet.
+
+## Measurements of the release
+
+These runs had no customer keys, an outcome window of 0, and the leader killed at 50% of the campaign.
+
+### The default demo
+
+`fedbandit demo`, pinned to some cores of a 32-core AMD EPYC virtual machine that other jobs also used. Each row is one run
+of about two minutes, on commit `bcda232` or `3017e87`. No run had a violation.
+
+| Installed from | Cores | Stores | Replicas | Decisions/s | Memory | Federated over `local-only` | Over `centralized` |
+|---|---|---|---|---|---|---|---|
+| The wheel, on Python 3.12 without etcd | 2 | 150 | 1 | 20,400 | 0.8 GiB | 0.48 | 3.1 |
+| A git URL | 2 | 150 | 3 | 20,400 | 1.5 GiB | 0.52 | 3.4 |
+| A git URL | 4 | 240 | 3 | 38,800 | 2.4 GiB | 0.39 | 2.6 |
+| A git URL, with `--privacy distributed` | 4 | 240 | 3 + 3 | 38,800 | 2.4 GiB | 0.47 | 3.1 |
+| A clone, by `make demo` | 8 | 480 | 3 | 77,500 | 4.2 GiB | 0.40 | 3.0 |
+
+Memory is the proportional set size (PSS) of the stores, launchers, replicas and the demo. Page tables are not included.
+
+### 12,000 stores in real time
+
+`fedbandit demo --stores 12000 --real-time --seed 0`, with the options below. Each column is one run.
+Both have the regional outage and the killed leader, on AMD EPYC virtual machines.
+
+| | One machine | Eleven machines |
+|---|---|---|
+| Options | `--duration 150` | `--duration 1800 --machines 10` |
+| Hardware | 32 otherwise idle cores | 8 cores each; one runs the three replicas |
+| Python | 3.12 | 3.11 |
+| Commit | `6cd688c` | `dbc08d1`, with Gaussian noise and an earlier learner |
+| Decisions/s | 29,803 | 29,998 |
+| Increments acknowledged, and merged | 5,781 and 5,781 | 4,375 and 4,375 |
+| Violations | 0 | 0 |
+| Peak memory | 34.7 GiB | 84.4 GiB |
+| Stores' memory at 5, 10, 15 and 30 minutes | | 80.6, 81.8, 82.7, 83.4 GiB |
+| Regret: federated, `centralized`, `local-only` | 10.2, 3.7, 31.1 | 15.8, 10.5, 127.8 |
+
+- In three runs on one machine, the tag `baseline` had the same decisions/s, 31.0 to 36.1 GiB and a federated regret of 10.9 to 12.0.
+- **On Python 3.11, 12,000 stores do not fit in 64 GiB.** A store takes 7.1 MiB, mostly pages that reference counting
+  copies. On 3.12 the launcher makes inherited objects immortal, and a store takes about 2.5 MiB of private memory.
+- **Memory levels off but is not flat.** The stores grew by 0.8% in the last 15 of the 30 minutes. The coordinator stayed
+  at 1.0 GiB.
+- **32 cores are too few for the regret figure at peak traffic.** The launch saturates them, which delays the first
+  uploads. Decisions go on.
+- **On saturated cores the progress and memory samples can stall** for a minute, so a short run understates its peak memory.
+
+### The fleet against the simulator
+
+```sh
+fedbandit workload launch-day launch-day.npz --seed 11
+fedbandit demo --workload launch-day.npz --stores 12000 --real-time --duration 300 --seed 11
+```
+
+One run on commit `6cd688c`, with Python 3.12 on 30 cores, had a regret of 5.9, which is 2.17x that of `centralized`. Ten runs
+of the simulated `federated` learner, with the same stores, outage and download interval, gave 1.56x to 1.92x (median 1.75x).
+**The fleet lies above that spread,** by 1.1 per store from its median. The cause was not isolated. The fleet merged all 3,280
+increments, without a violation.
+
+This covers a campaign of only five minutes, nearly all of it launch, so the ratio is higher than that of the
+[whole day](../docs/regret.md). The full day has not been run with 12,000 processes.

@@ -1,6 +1,8 @@
 """The audit passes a correct history, and each of its checks fails on a planted bug."""
 
 import dataclasses
+import re
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -11,9 +13,11 @@ from fedbandit.protocol.increment import Increment, compute_digest, pack_values
 from fedbandit.protocol.messages import Acknowledgement
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.simulation.demo import audit
+from fedbandit.simulation.demo.report import format_conclusion
 from fedbandit.simulation.fleet.history import Checksum, DecisionSummary, StoreHistory, UploadRecord, ViewRecord
 
 COST = 30
+LEARNER_NAMES = ("centralized", "federated", "local-only")
 
 
 def seal_increment(store_id, sequence=1, noised_sum=-2):
@@ -47,7 +51,6 @@ def build_evidence():
 
 
 def find_failed_checks(evidence):
-
     return {index for index, result in enumerate(audit.audit_campaign(evidence)) if result.violation_count}
 
 
@@ -56,6 +59,32 @@ TOTALS, MERGED_ONCE, VIEW_ORDER, VIEW_CONTENTS, SINGLE_NOISE, BUDGETS, DECISIONS
 
 def test_correct_history_passes():
     assert find_failed_checks(build_evidence()) == set()
+
+
+def test_check_without_a_case_does_not_pass():
+    def list_statuses(evidence):
+        return [result.status for result in audit.audit_campaign(evidence)]
+
+    evidence = build_evidence()
+    assert list_statuses(evidence) == ["passed"] * DECISIONS + ["untested"]
+    ledger = replace(evidence.stores[0].ledger, granted_sequence=0, merged_sequence=0, merged_count=0, lifetime_cost=0)
+    store = audit.StoreEvidence(StoreHistory("a", DecisionSummary(50, 50, offline_decision_count=5)), ledger)
+    evidence = audit.Evidence([store], ChainTotals(1, 9, merged_count=0, totals=[]), COST)
+    assert list_statuses(evidence) == ["untested"] * DECISIONS + ["passed"]
+    assert list_statuses(dataclasses.replace(evidence, totals=build_evidence().totals))[TOTALS] == "failed"
+
+
+@pytest.mark.parametrize(
+    ("status", "expected"),
+    [("passed", "none of their 2 uploads was lost"), ("untested", "was not tested"), ("failed", "WERE LOST")],
+)
+def test_conclusion_follows_the_audit(status, expected):
+    result = SimpleNamespace(
+        learners={name: {"value_lost_percent": percent} for percent, name in enumerate(LEARNER_NAMES, 1)},
+        checks=[audit.CheckResult("P1", "", status, 0, []), audit.CheckResult("P4", "", "failed", 1, [])],
+        merged_count=2,
+    )
+    assert re.search(rf"missed 2.00% .* 3.00% if each learns alone and 1.00% .*{expected}", format_conclusion(result))
 
 
 def test_upload_that_was_merged_without_any_reply_passes():

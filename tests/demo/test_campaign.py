@@ -1,14 +1,20 @@
 import dataclasses
+import os
 import random
+import time
 
 import numpy as np
 import pytest
 
+from fedbandit.client.store_client import StoreClient
+from fedbandit.client.transport import TransportError
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.simulation.demo import campaign
+from fedbandit.simulation.fleet import store
 from fedbandit.simulation.fleet.checkouts import generate_checkout_times, generate_periods
+from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.messages import Start
 from fedbandit.simulation.scenarios import generate_workload
 
@@ -25,8 +31,10 @@ CONFIG = StoreConfig(
 
 
 def list_periods(workload, store_index):
-    plans = list(campaign.build_store_plans(workload, [CONFIG] * workload.store_count, seed=0))
-    start = Start(1, 0, START_S, workload.duration_s, campaign.build_catalogue(workload, START_S))
+    plans = list(campaign.build_store_plans(workload, [CONFIG] * workload.store_count, campaign.Conditions()))
+    start = Start(
+        1, 0, START_S, workload.duration_s, campaign.build_catalogue(workload, START_S, campaign.Conditions())
+    )
     return list(generate_periods(plans[store_index], start))
 
 
@@ -72,3 +80,49 @@ def test_regional_outage_is_added_unless_one_ends_within_the_horizon(real_durati
     assert len(planned.workload.outages) == len(workload.outages) + added_count
     assert np.count_nonzero(planned.workload.outages[:, 2] == planned.regional_outage.end_s) == 10
     assert planned.regional_outage.end_s < planned.workload.duration_s == real_duration_s
+
+
+class OfflineTransport:
+    def post(self, *arguments):
+        raise TransportError("offline")
+
+    def close(self):
+        pass
+
+
+@pytest.mark.parametrize(("redemption_delay_s", "expected_window_s"), [(0, 30), (20, 140)])
+def test_store_passes_keys_and_reports_outcomes(redemption_delay_s, expected_window_s, tmp_path, monkeypatch):
+    keys, decision_times_s, outcomes = [], {}, []
+
+    class RecordingClient(StoreClient):
+        def __init__(self, *arguments, clock, **options):
+            super().__init__(*arguments, clock=clock, **options)
+            self.get_time_s = clock.get_time_s
+
+        def select_offer(self, customer_key):
+            decision = super().select_offer(customer_key=customer_key)
+            keys.append(customer_key)
+            decision_times_s[decision.decision_id] = self.get_time_s()
+            return decision
+
+        def record_outcome(self, decision_id, redeemed):
+            outcomes.append((redeemed, self.get_time_s() - decision_times_s[decision_id]))
+            return super().record_outcome(decision_id, redeemed)
+
+    monkeypatch.setattr(store, "StoreClient", RecordingClient)
+    workload = dataclasses.replace(campaign.generate_peak_workload(1, 0), duration_s=2_000.0)
+    workload.redemption_rate[:] = 0.2
+    conditions = campaign.Conditions(keyed_share=0.4, redemption_delay_s=redemption_delay_s)
+    (plan,) = campaign.build_store_plans(workload, [CONFIG], conditions)
+    start_s = time.time()
+    start = Start(2_000, start_s, start_s, workload.duration_s, campaign.build_catalogue(workload, start_s, conditions))
+    counters = create_shared_counters(1)[0]
+    store.SimulatedStore(plan, start, OfflineTransport(), counters, 0.0, os.getppid()).run_campaign(tmp_path)
+
+    is_redeemed, delays_s = np.transpose(outcomes)
+    assert {offer.outcome_window_s for offer in start.catalogue.offers} == {expected_window_s}
+    assert np.mean([key is not None for key in keys]) == pytest.approx(0.4, abs=0.03)
+    assert is_redeemed.sum() / len(keys) == pytest.approx(0.2, abs=0.02)
+    assert len(outcomes) == (is_redeemed.sum() if redemption_delay_s else len(keys))
+    assert np.median(delays_s) == pytest.approx(redemption_delay_s, rel=0.15)
+    assert (delays_s.max() > expected_window_s) == (redemption_delay_s > 0)

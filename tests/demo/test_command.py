@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.workload import save_workload
+from fedbandit.simulation.workload import load_workload, save_workload
 from tests.waiting import wait_for_processes
 
 FEDBANDIT = [sys.executable, "-m", "fedbandit"]
@@ -88,7 +88,10 @@ def test_demo_on_three_replicas_keeps_every_promise(start_command, tmp_path):
 
 
 def test_fleet_splits_over_launchers_that_hold_the_token(start_command, tmp_path):
-    demo = start_command("demo", "--replicas", 1, "--stores", 5, "--duration", 3, "--machines", 2, "--json", "out.json")
+    options = ("--stores", 5, "--duration", 3, "--outage", 0, 50, "--keyed-share", 1, "--redemption-delay", 5)
+    demo = start_command(
+        "demo", "--replicas", 1, "--machines", 2, *options, "--save-workload", "w.npz", "--json", "out.json"
+    )
     secret, fingerprint, host, port = read_until(demo, r"=(\w+)\.(\w+) fedbandit fleet (\S+) (\d+)").groups()
     for token, expected in [
         (f"{secret[::-1]}.{fingerprint}", "closed the connection"),
@@ -102,7 +105,10 @@ def test_fleet_splits_over_launchers_that_hold_the_token(start_command, tmp_path
     exit_code, output = wait_for_exit(demo)
     assert exit_code == 0, output
     assert sorted(wait_for_exit(launcher)[1][:5] for launcher in launchers) == ["Ran 2", "Ran 3"]
-    assert json.loads((tmp_path / "out.json").read_text())["store_process_count"] == 5
+    result = json.loads((tmp_path / "out.json").read_text())
+    assert result["store_process_count"] == 5
+    assert result["conditions"] == {"seed": 0, "keyed_share": 1, "redemption_delay_s": 5}
+    assert load_workload(tmp_path / "w.npz").outages.tolist() == [[0, 0, result["campaign_duration_s"] / 2]]
 
 
 @pytest.mark.parametrize(
@@ -130,6 +136,8 @@ def test_no_process_outlives_an_interrupted_demo(start_command, target, signal_n
         (["--stores", 1_000_000], "too small for 1,000,000 store processes"),
         (["--workload", "missing.npz"], "cannot read workload missing.npz"),
         (["--duration", "nan"], "must be numbers"),
+        (["--keyed-share", "nan"], "must be numbers"),
+        (["--outage", 30, 5], "expected START < END < 100"),
         (["--real-time", "--time-scale", 5], "exclude each other"),
         (["--json", "missing/result.json"], "cannot write missing/result.json"),
         (["--stores", 2, "--machines", 3], "exceeds the 2 stores"),

@@ -15,7 +15,9 @@ from fedbandit.simulation.fleet.link import SimulatedLink
 from fedbandit.simulation.fleet.messages import Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
 
-PLAN = StorePlan(None, 0, (1.0,), (0.0,), b"", (), round_trip_s=0, bandwidth_bytes_per_s=1e9, reply_loss=0)
+PLAN = StorePlan(
+    None, 0, (1.0,), (0.0,), b"", (), 0, 1e9, reply_loss=0, checkouts_per_day=1, keyed_share=0, redemption_delay_s=0
+)
 REPLY = (503, b"reply")
 
 

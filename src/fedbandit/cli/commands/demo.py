@@ -15,15 +15,16 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_STORE_COUNT
 from fedbandit.replication.configuration import is_etcd_available
+from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE
 from fedbandit.simulation.demo import campaign as planning
 from fedbandit.simulation.demo.charts import format_duration
 from fedbandit.simulation.demo.comparators import start_comparators
-from fedbandit.simulation.demo.report import format_regret_ratio, render_report
+from fedbandit.simulation.demo.report import format_conclusion, render_report
 from fedbandit.simulation.demo.result import DemoResult
 from fedbandit.simulation.demo.run import CampaignRun, Setup
 from fedbandit.simulation.demo.summary import summarize_campaign
 from fedbandit.simulation.fleet.resources import GIB, check_capacity, count_available_cores, measure_resources
-from fedbandit.simulation.workload import Workload, load_workload
+from fedbandit.simulation.workload import MAX_DURATION_S, Workload, load_workload, save_workload
 
 
 @click.command("demo")
@@ -41,18 +42,41 @@ from fedbandit.simulation.workload import Workload, load_workload
 @click.option("--time-scale", type=click.FloatRange(1, 10_000), help="Clock speed. [default: fits this machine]")
 @click.option("--workload", "workload_path", type=click.Path(path_type=Path), help="[default: launch-day]")
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local", show_default=True)
+@click.option("--seed", type=click.IntRange(0, 2**32), default=0, show_default=True, help="Of rates and checkouts.")
 @click.option(
-    "--seed",
-    type=click.IntRange(0, 2**32),
-    default=planning.DEFAULT_SEED,
+    "--keyed-share",
+    type=click.FloatRange(0, 1),
+    default=DEFAULT_KEYED_SHARE,
     show_default=True,
-    help="Of rates and checkouts.",
+    help="The share of checkouts with a customer key.",
+)
+@click.option(
+    "--redemption-delay",
+    "redemption_delay_s",
+    metavar="SECONDS",
+    type=click.FloatRange(0, MAX_DURATION_S),
+    default=0.0,
+    help="Report only redemptions, after a lognormal delay with this median. [default: every outcome, at once]",
+)
+@click.option(
+    "--outage",
+    "outage_percent",
+    metavar="START END",
+    type=click.FloatRange(0, 100),
+    nargs=2,
+    help="When a third of the stores are offline, in percent of the campaign. [default: the workload's, or 5 30]",
 )
 @click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
 @click.option("--host", default="127.0.0.1", show_default=True, help="This machine's address for the stores.")
 @click.option("--port", type=click.IntRange(0, 65_520), default=0, help="The first of up to 16. [default: free ports]")
 @click.option(
     "--report", "report_path", type=click.Path(dir_okay=False, path_type=Path), default="report.html", show_default=True
+)
+@click.option(
+    "--save-workload",
+    "saved_workload_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Write the campaign as it is run, for `fedbandit simulate`.",
 )
 @json_option
 def command(
@@ -64,10 +88,14 @@ def command(
     workload_path: Path | None,
     privacy: str,
     seed: int,
+    keyed_share: float,
+    redemption_delay_s: float,
+    outage_percent: tuple[float, float] | None,
     machine_count: int | None,
     host: str,
     port: int,
     report_path: Path,
+    saved_workload_path: Path | None,
     json_path: Path | None,
 ) -> None:
     """Run a campaign on a real cluster with one process per store, inject faults, and audit the result.
@@ -76,9 +104,11 @@ def command(
     """
     if is_real_time and time_scale is not None:
         raise InputError("--real-time and --time-scale exclude each other")
-    if math.isnan(duration_s) or math.isnan(time_scale or 0):
-        raise InputError("--duration and --time-scale must be numbers")
-    for path in filter(None, (report_path, json_path)):
+    if any(map(math.isnan, (duration_s, time_scale or 0, keyed_share, redemption_delay_s))):
+        raise InputError("--duration, --time-scale, --keyed-share and --redemption-delay must be numbers")
+    if outage_percent and not outage_percent[0] < outage_percent[1] < 100:
+        raise InputError(f"--outage is {outage_percent}; expected START < END < 100")
+    for path in filter(None, (report_path, json_path, saved_workload_path)):
         _check_writable(path)
     replica_count = _choose_replica_count(replicas)
     name = workload_path.name if workload_path else planning.DEFAULT_WORKLOAD_NAME
@@ -91,12 +121,14 @@ def command(
     else:
         time_scale = time_scale or min(planning.MAX_TIME_SCALE, DAY_S / duration_s)
         workload = planning.add_morning_ramp(workload, time_scale, core_count)
-    campaign = planning.plan_campaign(name, workload, duration_s, time_scale)
+    campaign = planning.plan_campaign(name, workload, duration_s, time_scale, outage_percent)
+    if saved_workload_path:
+        save_workload(campaign.workload, saved_workload_path)
     setup = Setup(
         replica_count=replica_count,
         privacy=DEFAULT_PRIVACY,
         has_aggregator=privacy == "distributed",
-        seed=seed,
+        conditions=planning.Conditions(seed, keyed_share, redemption_delay_s),
         machine_count=machine_count,
         host=host,
         port=port,
@@ -111,11 +143,11 @@ def command(
     run = CampaignRun(campaign, setup, click.echo)
     with (
         tempfile.TemporaryDirectory(prefix="fedbandit-demo-") as directory,
-        start_comparators(campaign.workload, seed, Path(directory)) as wait_for_comparators,
+        start_comparators(campaign.workload, setup.conditions, Path(directory)) as wait_for_comparators,
     ):
         evidence = run.collect_evidence(Path(directory))
         click.echo("Auditing, and simulating the centralized and local-only learners on the same workload.")
-        result = summarize_campaign(campaign, setup, evidence, run.samples, wait_for_comparators())
+        result = summarize_campaign(campaign, setup, evidence, run.samples, run.leader_outage, wait_for_comparators())
     _print_result(result)
     report_path.write_text(render_report(result), encoding="utf-8")
     click.echo(f"Report: {report_path.absolute()}")
@@ -173,19 +205,16 @@ def _print_result(result: DemoResult) -> None:
             for name, figures in result.learners.items()
         ),
     )
-    click.echo(
-        f"Federated regret is {format_regret_ratio(result, 'local-only')} local-only and "
-        f"{format_regret_ratio(result, 'centralized')} centralized, at epsilon {result.epsilon:g} per store "
-        "(unit: one checkout per increment).\n"
-    )
+    click.echo()
     for check in result.checks:
-        click.echo(f"{check.promise}  {'FAILED' if check.violation_count else 'passed'}  {check.description}")
+        status = check.status if check.status == "passed" else check.status.upper()
+        click.echo(f"{check.promise}  {status}  {check.description}")
         for example in check.examples:
             click.echo(f"      {example}")
     click.echo(
         f"\n{result.decision_count:,} decisions ({result.decisions_per_s:,.0f}/s) in at most "
         f"{result.peak_pss_bytes / GIB:.1f} GiB. {result.acknowledged_count:,} increments acknowledged, "
-        f"{result.merged_count:,} merged, {result.violation_count} violations."
+        f"{result.merged_count:,} merged.\n{result.backlog_count:,} stores uploaded as the outage ended, and "
+        f"{result.in_flight_count:,} uploads were in flight when the leader was killed."
     )
-    if not result.acknowledged_count:
-        click.echo("No store uploaded, so the checks of P1 and P3 saw no increment. Raise --duration or --stores.")
+    click.echo(f"\n{format_conclusion(result)}\n")

@@ -6,9 +6,10 @@ Each check yields one message for each violation. All comparisons are between in
 import bisect
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import Literal, NamedTuple
 
 from fedbandit.coordinator.admin.schema import ChainTotals, StoreRecord
 from fedbandit.protocol.codec import decode_message
@@ -72,8 +73,7 @@ def check_totals(evidence: Evidence) -> Iterator[str]:
     for key in sorted({*expected, *actual}):
         if actual[key] != expected[key]:
             yield f"{key[2]} of {key[1]} in {key[0]} is {actual[key]}; the sealed increments sum to {expected[key]}"
-    expected_count = sum(len(store.merged_increments) for store in evidence.stores)
-    if evidence.totals.merged_count != expected_count:
+    if evidence.totals.merged_count != (expected_count := _count_increments(evidence)):
         yield f"merged_count is {evidence.totals.merged_count}; expected {expected_count}"
 
 
@@ -162,14 +162,35 @@ def _apply_to_stores(check: Callable[[StoreEvidence], Iterator[str]]) -> Callabl
     return lambda evidence: (f"{item.history.store_id}: {text}" for item in evidence.stores for text in check(item))
 
 
-CHECKS: list[tuple[str, str, Callable[[Evidence], Iterator[str]]]] = [
-    ("P1", "Totals equal the sum of the sealed bytes", check_totals),
-    ("P1", "Each acknowledged increment is merged once", _apply_to_stores(check_acknowledgements)),
-    ("P2", "No view is older than an earlier view or acknowledgement", _apply_to_stores(check_view_order)),
-    ("P2", "Each view holds exactly the merges up to its version", check_view_contents),
-    ("P3", "Retries send the sealed bytes, and only after a grant", _apply_to_stores(check_single_noise)),
-    ("P3", "Ledgers match the sealed costs, within the budget", check_budgets),
-    ("P4", "Offline stores decide at once and report the view's age", _apply_to_stores(check_decisions)),
+def _count_increments(evidence: Evidence) -> int:
+    return sum(len(store.merged_increments) for store in evidence.stores)
+
+
+def _count_offline_decisions(evidence: Evidence) -> int:
+    return sum(store.history.decisions.offline_decision_count for store in evidence.stores)
+
+
+class Check(NamedTuple):
+    promise: str
+    description: str
+    list_violations: Callable[[Evidence], Iterable[str]]
+    count_cases: Callable[[Evidence], int] = _count_increments
+    """Without a case, the check cannot pass."""
+
+
+CHECKS = [
+    Check("P1", "Totals equal the sum of the sealed bytes", check_totals),
+    Check("P1", "Each acknowledged increment is merged once", _apply_to_stores(check_acknowledgements)),
+    Check("P2", "No view is older than an earlier view or acknowledgement", _apply_to_stores(check_view_order)),
+    Check("P2", "Each view holds exactly the merges up to its version", check_view_contents),
+    Check("P3", "Retries send the sealed bytes, and only after a grant", _apply_to_stores(check_single_noise)),
+    Check("P3", "Ledgers match the sealed costs, within the budget", check_budgets),
+    Check(
+        "P4",
+        "Offline stores decide at once and report the view's age",
+        _apply_to_stores(check_decisions),
+        _count_offline_decisions,
+    ),
 ]
 
 
@@ -177,15 +198,19 @@ CHECKS: list[tuple[str, str, Callable[[Evidence], Iterator[str]]]] = [
 class CheckResult:
     promise: str
     description: str
+    status: Literal["passed", "failed", "untested"]
     violation_count: int
     examples: list[str]
 
 
+def _run_check(check: Check, evidence: Evidence) -> CheckResult:
+    if violations := list(check.list_violations(evidence)):
+        return CheckResult(check.promise, check.description, "failed", len(violations), violations[:MAX_EXAMPLE_COUNT])
+    return CheckResult(check.promise, check.description, "passed" if check.count_cases(evidence) else "untested", 0, [])
+
+
 def audit_campaign(evidence: Evidence) -> list[CheckResult]:
-    findings = [(promise, description, list(check(evidence))) for promise, description, check in CHECKS]
-    if evidence.cohort_audit is not None:
-        findings.append(("P3", "Cohorts are disjoint, and noised by both parties", evidence.cohort_audit.violations))
-    return [
-        CheckResult(promise, description, len(violations), violations[:MAX_EXAMPLE_COUNT])
-        for promise, description, violations in findings
-    ]
+    checks = list(CHECKS)
+    if (cohorts := evidence.cohort_audit) is not None:
+        checks.append(Check("P3", "Cohorts are disjoint, and noised by both parties", lambda _: cohorts.violations))
+    return [_run_check(check, evidence) for check in checks]

@@ -8,18 +8,18 @@ import numpy as np
 
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE, get_outcome_window_s
 from fedbandit.simulation.fleet.messages import StorePlan
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import Workload
 
 DEFAULT_WORKLOAD_NAME = "launch-day"
-DEFAULT_SEED = 4
-"""Of the seeds 0 to 4, the one on which 150 stores gain most from sharing (docs/demo.md)."""
 DEFAULT_DURATION_S = 90.0
 DEFAULT_STORES_PER_CORE = 60
 MIN_DEFAULT_STORE_COUNT = 150
 MAX_DEFAULT_STORE_COUNT = 600
 MAX_TIME_SCALE = 240.0
+DEFAULT_OUTAGE_PERCENT = (5.0, 30.0)
 MORNING_TRAFFIC = (0.15, 0.3, 0.6)
 """Relative to the peak, by hour."""
 MAX_RELATIVE_STORE_SIZE = 2.0
@@ -38,6 +38,15 @@ class Interval:
 
 
 @dataclass(frozen=True)
+class Conditions:
+    """The arguments of the simulator's `Settings` that the store processes follow too."""
+
+    seed: int = 0
+    keyed_share: float = DEFAULT_KEYED_SHARE
+    redemption_delay_s: float = 0.0
+
+
+@dataclass(frozen=True)
 class Campaign:
     """All learners run on `workload`, whose duration is the horizon and whose outages include `regional_outage`."""
 
@@ -45,7 +54,6 @@ class Campaign:
     workload: Workload
     time_scale: float
     regional_outage: Interval
-    leader_outage: Interval
 
     @property
     def real_duration_s(self) -> float:
@@ -107,21 +115,29 @@ def _find_regional_outage(workload: Workload, min_store_count: int) -> Interval 
     return next((Interval(*row.tolist()) for row in intervals[counts >= min_store_count]), None)
 
 
-def plan_campaign(name: str, workload: Workload, real_duration_s: float, time_scale: float) -> Campaign:
-    """Cut `workload` to the horizon, and add an outage of a third of the stores unless it already has one."""
+def plan_campaign(
+    name: str,
+    workload: Workload,
+    real_duration_s: float,
+    time_scale: float,
+    outage_percent: tuple[float, float] | None = None,
+) -> Campaign:
+    """Cut `workload` to the horizon, and add an outage of a third of the stores.
+
+    Without `outage_percent`, a workload that already has such an outage keeps its own.
+    """
     horizon_s = min(workload.duration_s, real_duration_s * time_scale)
     workload = dataclasses.replace(workload, duration_s=horizon_s)
     region_size = max(1, workload.store_count // 3)
-    regional_outage = _find_regional_outage(workload, region_size)
+    regional_outage = None if outage_percent else _find_regional_outage(workload, region_size)
     if regional_outage is None:
-        regional_outage = Interval(0.05 * horizon_s, 0.3 * horizon_s)
+        regional_outage = Interval(*(horizon_s * percent / 100 for percent in outage_percent or DEFAULT_OUTAGE_PERCENT))
         rows = [(index, regional_outage.start_s, regional_outage.end_s) for index in range(region_size)]
         workload = dataclasses.replace(workload, outages=np.vstack([workload.outages, rows]))
-    leader_outage = Interval(0.5 * horizon_s, 0.5 * horizon_s + min(0.1 * horizon_s, 20 * time_scale))
-    return Campaign(name, workload, time_scale, regional_outage, leader_outage)
+    return Campaign(name, workload, time_scale, regional_outage)
 
 
-def build_catalogue(workload: Workload, start_s: float) -> Catalogue:
+def build_catalogue(workload: Workload, start_s: float, conditions: Conditions) -> Catalogue:
     """Return the workload's offers in order, for a campaign that starts at `start_s`."""
     offers = []
     for index, value in enumerate(workload.offer_value.tolist()):
@@ -132,22 +148,25 @@ def build_catalogue(workload: Workload, start_s: float) -> Catalogue:
                 value=value,
                 start_s=start_s + float(begin_s) if begin_s > 0 else 0.0,
                 end_s=start_s + float(end_s) if begin_s < end_s < workload.duration_s else None,
-                outcome_window_s=0.0,
+                outcome_window_s=get_outcome_window_s(conditions.redemption_delay_s),
                 is_paused=bool(begin_s >= end_s),
             )
         )
     return Catalogue(tuple(offers), start_s, start_s + workload.duration_s)
 
 
-def build_store_plans(workload: Workload, configs: Sequence[StoreConfig], seed: int) -> Iterator[StorePlan]:
+def build_store_plans(
+    workload: Workload, configs: Sequence[StoreConfig], conditions: Conditions
+) -> Iterator[StorePlan]:
     outages = [[(start_s, end_s) for start_s, end_s in workload.coordinator_outages.tolist()] for _ in configs]
     for index, start_s, end_s in workload.outages.tolist():
         outages[int(index)].append((start_s, end_s))
+    checkouts_per_day = workload.checkouts_per_day.tolist()
     for index, config in enumerate(configs):
         traffic = workload.peak_decisions_per_s[index] * workload.traffic_profile[workload.time_zone[index]]
         yield StorePlan(
             config,
-            seed=seed * workload.store_count + index,
+            seed=conditions.seed * workload.store_count + index,
             hourly_decisions_per_s=tuple(traffic.tolist()),
             phase_start_s=tuple(workload.phase_start_s.tolist()),
             redemption_rates=workload.redemption_rate[:, index].astype("<f4").tobytes(),
@@ -155,4 +174,7 @@ def build_store_plans(workload: Workload, configs: Sequence[StoreConfig], seed: 
             round_trip_s=float(workload.round_trip_ms[index]) / 1000,
             bandwidth_bytes_per_s=float(workload.bandwidth_kbit_s[index]) * 125,
             reply_loss=float(workload.reply_loss[index]),
+            checkouts_per_day=checkouts_per_day[index],
+            keyed_share=conditions.keyed_share,
+            redemption_delay_s=conditions.redemption_delay_s,
         )

@@ -5,13 +5,14 @@ import os
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
 import msgspec
 
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.replication.processes import start_process
+from fedbandit.simulation.demo.campaign import Conditions
 from fedbandit.simulation.engine import Settings, summarize_regret
 from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.workload import Workload, load_workload, save_workload
@@ -29,13 +30,13 @@ class LearnerOutcome:
 
 @contextlib.contextmanager
 def start_comparators(
-    workload: Workload, seed: int, directory: Path
+    workload: Workload, conditions: Conditions, directory: Path
 ) -> Iterator[Callable[[], dict[str, LearnerOutcome]]]:
     """Yield a function that waits for the outcomes. The child is killed when the context exits."""
     workload_path = directory / "workload.npz"
     save_workload(workload, workload_path)
     # Linux compares niceness only within a session, so the child stays in that of the demo and the launcher.
-    command = [sys.executable, "-P", "-m", __name__, str(workload_path), str(seed)]
+    command = [sys.executable, "-P", "-m", __name__, str(workload_path), msgspec.json.encode(conditions).decode()]
     environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
     with start_process(command, env=environment, stdout=subprocess.PIPE, process_group=0) as process:
 
@@ -51,18 +52,18 @@ def start_comparators(
             process.kill()
 
 
-def simulate_comparator(workload: Workload, name: str, seed: int) -> LearnerOutcome:
-    result = simulate_learner(workload, name, Settings(seed=seed))
+def simulate_comparator(workload: Workload, name: str, conditions: Conditions) -> LearnerOutcome:
+    result = simulate_learner(workload, name, Settings(**asdict(conditions)))
     figures = summarize_regret(result.regret, result.best_value)
     return LearnerOutcome(figures, result.curve_time_s.tolist(), result.curve_regret_per_store.tolist())
 
 
-def print_outcomes(workload_path: Path, seed: int) -> None:
+def print_outcomes(workload_path: Path, conditions: Conditions) -> None:
     os.nice(NICENESS)
     workload = load_workload(workload_path)
-    outcomes = {name: simulate_comparator(workload, name, seed) for name in COMPARATOR_NAMES}
+    outcomes = {name: simulate_comparator(workload, name, conditions) for name in COMPARATOR_NAMES}
     sys.stdout.buffer.write(msgspec.json.encode(outcomes))
 
 
 if __name__ == "__main__":
-    print_outcomes(Path(sys.argv[1]), int(sys.argv[2]))
+    print_outcomes(Path(sys.argv[1]), msgspec.json.decode(sys.argv[2], type=Conditions))

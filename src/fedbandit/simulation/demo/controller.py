@@ -142,7 +142,7 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
     def _send_plans(self, machine: _Machine, plans: Sequence[StorePlan]) -> None:
         launcher_count = len(self._local_launchers) or 1
         try:
-            machine.channel.send_message(Share(format_version=2, store_count=len(plans), launcher_count=launcher_count))
+            machine.channel.send_message(Share(format_version=3, store_count=len(plans), launcher_count=launcher_count))
             self._receive_update(machine)  # `Accepted`, or a failed capacity check.
             for plan in plans:
                 machine.channel.send_message(plan)

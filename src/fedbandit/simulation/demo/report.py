@@ -68,9 +68,26 @@ def _build_throughput_series(result: DemoResult) -> Series:
     return Series("all stores", "primary", ((edges_s[:-1] + edges_s[1:]) / 2).tolist(), rates.tolist())
 
 
-def format_regret_ratio(result: DemoResult, learner_name: str) -> str:
+def _format_regret_ratio(result: DemoResult, learner_name: str) -> str:
     regret = result.learners[learner_name]["regret_per_store"]
     return f"{result.learners['federated']['regret_per_store'] / regret:.2f}x" if regret > 0 else "n/a"
+
+
+def format_conclusion(result: DemoResult) -> str:
+    """Return one sentence for a reader who does not know the project's terms."""
+    lost = {name: f"{figures['value_lost_percent']:.2f}%" for name, figures in result.learners.items()}
+    statuses = {check.status for check in result.checks if check.promise == "P1"}
+    if "failed" in statuses:
+        uploads = "UPLOADS WERE LOST OR MISCOUNTED"
+    elif "untested" in statuses:
+        uploads = "no store uploaded, so the safety of uploads was not tested"
+    else:
+        uploads = f"none of their {result.merged_count:,} uploads was lost or counted twice"
+    return (
+        f"Stores that share only noised totals missed {lost['federated']} of the best possible coupon revenue "
+        f"(lower is better), against {lost['local-only']} if each learns alone and {lost['centralized']} if all raw "
+        f"data is pooled, and {uploads}."
+    )
 
 
 def render_report(result: DemoResult) -> str:
@@ -80,6 +97,7 @@ def render_report(result: DemoResult) -> str:
     environment.filters |= {"number": "{:,}".format, "duration": format_duration}
     return environment.get_template("report.html").render(
         result=result,
+        conclusion=format_conclusion(result),
         charts=_render_charts(result),
-        ratios={name: format_regret_ratio(result, name) for name in result.learners},
+        ratios={name: _format_regret_ratio(result, name) for name in result.learners},
     )

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from fedbandit.simulation.demo.audit import CheckResult
-from fedbandit.simulation.demo.campaign import Interval
+from fedbandit.simulation.demo.campaign import Conditions, Interval
 from fedbandit.simulation.demo.timeline import Sample
 
 
@@ -27,11 +27,16 @@ class DemoResult:
     decision_count: int
     offline_decision_count: int
     lost_acknowledgement_count: int
+    backlog_count: int
+    """Stores of the regional outage that began an upload within 10 real seconds of its end."""
+    in_flight_count: int
+    """Increments that had been sent and had no final answer when the leader was killed."""
     max_lag_s: float
     peak_pss_bytes: int
     workload_name: str
     log_backend: str
     epsilon: float
+    conditions: Conditions
     campaign_duration_s: float
     time_scale: float
     min_download_interval_s: float

@@ -22,7 +22,7 @@ from fedbandit.server.deployment import ClusterOptions
 from fedbandit.server.local_cluster import LocalCluster
 from fedbandit.simulation.cohort_audit import audit_cohorts, read_cohorts
 from fedbandit.simulation.demo.audit import Evidence, StoreEvidence
-from fedbandit.simulation.demo.campaign import Campaign, build_catalogue, build_store_plans
+from fedbandit.simulation.demo.campaign import Campaign, Conditions, Interval, build_catalogue, build_store_plans
 from fedbandit.simulation.demo.charts import format_duration
 from fedbandit.simulation.demo.controller import FleetController
 from fedbandit.simulation.demo.timeline import Sample, build_sample
@@ -37,6 +37,13 @@ SAMPLES_PER_MEMORY_MEASUREMENT = 5
 MAX_SAMPLE_COUNT = 400
 PROGRESS_LINE_COUNT = 18
 START_DELAY_S = 2.0
+UPLOAD_POLL_INTERVAL_S = 0.01
+LEADER_LOOKUP_INTERVAL_S = 1.0
+"""The leader is found in advance, since a lookup takes longer than an upload."""
+MAX_UPLOAD_WAIT_FRACTION = 0.3
+"""Of the campaign that is left after the regional outage."""
+LEADER_DOWN_FRACTION = 0.1
+MAX_LEADER_DOWN_S = 20.0
 MAX_COHORT_WAIT_S = 660.0
 OPEN_CORE_S = 0.08
 """The core time allowed for a store to create its database and fetch a first view before the campaign starts."""
@@ -47,7 +54,7 @@ class Setup:
     replica_count: int
     privacy: PrivacyConfig
     has_aggregator: bool
-    seed: int
+    conditions: Conditions
     machine_count: int | None
     """How many launchers join from other machines. None starts one launcher here."""
     host: str
@@ -58,6 +65,9 @@ class Setup:
 
 
 class CampaignRun:
+    leader_outage: Interval
+    """Set by `collect_evidence`."""
+
     def __init__(self, campaign: Campaign, setup: Setup, print_line: Callable[[str], None]) -> None:
         self.samples: list[Sample] = []
         self._campaign = campaign
@@ -65,6 +75,7 @@ class CampaignRun:
         self._print_line = print_line
         self._clock = Clock(campaign.time_scale, time.time())
         self._start_s = 0.0
+        self._progress_line_count = 0
         self._killed_index: int | None = None
 
     def collect_evidence(self, directory: Path) -> Evidence:
@@ -84,7 +95,7 @@ class CampaignRun:
             admin = AdminClient(deployment.admin_config)
             self._fork_stores(deployment)
             self._start_campaign(admin)
-            self._monitor_campaign()
+            self._monitor_campaign(admin)
             histories = self._fleet.get_histories()
             deadline_s = time.monotonic() + MAX_COHORT_WAIT_S
             while admin.get_status().pending_count and time.monotonic() < deadline_s:
@@ -128,7 +139,7 @@ class CampaignRun:
             for config in deployment.store_configs.values()
         ]
         self._print_line(f"Forking {len(configs):,} store processes.")
-        fleet.assign_stores(list(build_store_plans(self._campaign.workload, configs, self._setup.seed)))
+        fleet.assign_stores(list(build_store_plans(self._campaign.workload, configs, self._setup.conditions)))
         while not fleet.is_ready:
             fleet.sleep_unless_failed(0.1)
 
@@ -136,37 +147,71 @@ class CampaignRun:
         workload, clock = self._campaign.workload, self._clock
         delay_s = START_DELAY_S + OPEN_CORE_S * workload.store_count / self._setup.core_count
         self._start_s = clock.get_time_s() + delay_s * clock.scale
-        catalogue = build_catalogue(workload, self._start_s)
+        catalogue = build_catalogue(workload, self._start_s, self._setup.conditions)
         admin.submit_change(SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s))
         admin.submit_change(UpsertOffers(catalogue.offers))
         self._fleet.start_campaign(Start(clock.scale, clock.origin_s, self._start_s, workload.duration_s, catalogue))
 
-    def _monitor_campaign(self) -> None:
-        campaign = self._campaign
-        region, leader_outage = campaign.regional_outage, campaign.leader_outage
-        duration_s = campaign.workload.duration_s
-        events: list[tuple[float, Callable[[], str]]] = [
-            (region.start_s, lambda: "a third of the stores lose their link"),
-            (region.end_s, lambda: "their link returns"),
-            (leader_outage.start_s, self._kill_leader),
-            (leader_outage.end_s, self._restart_leader),
-            *(
-                (duration_s * (index + 1) / PROGRESS_LINE_COUNT, self._describe_progress)
-                for index in range(PROGRESS_LINE_COUNT)
-            ),
-        ]
-        for time_s, handle_event in sorted(events, key=lambda event: event[0]):
-            self._sample_until(time_s)
-            self._print_line(f"{time_s / duration_s:4.0%} {format_duration(time_s):>9}  {handle_event()}")
+    def _monitor_campaign(self, admin: AdminClient) -> None:
+        region, duration_s = self._campaign.regional_outage, self._campaign.workload.duration_s
+        self._run_until(region.start_s)
+        self._print_event("a third of the stores lose their link")
+        self._run_until(region.end_s - LEADER_LOOKUP_INTERVAL_S * self._clock.scale)
+        leader_index = self._cluster.find_leader()
+        self._run_until(region.end_s)
+        self._print_event("their link returns")
+        self._killed_index = index = self._wait_for_upload(admin, leader_index)
+        kill_time_s = self._get_time_s()
+        self._cluster.kill_replica(index)
+        self._print_event(f"the leader, replica {index + 1}, is killed")
+        self._run_until(kill_time_s + min(LEADER_DOWN_FRACTION * duration_s, MAX_LEADER_DOWN_S * self._clock.scale))
+        self.leader_outage = Interval(kill_time_s, self._get_time_s())
+        self._cluster.start_replica(index)
+        self._killed_index = None
+        self._print_event(f"replica {index + 1} restarts")
+        self._run_until(duration_s)
         self._print_line("Waiting for the last uploads and the stores' histories.")
         while not self._fleet.is_finished:
             self._fleet.sleep_unless_failed(0.1)
         self._cluster.wait_until_ready()
 
+    def _wait_for_upload(self, admin: AdminClient, leader_index: int) -> int:
+        """Return the leader's current index as soon as one more upload commits, because others are then in flight."""
+
+        def count_uploads() -> int:
+            status = admin.get_status()
+            return status.merged_count + status.pending_count
+
+        initial_count, start_s = count_uploads(), self._get_time_s()
+        deadline_s = start_s + MAX_UPLOAD_WAIT_FRACTION * (self._campaign.workload.duration_s - start_s)
+        lookup_time_s = start_s
+        while count_uploads() == initial_count and (now_s := self._get_time_s()) < deadline_s:
+            if now_s > lookup_time_s + LEADER_LOOKUP_INTERVAL_S * self._clock.scale:
+                leader_index, lookup_time_s = self._cluster.find_leader(), now_s
+            self._run_until(now_s + UPLOAD_POLL_INTERVAL_S * self._clock.scale)
+        return leader_index
+
+    def _get_time_s(self) -> float:
+        return self._clock.get_time_s() - self._start_s
+
+    def _print_event(self, text: str, time_s: float | None = None) -> None:
+        time_s = self._get_time_s() if time_s is None else time_s
+        self._print_line(f"{time_s / self._campaign.workload.duration_s:4.0%} {format_duration(time_s):>9}  {text}")
+
+    def _run_until(self, time_s: float) -> None:
+        """Sample the fleet and print its progress until `time_s`, or the end of the campaign."""
+        duration_s = self._campaign.workload.duration_s
+        while self._progress_line_count < PROGRESS_LINE_COUNT * min(time_s / duration_s, 1) // 1:
+            self._progress_line_count += 1
+            line_time_s = duration_s * self._progress_line_count / PROGRESS_LINE_COUNT
+            self._sample_until(line_time_s)
+            self._print_event(self._describe_progress(), line_time_s)
+        self._sample_until(min(time_s, duration_s))
+
     def _sample_until(self, time_s: float) -> None:
         duration_s = self._campaign.workload.duration_s
         interval_s = min(max(SAMPLE_INTERVAL_S * self._clock.scale, duration_s / MAX_SAMPLE_COUNT), duration_s / 2)
-        while (now_s := self._clock.get_time_s() - self._start_s) < time_s:
+        while (now_s := self._get_time_s()) < time_s:
             next_sample_s = (self.samples[-1].time_s if self.samples else 0.0) + interval_s
             if now_s >= next_sample_s:
                 counters, launcher_pss_bytes = self._fleet.get_counters(), self._fleet.get_launcher_pss_bytes()
@@ -186,17 +231,6 @@ class CampaignRun:
                 replica = psutil.Process(self._cluster.get_pid(index))
                 total_bytes += sum(item.memory_full_info().pss for item in (replica, *replica.children(recursive=True)))
         return total_bytes
-
-    def _kill_leader(self) -> str:
-        self._killed_index = self._cluster.find_leader()
-        self._cluster.kill_replica(self._killed_index)
-        return f"the leader, replica {self._killed_index + 1}, is killed"
-
-    def _restart_leader(self) -> str:
-        assert self._killed_index is not None
-        index, self._killed_index = self._killed_index, None
-        self._cluster.start_replica(index)
-        return f"replica {index + 1} restarts"
 
     def _describe_progress(self) -> str:
         if not self.samples:

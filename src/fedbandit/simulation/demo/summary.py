@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedbandit.simulation.demo.audit import Evidence, audit_campaign
-from fedbandit.simulation.demo.campaign import Campaign
+from fedbandit.simulation.demo.campaign import Campaign, Interval
 from fedbandit.simulation.demo.comparators import LearnerOutcome
 from fedbandit.simulation.demo.result import DemoResult, RegretCurve
 from fedbandit.simulation.demo.run import Setup
@@ -12,6 +12,7 @@ from fedbandit.simulation.engine import summarize_regret
 from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, DecisionSummary, StoreHistory
 
 UPLOAD_BIN_COUNT = 72
+BACKLOG_WINDOW_REAL_S = 10.0
 
 
 def _summarize_fleet(decisions: list[DecisionSummary], duration_s: float) -> LearnerOutcome:
@@ -34,8 +35,22 @@ def _count_uploads(histories: list[StoreHistory], duration_s: float) -> list[int
     return [int(count) for count in np.histogram(list(times_s.values()), UPLOAD_BIN_COUNT, (0, duration_s))[0]]
 
 
+def _count_backlog(campaign: Campaign, histories: list[StoreHistory]) -> int:
+    outages, end_s = campaign.workload.outages, campaign.regional_outage.end_s
+    window_s = BACKLOG_WINDOW_REAL_S * campaign.time_scale
+    return sum(
+        any(0 <= start_s - end_s < window_s for start_s, _ in histories[int(index)].upload_intervals)
+        for index in np.unique(outages[outages[:, 2] == end_s, 0])
+    )
+
+
 def summarize_campaign(
-    campaign: Campaign, setup: Setup, evidence: Evidence, samples: list[Sample], comparators: dict[str, LearnerOutcome]
+    campaign: Campaign,
+    setup: Setup,
+    evidence: Evidence,
+    samples: list[Sample],
+    leader_outage: Interval,
+    comparators: dict[str, LearnerOutcome],
 ) -> DemoResult:
     duration_s = campaign.workload.duration_s
     histories = [store.history for store in evidence.stores]
@@ -43,6 +58,7 @@ def summarize_campaign(
     outcomes = {"federated": _summarize_fleet(decisions, duration_s), **comparators}
     checks = audit_campaign(evidence)
     uploads = [upload for history in histories for upload in history.uploads if upload.acknowledgement]
+    intervals = [interval for history in histories for interval in history.upload_intervals]
     decision_count = sum(summary.decision_count for summary in decisions)
     return DemoResult(
         store_process_count=len(histories),
@@ -55,16 +71,19 @@ def summarize_campaign(
         decision_count=decision_count,
         offline_decision_count=sum(summary.offline_decision_count for summary in decisions),
         lost_acknowledgement_count=sum(upload.is_reply_lost for upload in uploads),
+        backlog_count=_count_backlog(campaign, histories),
+        in_flight_count=sum(start_s < leader_outage.start_s < end_s for start_s, end_s in intervals),
         max_lag_s=max((sample.max_lag_s for sample in samples), default=0.0),
         peak_pss_bytes=max((sample.pss_bytes for sample in samples), default=0),
         workload_name=campaign.name,
         log_backend="etcd" if setup.replica_count > 1 else "embedded SQLite log",
         epsilon=setup.privacy.epsilon,
+        conditions=setup.conditions,
         campaign_duration_s=duration_s,
         time_scale=campaign.time_scale,
         min_download_interval_s=setup.min_download_interval_s,
         regional_outage=campaign.regional_outage,
-        leader_outage=campaign.leader_outage,
+        leader_outage=leader_outage,
         checks=checks,
         regret_curves={
             name: RegretCurve(item.curve_time_s, item.curve_regret_per_store) for name, item in outcomes.items()

@@ -60,7 +60,7 @@ def generate_checkout_times(period: Period, random_source: random.Random) -> Ite
 @dataclass(slots=True)
 class CheckoutCursor:
     time_s: float
-    """The scheduled time of the first checkout that has not been served."""
+    """The scheduled time of the first checkout or redemption that the client has not seen."""
     wake_event: threading.Event = field(default_factory=threading.Event)
     """Asks the store to serve its due checkouts before the next batch."""
 

@@ -67,3 +67,5 @@ class StoreHistory(msgspec.Struct, array_like=True):
     """The increments in the store's own database at the end."""
     uploads: list[UploadRecord] = []
     views: list[ViewRecord] = []
+    upload_intervals: list[tuple[float, float]] = []
+    """From each increment's first request to a replica until its final answer, since the start of the campaign."""

@@ -85,15 +85,16 @@ class SimulatedLink:
     ) -> tuple[int, bytes]:
         self._recorder.record_request(path, body, self._clock.get_time_s())
         status, reply = self._transport.post(replica_url, path, body, timeout_s, on_wait)
+        reply_time_s = self._clock.get_time_s()
         round_trip_count = 1 if self._is_connected else 1 + HANDSHAKE_ROUND_TRIP_COUNT
         self._is_connected = True
         transfer_s = (len(body) + len(reply)) / self._plan.bandwidth_bytes_per_s
-        arrival_s = self._clock.get_time_s() + round_trip_count * self._plan.round_trip_s + transfer_s
+        arrival_s = reply_time_s + round_trip_count * self._plan.round_trip_s + transfer_s
         is_lost = arrival_s < self._end_s and self._random_source.random() < self._plan.reply_loss
         if status == HTTPStatus.OK:
-            self._recorder.record_reply(path, reply, is_lost)
+            self._recorder.record_reply(path, reply, is_lost, reply_time_s)
         elif not is_lost:
-            self._recorder.record_refusal(path, reply)
+            self._recorder.record_refusal(path, reply, reply_time_s)
         if is_lost:
             raise TransportError("the simulated link lost the reply")
         self._wait_for_delivery(arrival_s, on_wait)

@@ -14,7 +14,7 @@ from fedbandit.simulation.fleet.history import StoreHistory
 
 
 class Share(msgspec.Struct, frozen=True):
-    format_version: Literal[2]
+    format_version: Literal[3]
     store_count: int
     launcher_count: int
     """How many launchers share this machine's cores."""
@@ -33,6 +33,10 @@ class StorePlan(msgspec.Struct, frozen=True):
     round_trip_s: float
     bandwidth_bytes_per_s: float
     reply_loss: float
+    checkouts_per_day: float
+    keyed_share: float
+    redemption_delay_s: float
+    """The median. At 0, every outcome is reported at once."""
 
 
 class Start(msgspec.Struct, frozen=True):

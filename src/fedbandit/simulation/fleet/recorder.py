@@ -25,42 +25,48 @@ class Recorder:
         self._granted_digests: set[bytes] = set()
         self._estimates_checksum = Checksum()
         self._lock = threading.Lock()
-        self._is_upload_open = False
+        self._upload_start_s: float | None = None
         self._is_stopped = False
 
     def stop_if_idle(self) -> bool:
         """Fail all later requests and return True, unless a reservation or an upload awaits its final answer."""
         with self._lock:
-            self._is_stopped = not self._is_upload_open
+            self._is_stopped = self._upload_start_s is None
             return self._is_stopped
 
     def record_request(self, path: str, body: bytes, time_s: float) -> None:
         with self._lock:
             if self._is_stopped:
                 raise TransportError("the campaign has ended")
-            self._is_upload_open |= path in (RESERVE_PATH, UPLOAD_PATH)
+            if path in (RESERVE_PATH, UPLOAD_PATH) and self._upload_start_s is None:
+                self._upload_start_s = time_s
         if path == UPLOAD_PATH:
             sealed_bytes = decode_message(body, UploadRequest).sealed_bytes
             self.history.uploads.append(UploadRecord(time_s - self._start_s, sealed_bytes, (*self._granted_digests,)))
 
-    def record_refusal(self, path: str, body: bytes) -> None:
+    def record_refusal(self, path: str, body: bytes, time_s: float) -> None:
         if path == RESERVE_PATH and decode_message(body, Refusal).ledger is not None:
-            self._is_upload_open = False
+            self._close_upload(time_s)
 
-    def record_reply(self, path: str, body: bytes, is_lost: bool) -> None:
+    def record_reply(self, path: str, body: bytes, is_lost: bool, time_s: float) -> None:
         if path == UPLOAD_PATH:
             reply, upload = decode_message(body, UploadReply), self.history.uploads[-1]
             upload.acknowledgement, upload.is_reply_lost = reply.acknowledgement, is_lost
             if not is_lost:
                 self.acknowledged_sequences.add(reply.acknowledgement.sequence)
                 self._record_view(reply.view)
-                self._is_upload_open = False
+                self._close_upload(time_s)
         elif is_lost:
             return
         elif path == RESERVE_PATH:
             self._granted_digests.add(decode_message(body, Grant).digest)
         else:
             self._record_view(decode_message(body, ViewReply).view)
+
+    def _close_upload(self, time_s: float) -> None:
+        assert self._upload_start_s is not None
+        self.history.upload_intervals.append((self._upload_start_s - self._start_s, time_s - self._start_s))
+        self._upload_start_s = None
 
     def _record_view(self, view: View) -> None:
         if view.estimates is not None:

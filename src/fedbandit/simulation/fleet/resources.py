@@ -1,4 +1,4 @@
-"""Checks before forking that a Linux machine can hold a fleet. The costs are measured in docs/demo.md."""
+"""Checks before forking that a Linux machine can hold a fleet. The costs are measured in journal/demo-fleet.md."""
 
 import os
 import resource

@@ -1,5 +1,6 @@
 """The body of a store process: a terminal that serves the workload's checkouts through `StoreClient`."""
 
+import heapq
 import math
 import os
 import random
@@ -14,6 +15,7 @@ from fedbandit.client.store_client import StoreClient
 from fedbandit.client.transport import Transport
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.view import ViewVersion
+from fedbandit.simulation.customers import StoreCustomers, draw_redemption_delay_s
 from fedbandit.simulation.fleet.checkouts import (
     CheckoutCursor,
     Period,
@@ -51,6 +53,8 @@ class SimulatedStore:
         self._clock = Clock(start.time_scale, start.clock_origin_s)
         self._cursor = CheckoutCursor(start.start_s)
         self._random_source = random.Random(plan.seed)
+        self._customers = StoreCustomers(plan.checkouts_per_day, plan.keyed_share, plan.seed)
+        self._delayed_redemptions: list[tuple[float, str]] = []  # A heap of report times and decision IDs.
         self._recorder = Recorder(StoreHistory(plan.config.store_id), start.start_s)
         self._summary = self._recorder.history.decisions
         self._link = SimulatedLink(transport, self._recorder, plan, start, self._cursor)
@@ -65,7 +69,7 @@ class SimulatedStore:
                 self._serve_period(period)
             end_s = self._start.start_s + self._start.duration_s
             self._summary.end_lag_s = self._clock.to_real_s(max(self._clock.get_time_s() - end_s, 0))
-            self._wait_until(end_s)
+            self._advance_to(end_s)
             self._cursor.time_s = math.inf
             self._drain_uploads()
             self._publish_counters()
@@ -75,17 +79,18 @@ class SimulatedStore:
     def _serve_period(self, period: Period) -> None:
         best_value = max(period.expected_values.values())
         for time_s in generate_checkout_times(period, self._random_source):
-            self._wait_until(time_s)
+            self._advance_to(time_s)
             regret = best_value - self._serve_checkout(period, time_s)
             bucket = int((time_s - self._start.start_s) / self._start.duration_s * REGRET_BUCKET_COUNT)
             self._summary.regret_by_bucket[min(bucket, REGRET_BUCKET_COUNT - 1)] += regret
             self._summary.best_value += best_value
 
     def _serve_checkout(self, period: Period, time_s: float) -> float:
-        """Return the expected value of the offer shown, which is 0 if the offer is not active."""
+        """Return the expected value of the offer shown to the mean customer, which is 0 if the offer is not active."""
         summary = self._summary
         summary.checkout_count += 1
-        decision = self._client.select_offer()
+        customer = self._customers.draw_customer(time_s - self._start.start_s)
+        decision = self._client.select_offer(customer_key=customer.key)
         if decision.decision_id is None or decision.offer_id is None:
             return 0.0
         summary.decision_count += 1
@@ -97,9 +102,24 @@ class SimulatedStore:
             if decision.view_version is not None:
                 min_age_s = time_s - failing_since_s - AGE_TOLERANCE_S
                 summary.understated_age_count += decision.view_age_s is None or decision.view_age_s < min_age_s
-        is_redeemed = self._random_source.random() < period.redemption_rates.get(decision.offer_id, 0.0)
-        self._client.record_outcome(decision.decision_id, redeemed=is_redeemed)
+        rate = customer.rate_factor * period.redemption_rates.get(decision.offer_id, 0.0)
+        self._report_outcome(decision.decision_id, self._random_source.random() < rate, time_s)
         return period.expected_values.get(decision.offer_id, 0.0)
+
+    def _report_outcome(self, decision_id: str, is_redeemed: bool, time_s: float) -> None:
+        if not self._plan.redemption_delay_s:
+            self._client.record_outcome(decision_id, redeemed=is_redeemed)
+        elif is_redeemed:
+            delay_s = draw_redemption_delay_s(self._plan.redemption_delay_s, self._random_source)
+            heapq.heappush(self._delayed_redemptions, (time_s + delay_s, decision_id))
+
+    def _advance_to(self, time_s: float) -> None:
+        """Wait until `time_s`, and report each redemption that is due before it at its own time."""
+        while self._delayed_redemptions and self._delayed_redemptions[0][0] <= time_s:
+            report_time_s, decision_id = heapq.heappop(self._delayed_redemptions)
+            self._wait_until(report_time_s)
+            self._client.record_outcome(decision_id, redeemed=True)
+        self._wait_until(time_s)
 
     def _wait_until(self, time_s: float) -> None:
         self._cursor.time_s = time_s
