@@ -2,6 +2,9 @@
 
 import functools
 import random
+import resource
+import signal
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 
 import numpy as np
@@ -45,6 +48,18 @@ INCREMENT_COST = BUDGET // 5
 SYNC_DURATION_S = 0.045
 """Long enough for three requests, with the padding between them."""
 REPLICA_URLS = tuple(f"https://replica-{index}.test" for index in range(3))
+
+
+@contextmanager
+def fail_writes(max_file_bytes=0):
+    """The kernel refuses to write a regular file beyond `max_file_bytes`, as it does on a full disk."""
+    handler, limits = signal.signal(signal.SIGXFSZ, signal.SIG_IGN), resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_bytes, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        signal.signal(signal.SIGXFSZ, handler)
 
 
 class ManualClock:
@@ -243,6 +258,12 @@ class Store:
 
     def restart_after_crash(self):
         self.crash_client()
+        self.start_client()
+
+    def reboot_machine(self, downtime_s, wall_error_s=0.0):
+        self.client.close()
+        self.clock.true_s += downtime_s
+        self.clock.monotonic_s, self.clock.wall_error_s = 0.0, wall_error_s
         self.start_client()
 
     def run_for(self, duration_s):

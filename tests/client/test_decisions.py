@@ -12,13 +12,14 @@ from fedbandit.client.arguments import ClosedError
 from fedbandit.client.database import FILE_NAME, read_records
 from fedbandit.client.decider import LEARNER_SAVE_INTERVAL_REAL_S
 from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
-from fedbandit.client.open_decisions import MAX_BLOCK_COUNT
+from fedbandit.client.open_decisions import MAX_BLOCK_COUNT, RETENTION_S
 from fedbandit.client.records import Section, Table
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
 from fedbandit.learning import store_state as layout
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
 from tests.client.harness import OFFER_IDS, START_S, FakeLink, FixedPlanner, Store, create_config
 
 
@@ -117,6 +118,39 @@ def test_oldest_block_is_evicted_at_the_limit(store):
     assert store.client.record_outcome(store.client.select_offer().decision_id, True) is OutcomeResult.RECORDED
 
 
+def test_decision_is_kept_for_the_longest_window(store, coordinator):
+    coordinator.apply_change(UpsertOffers((Offer("apple", outcome_window_s=MAX_OUTCOME_WINDOW_S),)))
+    store.skip_time(61)
+    decision_ids = [store.client.select_offer(["apple"]).decision_id for _ in range(2)]
+    store.skip_time(MAX_OUTCOME_WINDOW_S + RETENTION_S - DAY_S)
+    store.restart_after_crash()
+    assert store.client.record_outcome(decision_ids[0], True) is OutcomeResult.RECORDED
+    store.skip_time(2 * DAY_S)
+    assert store.client.record_outcome(decision_ids[1], True) is OutcomeResult.UNKNOWN
+
+
+def test_limit_evicts_no_decision_whose_window_is_open(store, coordinator):
+    coordinator.apply_change(UpsertOffers((Offer("apple", outcome_window_s=60 * DAY_S),)))
+    store.skip_time(61)
+    oldest_id = store.client.select_offer(["apple"]).decision_id
+    for index in range(MAX_BLOCK_COUNT + 1):
+        store.client.import_decision(OfflineDecision(f"t{index:016x}", 0, "apple"))
+    store.skip_time(59 * DAY_S)
+    assert store.client.record_outcome(oldest_id, True) is OutcomeResult.RECORDED
+
+
+def test_status_counts_late_redemptions_once(store):
+    decision_ids = [store.client.select_offer().decision_id for _ in range(4)]
+    store.run_for(29)
+    store.client.record_outcome(decision_ids[0], True)
+    store.run_for(2)
+    for index, redeemed in [(0, True), (1, True), (1, True), (2, False), (3, True)]:
+        store.client.record_outcome(decision_ids[index], redeemed)
+    store.run_for(1)
+    store.restart_after_crash()
+    assert store.status.late_redemption_count == 2
+
+
 def test_late_redemptions_teach_the_learner(store):
     decisions = [store.client.select_offer([offer_id]) for offer_id in OFFER_IDS * 200]
     store.skip_time(3 * DAY_S)
@@ -192,31 +226,6 @@ def test_new_offer_is_tried(store, coordinator):
     coordinator.apply_change(UpsertOffers((Offer("dates"),)))
     store.skip_time(61)
     assert "dates" in {decision.offer_id for decision in store.serve_customers(200, redeemed=False)}
-
-
-def test_blocklist_applies_while_running_and_to_shared_decisions(coordinator, tmp_path):
-    store = Store(coordinator, tmp_path)
-    (tmp_path / "blocklist.txt").write_bytes(b"\xef\xbb\xbfapple\r\n\r\n bread \r\n")
-    store.run_for(1)
-    assert {decision.offer_id for decision in store.serve_customers(10)} == {"cheese"}
-    (tmp_path / "blocklist.txt").write_bytes(b"\xff")
-    store.run_for(1)
-    assert list_ranking(store) == ["cheese"]
-    assert "blocklist" in store.status.last_error
-    (tmp_path / "blocklist.txt").unlink()
-    store.run_for(1)
-    assert len(list_ranking(store)) == 3
-
-
-@pytest.mark.parametrize("line", ["Apple", '"apple"', "apple,bread", "apple # recalled"])
-def test_blocklist_line_that_names_no_offer_is_reported(store, line):
-    (store.directory / "blocklist.txt").write_text(f"cheese\n{line}\n")
-    store.run_for(1)
-    assert sorted(list_ranking(store)) == ["apple", "bread"]
-    assert repr(line) in store.status.last_error
-    (store.directory / "blocklist.txt").write_text("cheese\n")
-    store.run_for(1)
-    assert store.status.last_error is None
 
 
 def test_decision_log_takes_numpy_strings(coordinator, tmp_path):

@@ -7,6 +7,7 @@ crashes) plus a secret for each checkout (eligibility, outcome and the outcome's
 import itertools
 from typing import NamedTuple
 
+import msgspec
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
@@ -93,7 +94,7 @@ def observe_history(directory, script, get_secret, client_class=StoreClient):
         elif event == "restart":
             store.client.close()
             store.start_client()
-        statuses.append(store.status)
+        statuses.append(msgspec.structs.replace(store.status, late_redemption_count=0))
     store.client.close()
     return Observation(store.link.exchanges, statuses, values_before_noise)
 

@@ -97,7 +97,7 @@ def test_learner_takes_each_decision_and_outcome_once(offer_count, actions):
             saved_history = dict(offers), dict(outcomes)
         elif action == "crash":
             process, (offers, outcomes) = Process(process.saved, offer_ids), map(dict, saved_history)
-    process.save_state(now_s + RETENTION_S + 2 * DAY_S, True)
+    process.save_state(now_s + process.max_window_s + RETENTION_S + 2, True)
     expected_counts = Counter(
         f"{offer_id} {name}" for offer_id in offers.values() for name in ("decisions", "outcomes")
     )

@@ -1,28 +1,19 @@
-import resource
+import json
+import random
 import shutil
-import signal
 import sqlite3
-from contextlib import closing, contextmanager
+import subprocess
+import sys
+from contextlib import closing, suppress
 
 import pytest
 
 from fedbandit import OutcomeResult
-from fedbandit.client.database import FILE_NAME
-from fedbandit.protocol.errors import ConfigurationError
-from fedbandit.protocol.messages import UPLOAD_PATH
-from tests.client.harness import INCREMENT_COST, SYNC_DURATION_S, Store, create_config
-
-
-@contextmanager
-def fail_writes():
-    """The kernel refuses every write to a regular file, as it does on a full disk."""
-    handler, limits = signal.signal(signal.SIGXFSZ, signal.SIG_IGN), resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
-        signal.signal(signal.SIGXFSZ, handler)
+from fedbandit.client.database import FILE_NAME, Database
+from fedbandit.client.decision_log import DecisionLog
+from fedbandit.protocol.errors import ConfigurationError, StorageError
+from fedbandit.protocol.messages import UPLOAD_PATH, VIEW_PATH
+from tests.client.harness import INCREMENT_COST, SYNC_DURATION_S, Store, create_config, fail_writes
 
 
 def run_sql(path, statement):
@@ -69,7 +60,8 @@ def test_deleted_state_is_reported_and_stops_releases(store, tmp_path_factory, i
     store.run_for(60)
     assert "deleted or replaced" in store.status.storage_error
     assert store.link.list_sent_bytes() == []
-    store.client.close()
+    with pytest.raises(StorageError, match="are lost"):
+        store.client.close()
     assert {path: path.read_bytes() for path in store.directory.glob("*")} == contents
 
 
@@ -129,3 +121,96 @@ def test_damaged_state_is_kept_and_nothing_is_released(store, damage_file, expec
     assert len(store.link.list_increments()) == 1
     store.client.close()
     assert path.read_bytes() == content
+
+
+def test_failing_disk_sends_no_increment_but_still_downloads(store):
+    store.serve_customers(4)
+    store.run_for(29)
+    request_count = len(store.link.exchanges)
+    with fail_writes():
+        store.run_for(200)
+    assert [exchange.path for exchange in store.link.exchanges[request_count:]] == [VIEW_PATH] * 3
+
+
+def test_close_raises_if_the_last_write_fails_and_releases_the_directory(store):
+    store.serve_customers(1)
+    with fail_writes(), pytest.raises(StorageError, match="are lost"):
+        store.client.close()
+    store.start_client()
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_state_opens_beside_an_idle_reader(store, has_crashed):
+    decision_id = store.client.select_offer().decision_id
+    store.run_for(1)
+    if not has_crashed:
+        store.client.close()
+    with closing(sqlite3.connect(store.directory / FILE_NAME)) as reader:
+        reader.execute("SELECT count(*) FROM sections").fetchall()
+        store.restart_after_crash()
+        assert store.client.record_outcome(decision_id, True) is OutcomeResult.RECORDED
+        store.run_for(1)
+    store.restart_after_crash()
+    assert store.client.record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_state_opens_on_a_read_only_file_system(store, tmp_path, has_log):
+    if subprocess.run("unshare -rm true", shell=True, capture_output=True).returncode:
+        pytest.skip("mount namespaces are unavailable")
+    (decision,) = store.serve_customers(1)
+    store.run_for(1)
+    if not has_log:
+        store.client.close()
+    directory = shutil.copytree(store.directory, tmp_path / "copy")
+    script = """
+import pathlib, subprocess, sys
+from tests.client.harness import Coordinator, ManualClock, Store
+subprocess.run(["mount", "--bind", "-o", "ro", sys.argv[1], sys.argv[1]], check=True)
+store = Store(Coordinator(ManualClock()), pathlib.Path(sys.argv[1]))
+assert store.client.record_outcome(sys.argv[2], True) == "duplicate"
+assert "cannot write" in store.status.storage_error
+subprocess.run(["mount", "-o", "remount,bind,rw", sys.argv[1]], check=True)
+store.run_for(2)
+assert store.status.storage_error is None
+"""
+    subprocess.run(["unshare", "-rm", sys.executable, "-c", script, directory, decision.decision_id], check=True)
+
+
+def test_flipped_bit_gives_the_same_records_or_a_storage_error(store):
+    def load_tables():
+        with closing(Database(store.directory)) as database:
+            return database.load_records().tables
+
+    store.release_increment()
+    store.client.close()
+    path, random_source = store.directory / FILE_NAME, random.Random(0)
+    content, expected = path.read_bytes(), load_tables()
+    for index in [*range(1024), *random_source.sample(range(len(content)), 1000)]:
+        damaged = bytearray(content)
+        damaged[index] ^= 1 << random_source.randrange(8)
+        path.write_bytes(damaged)
+        with suppress(StorageError):
+            assert load_tables() == expected, index
+
+
+def test_decision_log_has_every_event_in_whole_lines_after_a_full_disk(tmp_path):
+    path = tmp_path / "log.jsonl"
+    log = DecisionLog(path)
+    for index in range(100):
+        log.add_decision(1.0, str(index), "tea", False)
+    with fail_writes(1000):
+        log.write_events()
+    assert "cannot write" in log.error and path.read_bytes().endswith(b"}\n")
+    log.write_events()
+    assert [int(json.loads(line)["decision_id"]) for line in path.read_text().splitlines()] == list(range(100))
+    assert log.error is None
+
+
+def test_decision_log_continues_after_a_partial_line(tmp_path):
+    path = tmp_path / "log.jsonl"
+    path.write_text('{"event":"dec')
+    log = DecisionLog(path)
+    log.add_outcome(1.0, "id", True)
+    log.write_events()
+    assert json.loads(path.read_text().splitlines()[1])["decision_id"] == "id"

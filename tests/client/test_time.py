@@ -1,13 +1,16 @@
 """View age and offer dates under clock skew, clock jumps, restarts and reboots."""
 
+import sys
+import time
+
 import pytest
 
-from fedbandit import StoreClient
+from fedbandit import OutcomeResult, StoreClient
 from fedbandit.client.database import Database
 from fedbandit.client.records import Section, Table
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Offer
-from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
 from tests.client.harness import START_S, SYNC_DURATION_S, Store, create_config
 
 WALL_ERRORS_S = [0, 900 * DAY_S, -900 * DAY_S]
@@ -61,6 +64,46 @@ def test_restarted_store_keeps_uploading_after_a_clock_jump(store, wall_error_s)
     store.start_client()
     store.release_increment()
     assert store.status.acknowledged_sequence == 2
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="CLOCK_BOOTTIME is specific to Linux")
+def test_monotonic_time_includes_a_suspend(monkeypatch):
+    read_clock, start_s = time.clock_gettime, Clock().get_monotonic_s()
+    monkeypatch.setattr(time, "clock_gettime", lambda clock: read_clock(clock) + DAY_S * (clock == time.CLOCK_BOOTTIME))
+    assert Clock().get_monotonic_s() >= start_s + DAY_S
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize("wall_error_s", [-START_S, -40 * DAY_S, 40 * DAY_S, START_S])
+def test_boot_with_a_wrong_clock_closes_no_window(coordinator, tmp_path, wall_error_s, is_offline):
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + DAY_S, outcome_window_s=7 * DAY_S),)))
+    store = Store(coordinator, tmp_path)
+    decision_id = store.client.select_offer(["dates"]).decision_id
+    store.link.is_down = is_offline
+    for error_s in (wall_error_s, 0.0):
+        store.reboot_machine(HOUR_S, error_s)
+        store.run_for(120)
+    assert store.client.record_outcome(decision_id, True) is OutcomeResult.RECORDED
+    assert store.status.late_redemption_count == 0
+    assert store.client.get_ranking() and store.client.select_offer(["dates"]).offer_id == "dates"
+    if is_offline:
+        assert store.status.view_age_s == pytest.approx(2 * (HOUR_S + 120), abs=1)
+
+
+@pytest.mark.parametrize("boot_error_s", [0.0, -START_S, -10 * DAY_S], ids=["right", "1970", "time of the shutdown"])
+def test_long_downtime_counts_once_the_wall_clock_shows_it(coordinator, tmp_path, boot_error_s):
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + 9 * DAY_S),)))
+    store = Store(coordinator, tmp_path)
+    store.link.is_down = True
+    store.reboot_machine(10 * DAY_S, boot_error_s)
+    store.clock.wall_error_s = 0.0
+    store.run_for(1)
+    decision = store.client.select_offer(["dates"])
+    assert (decision.offer_id, decision.view_age_s) == (None, pytest.approx(10 * DAY_S, abs=2))
+    store.link.is_down = False
+    store.client.request_sync()
+    store.run_for(SYNC_DURATION_S)
+    assert store.status.view_age_s < 1
 
 
 def test_time_is_saved_with_the_learner(coordinator, tmp_path):

@@ -209,3 +209,15 @@ def test_state_is_saved_while_a_request_waits(tmp_path):
         wait_until(is_waiting.is_set)
         client.select_offer()
         wait_until(lambda: (tmp_path / FILE_NAME).exists() and read_blocks())
+
+
+def test_name_resolution_does_not_block_the_waiting_callback(monkeypatch, tls_files):
+    def resolve_name(*arguments, **options):
+        was_called_back.wait()
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    was_called_back = threading.Event()
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+    transport = HttpsTransport(create_config(ca_certificate=tls_files.ca_path.read_text()))
+    with pytest.raises(TransportError, match="name resolution"):
+        transport.post("https://localhost", "/", b"", 1.0, was_called_back.set)

@@ -44,6 +44,7 @@ class RequestSent(_Event):
     charged_cost: int | None
     """The lifetime cost that the store reported at this moment. None for a request that the link or a probe made."""
     is_decision_thread: bool
+    has_storage_error: bool = False
 
 
 class ReplyReceived(_Event):

@@ -161,7 +161,11 @@ class SimulatedStore:
 
     def stop_process(self) -> None:
         self._delivery = Delivery.NORMAL
-        self.client.close()
+        try:
+            self.client.close()
+        except StorageError:
+            if not self.is_disk_full:
+                raise
 
     def post(self, replica_url, path, body, timeout_s, on_wait) -> tuple[int, bytes]:
         delivery, recorder = self._delivery if path.startswith(self._faulty_path) else Delivery.NORMAL, self._recorder

@@ -24,6 +24,7 @@ class Recorder:
 
     def record_request(self, replica_url: str, path: str, body: bytes, is_from_client: bool = False) -> int:
         exchange_id = next(self._exchange_ids)
+        status = self.client.get_status() if is_from_client and self.client else None
         self._write_event(
             events.RequestSent(
                 self._get_time_s(),
@@ -32,8 +33,9 @@ class Recorder:
                 path,
                 body,
                 self.decision_count,
-                self.client.get_status().lifetime_cost if is_from_client and self.client else None,
+                status and status.lifetime_cost,
                 threading.current_thread() is self.decision_thread,
+                bool(status and status.storage_error),
             )
         )
         return exchange_id

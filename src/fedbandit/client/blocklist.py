@@ -1,36 +1,54 @@
-"""The local blocklist: a text file in the state directory with one offer ID per line."""
+"""The local blocklist: a text file with one offer ID per line.
 
-import os
+Invariant: a fault of the file withholds more offers, never fewer.
+"""
+
+import re
+from collections.abc import Collection
 from pathlib import Path
 
 FILE_NAME = "blocklist.txt"
 MAX_FILE_BYTES = 1024 * 1024
+_NOT_PRINTABLE_ASCII = re.compile("[^!-~]")
 
 
 class Blocklist:
-    def __init__(self, state_directory: Path) -> None:
-        self._path = str(state_directory / FILE_NAME)
-        self._content = b""
-        self.offer_ids: frozenset[str] = frozenset()
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self._content: bytes | None = b""
+        """None while the file is unreadable."""
         self.error: str | None = None
 
     def reload_file(self) -> bool:
-        """Return True if `offer_ids` changed. A file that cannot be read leaves them as they are."""
+        """Return True if the content changed."""
+        previous_content, error = self._content, None
         try:
-            content = self._read_content()
-            self.error = None
-            if content == self._content:
-                return False
-            lines = content.decode("utf-8-sig").splitlines()
-        except (OSError, ValueError) as error:
-            self.error = f"cannot read the blocklist {self._path}: {error}"
-            return False
-        self._content, self.offer_ids = content, frozenset(filter(None, map(str.strip, lines)))
-        return True
+            if self.path.stat().st_size > MAX_FILE_BYTES:
+                raise OSError(f"it exceeds {MAX_FILE_BYTES} bytes")
+            self._content = self.path.read_bytes()
+            self._content.decode()
+        except (FileNotFoundError, NotADirectoryError):
+            self._content = b""
+        except OSError as cause:
+            self._content, error = None, f"cannot read the blocklist {self.path}, so every offer is withheld: {cause}"
+        except UnicodeDecodeError:
+            error = f"the blocklist {self.path} is not UTF-8, so offers that resemble its lines are withheld too"
+        self.error = error
+        return self._content != previous_content
 
-    def _read_content(self) -> bytes:
-        if not os.access(self._path, os.F_OK):
-            return b""
-        if os.path.getsize(self._path) > MAX_FILE_BYTES:
-            raise ValueError(f"it exceeds {MAX_FILE_BYTES} bytes")
-        return Path(self._path).read_bytes()
+    def match_offers(self, offer_ids: Collection[str]) -> tuple[frozenset[str], list[str]]:
+        """Return the blocked ones of `offer_ids`, and the lines that match none of them."""
+        content = self._content
+        if content is None:
+            return frozenset(offer_ids), []
+        try:
+            lines = set(map(str.strip, content.decode("utf-8-sig").splitlines())) - {""}
+        except UnicodeDecodeError:
+            return _match_ascii_characters(content, offer_ids), []
+        return frozenset(lines.intersection(offer_ids)), sorted(lines.difference(offer_ids))
+
+
+def _match_ascii_characters(content: bytes, offer_ids: Collection[str]) -> frozenset[str]:
+    """In an unknown encoding, an ASCII ID is recognizable and any other ID could be listed."""
+    lines = {_NOT_PRINTABLE_ASCII.sub("", line.decode("latin-1")) for line in content.splitlines()}
+    return frozenset(each for each in offer_ids if not each.isascii() or each.replace(" ", "") in lines)

@@ -6,6 +6,8 @@ Invariant: a commit is atomic, and a durable commit survives power loss together
 import fcntl
 import os
 import sqlite3
+import threading
+import weakref
 import zlib
 from collections.abc import Iterable
 from contextlib import closing, suppress
@@ -14,7 +16,13 @@ from pathlib import Path
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
+_TABLES_BY_VERSION = {
+    0: (),
+    3: (Table.SECTIONS, Table.DECISION_BLOCKS, Table.SHARED_DECISIONS, Table.RELEASES),
+    FORMAT_VERSION: tuple(Table),
+}
+"""Version 0 is a new file. The first write upgrades a file to `FORMAT_VERSION`."""
 FILE_NAME = "store.sqlite3"
 _LOST_INODE = -1
 """Matches no file, because a new file can reuse the inode of the deleted one."""
@@ -38,6 +46,10 @@ class Database:
         self._connection: sqlite3.Connection | None = None
         self._is_durable: bool | None = None
         self._lock_descriptor: int | None = None
+        self._connection_lock = threading.RLock()
+        """Held during a fork, so that the child inherits no SQLite connection."""
+        with _registry_lock:
+            _databases.add(self)
         with suppress(OSError):  # On a full disk, `commit_records` creates the directory later.
             self._lock_directory()
         self._was_locked_at_start = self._lock_descriptor is not None
@@ -47,31 +59,43 @@ class Database:
             return Records()
         with suppress(OSError):  # `read_records` reports the error.
             self._check_inode()
-        # Exclusive mode needs no shared-memory file, so it also works on a full disk.
-        return read_records(self._path, Table, "PRAGMA locking_mode = EXCLUSIVE")
+        # The directory's lock excludes other writers. Reading without SQLite's locks and shared-memory file also works
+        # beside another reader, and on a full or read-only disk.
+        log_path = Path(f"{self._path}-wal")
+        has_log = os.path.exists(log_path) and log_path.stat().st_size > 0
+        options = "mode=ro&vfs=unix-none" if has_log else "immutable=1"
+        return read_records(self._path, Table, options, "PRAGMA locking_mode = EXCLUSIVE")
 
     def commit_records(self, records: Records, *, is_durable: bool) -> None:
-        try:
-            self._check_inode()
-            connection = self._connection or self._connect()
-            if is_durable != self._is_durable:
-                connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
-                self._is_durable = is_durable
-            with connection:
-                for table, rows in records.tables.items():
-                    _write_rows(connection, table, rows)
-        except (sqlite3.Error, OSError) as error:
-            self._disconnect()
-            raise StorageError(f"cannot write {self._path}: {error}") from error
+        with self._connection_lock:
+            try:
+                self._check_inode()
+                connection = self._connection or self._connect()
+                if is_durable != self._is_durable:
+                    connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
+                    self._is_durable = is_durable
+                with connection:
+                    for table, rows in records.tables.items():
+                        _write_rows(connection, table, rows)
+            except (sqlite3.Error, OSError) as error:
+                self._disconnect()
+                raise StorageError(f"cannot write {self._path}: {error}") from error
 
     def checkpoint_log(self) -> None:
         """Copy the write-ahead log into the file. It syncs both, and the next commit syncs the log's new header."""
-        if self._connection is not None:
-            with suppress(sqlite3.Error):  # The log keeps its commits, and `commit_records` reports a failing disk.
+        # After an error the log keeps its commits, and `commit_records` reports a failing disk.
+        with self._connection_lock, suppress(sqlite3.Error):
+            if self._connection is not None:
                 self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
 
     def close(self) -> None:
-        self._disconnect()
+        with self._connection_lock:
+            self._disconnect()
+            if self._lock_descriptor is not None:
+                fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)  # A child that is just starting shares the lock.
+            self._close_lock_descriptor()
+
+    def _close_lock_descriptor(self) -> None:
         if self._lock_descriptor is not None:
             os.close(self._lock_descriptor)
             self._lock_descriptor = None
@@ -108,10 +132,10 @@ class Database:
         self._connection = connection = sqlite3.connect(self._path, check_same_thread=False)
         for pragma in _WRITER_PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")
-        if _read_format_version(connection) == 0:
-            columns = "id INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, body BLOB NOT NULL"
-            tables = "".join(f"CREATE TABLE {table} ({columns});" for table in Table)
-            connection.executescript(f"BEGIN; {tables} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+        if (version := _read_format_version(connection)) != FORMAT_VERSION:
+            new_tables = [table for table in Table if table not in _TABLES_BY_VERSION.get(version, ())]
+            statements = "".join(f"{_define_table(table)};" for table in new_tables)
+            connection.executescript(f"BEGIN; {statements} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
         return connection
 
     def _disconnect(self) -> None:
@@ -120,22 +144,54 @@ class Database:
         self._connection = self._is_durable = None
 
 
-def read_records(path: Path, tables: Iterable[Table], pragma: str = "PRAGMA query_only = ON") -> Records:
+_databases: weakref.WeakSet[Database] = weakref.WeakSet()
+_registry_lock = threading.RLock()
+
+
+def _prepare_fork() -> None:
+    """A child that closes an inherited connection can delete the parent's log: https://sqlite.org/howtocorrupt.html"""
+    _registry_lock.acquire()
+    for database in _databases:
+        database._connection_lock.acquire()
+        database._disconnect()
+
+
+def _finish_fork(*, is_child: bool) -> None:
+    for database in _databases:
+        if is_child:
+            database._close_lock_descriptor()
+        database._connection_lock.release()
+    _registry_lock.release()
+
+
+os.register_at_fork(
+    before=_prepare_fork,
+    after_in_parent=lambda: _finish_fork(is_child=False),
+    after_in_child=lambda: _finish_fork(is_child=True),
+)
+
+
+def read_records(
+    path: Path, tables: Iterable[Table], options: str = "mode=rw", pragma: str = "PRAGMA query_only = ON"
+) -> Records:
     """Return a consistent snapshot of `tables`, or raise `StorageError` if the file is missing or damaged."""
     records = Records()
     try:
-        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as connection:
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{options}", uri=True)) as connection:
             connection.execute(pragma)
             connection.execute("BEGIN")
             version = _read_format_version(connection)
-            if version == 0:
-                return records
-            if version != FORMAT_VERSION:
-                raise StorageError(f"{path} has format version {version}, and only {FORMAT_VERSION} is supported")
+            if version not in _TABLES_BY_VERSION:
+                raise StorageError(f"{path} has format version {version}; 3 to {FORMAT_VERSION} are supported")
+            schema = {
+                sql for (sql,) in connection.execute("SELECT sql FROM sqlite_master WHERE name NOT LIKE 'sqlite%'")
+            }
+            if schema != set(map(_define_table, _TABLES_BY_VERSION[version])):
+                raise StorageError(f"{path} is damaged: its schema is not that of format version {version}")
             (check_result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
             if check_result != "ok":
                 raise StorageError(f"{path} is damaged: {check_result}")
-            for table in tables:
+            for table in set(tables).intersection(_TABLES_BY_VERSION[version]):
                 for row_id, checksum, body in connection.execute(f"SELECT id, checksum, body FROM {table}"):
                     if not isinstance(body, bytes) or _compute_checksum(row_id, body) != checksum:
                         raise StorageError(f"{path} is damaged: row {row_id} of {table} has a wrong checksum")
@@ -143,6 +199,10 @@ def read_records(path: Path, tables: Iterable[Table], pragma: str = "PRAGMA quer
     except (sqlite3.Error, UnicodeDecodeError) as error:
         raise StorageError(f"cannot read {path}: {error}") from error
     return records
+
+
+def _define_table(table: Table) -> str:
+    return f"CREATE TABLE {table} (id INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, body BLOB NOT NULL)"
 
 
 def _read_format_version(connection: sqlite3.Connection) -> int:

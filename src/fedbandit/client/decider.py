@@ -8,9 +8,8 @@ import math
 import threading
 from collections.abc import Collection
 
-import msgspec
-
 from fedbandit.client.arguments import ClosedError
+from fedbandit.client.blocklist import Blocklist
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.offer_codes import OfferCodes
 from fedbandit.client.offline_decisions import OfflineDecision
@@ -21,6 +20,7 @@ from fedbandit.client.shared_decisions import SharedDecision, SharedDecisions
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.traffic import Traffic
 from fedbandit.client.views import DecodedView
+from fedbandit.client.withholding import Withholding
 from fedbandit.learning import store_learner
 from fedbandit.learning.store_learner import StoreLearner
 from fedbandit.learning.store_planner import Discard, Seal, SharingStatus, StorePlanner
@@ -43,6 +43,7 @@ class Decider:
         planner: StorePlanner,
         timeline: Timeline,
         saved: Records,
+        blocklist: Blocklist,
         decision_log: DecisionLog | None,
     ) -> None:
         self._lock = threading.Lock()
@@ -51,8 +52,10 @@ class Decider:
         self._timeline = timeline
         self._decision_log = decision_log
         self._initial_catalogue = catalogue
-        self._blocked_offer_ids: frozenset[str] = frozenset()
-        self.unknown_blocked_ids: list[str] = []
+        self._blocklist = blocklist
+        self._recalled_ids: frozenset[str] = frozenset()
+        self.late_redemption_count = saved.decode_section(Section.LATE_REDEMPTION_COUNT, int) or 0
+        self._saved_late_count = self.late_redemption_count
         self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
         self._next_learner_save_s = self._next_window_scan_s = -math.inf
         self._saved_plan = b""
@@ -69,6 +72,10 @@ class Decider:
     @property
     def unreleased_count(self) -> int:
         return len(self._shared)
+
+    @property
+    def max_window_s(self) -> float:
+        return self._max_window_s
 
     def select_offer(self, eligible_offer_ids: Collection[str] | None, customer_key: str | None) -> Decision:
         with self._lock:
@@ -100,7 +107,7 @@ class Decider:
             view = self.view
             if view is None:
                 return Decision(decision_id, offer_id, None, None)
-            return Decision(decision_id, offer_id, view.version, now_s - view.confirmed_s)
+            return Decision(decision_id, offer_id, view.version, now_s - view.confirmed_s + self._timeline.missing_s)
 
     def record_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
         with self._lock:
@@ -110,6 +117,8 @@ class Decider:
             if decision_id in self._shared.awaiting_indexes:
                 self._shared.record_outcome(decision_id, redeemed, self._timeline.get_elapsed_s())
             result = self._open.record_outcome(decision_id, redeemed)
+            if redeemed and result is OutcomeResult.RECORDED:
+                self.late_redemption_count += self._open.is_window_closed(decision_id, self._timeline.get_elapsed_s())
             if self._decision_log is not None and result is OutcomeResult.RECORDED:
                 self._decision_log.add_outcome(self._timeline.get_campaign_s(), decision_id, redeemed)
             return result
@@ -126,7 +135,16 @@ class Decider:
             campaign_s = self._timeline.get_campaign_s()
             self._advance_learner(campaign_s)
             offers = [self._offers[offer_id] for offer_id in self._learner.get_ranking()]
-        return [RankedOffer(each.offer_id, None if each.end_s is None else each.end_s - campaign_s) for each in offers]
+        return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
+
+    def describe_withholding(self) -> list[str]:
+        """Return the errors about offers that are withheld, or should be."""
+        lines = self._withholding.unmatched_lines
+        stale_ids = self._withholding.find_stale_ids(self._timeline.get_campaign_s())
+        errors = [f"the blocklist's line {line!r:.100} matches no offer_id" for line in lines[:1]]
+        if stale_ids:
+            errors.append(f"no view is within the max_view_age_s of {len(stale_ids)} offers, such as {stale_ids[0]!r}")
+        return errors
 
     def refuse_calls(self) -> None:
         """Call it before the last snapshot, so that no outcome is reported as recorded after it."""
@@ -135,18 +153,27 @@ class Decider:
 
     def set_view(self, view: DecodedView) -> None:
         with self._lock:
-            self.view = view
+            self.view, self._recalled_ids = view, frozenset()
             self._apply_offers()
 
-    def set_blocked_offers(self, offer_ids: frozenset[str]) -> None:
+    def recall_offers(self, catalogue: Catalogue) -> None:
+        """Until the next `set_view`, withhold the offers that are inactive in `catalogue`, which is newer."""
         with self._lock:
-            self._blocked_offer_ids = offer_ids
+            campaign_s = self._timeline.get_campaign_s()
+            active_ids = {offer.offer_id for offer in catalogue.offers if offer.is_active(campaign_s)}
+            self._recalled_ids = frozenset(self._offers.keys() - active_ids)
+            self._apply_offers()
+
+    def apply_blocklist(self) -> None:
+        with self._lock:
             self._apply_offers()
 
     def draw_download_delay_s(self, since_s: float) -> float:
         """Return the delay from the elapsed time `since_s`. A reading of the clock would include the last refresh."""
         with self._lock:
-            return self._planner.draw_download_delay_s(since_s + self._timeline.campaign_offset_s)
+            delay_s = self._planner.draw_download_delay_s(since_s + self._timeline.campaign_offset_s)
+            age_limits_s = [offer.max_view_age_s or math.inf for offer in self._offers.values()]
+            return min(delay_s, min(age_limits_s, default=math.inf) / 2)
 
     def advance_plan(
         self, now_s: float, budget_left: int, earliest_seal_s: float
@@ -160,7 +187,7 @@ class Decider:
                 is_mature=self._shared.maturity_s <= now_s,
                 budget_left=budget_left,
                 earliest_seal_s=earliest_seal_s + offset_s,
-                view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s,
+                view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s + self._timeline.missing_s,
             )
             action = self._planner.advance(status)
             if action is None:
@@ -196,24 +223,25 @@ class Decider:
             if self.traffic.checkout_count != self._saved_checkout_count:
                 unsaved.put_section(Section.TRAFFIC, self.traffic)
                 self._saved_checkout_count = self.traffic.checkout_count
+            if self.late_redemption_count != self._saved_late_count:
+                unsaved.put_section(Section.LATE_REDEMPTION_COUNT, self.late_redemption_count)
+                self._saved_late_count = self.late_redemption_count
             if (plan := self._planner.dump()) != self._saved_plan:
                 unsaved.put_section(Section.PLAN, plan)
                 self._saved_plan = plan
 
     def _apply_offers(self) -> None:
         catalogue = self._initial_catalogue if self.view is None else self.view.catalogue
-        if self._blocked_offer_ids:
-            offers = tuple(
-                msgspec.structs.replace(offer, is_paused=True) if offer.offer_id in self._blocked_offer_ids else offer
-                for offer in catalogue.offers
-            )
-            catalogue = msgspec.structs.replace(catalogue, offers=offers)
+        timeline, campaign_s = self._timeline, self._timeline.get_campaign_s()
+        confirmed_s = -math.inf if self.view is None else self.view.confirmed_s
+        view_time_s = confirmed_s + timeline.campaign_offset_s - timeline.missing_s
+        self._withholding = Withholding(catalogue, view_time_s, self._blocklist, self._recalled_ids)
+        self._stale_ids = self._withholding.find_stale_ids(campaign_s)
+        catalogue = self._withholding.pause_offers(campaign_s)
         model = None if self.view is None else self.view.model
         numbers, checkouts_per_day = [offer.number for offer in catalogue.offers], self.traffic.checkouts_per_day
         prior = None if model is None else model.get_prior(numbers).adjust_to_traffic(checkouts_per_day)
-        campaign_s = self._timeline.get_campaign_s()
         self._offers = {offer.offer_id: offer for offer in catalogue.offers}
-        self.unknown_blocked_ids = sorted(self._blocked_offer_ids - self._offers.keys())
         learner_offers = [_convert_offer(offer) for offer in catalogue.offers]
         self._learner.set_offers(learner_offers, campaign_s, prior, catalogue.campaign_end_s or math.inf)
         self._offer_codes.set_offers(list(self._offers))
@@ -229,6 +257,9 @@ class Decider:
 
     def _update_active_offers(self, campaign_s: float) -> None:
         """Make the learner and `_windows_s` agree on the offers that are active at `campaign_s`."""
+        if self._withholding.find_stale_ids(campaign_s) != self._stale_ids:
+            self._apply_offers()
+            return
         offers = self._offers.values()
         self._learner.advance(campaign_s)
         self._windows_s = {
@@ -238,6 +269,7 @@ class Decider:
         }
         self._max_window_s = max(self._windows_s.values(), default=0.0)
         changes_s = [time_s for offer in offers for time_s in (offer.start_s, offer.end_s) if time_s is not None]
+        changes_s += self._withholding.expiry_times_s.values()
         self._active_since_s = max((time_s for time_s in changes_s if time_s <= campaign_s), default=-math.inf)
         self._active_until_s = min((time_s for time_s in changes_s if time_s > campaign_s), default=math.inf)
 

@@ -2,6 +2,7 @@
 
 import os
 from collections import deque
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -9,6 +10,7 @@ import msgspec
 from fedbandit.client.arguments import JSON_ENCODER
 
 MAX_BUFFERED_EVENT_COUNT = 1_000_000
+MAX_UNWRITTEN_BYTES = 64 * 1024 * 1024
 
 
 class _DecisionEvent(msgspec.Struct, tag_field="event", tag="decision", gc=False):
@@ -28,6 +30,8 @@ class DecisionLog:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._events: deque[_DecisionEvent | _OutcomeEvent] = deque(maxlen=MAX_BUFFERED_EVENT_COUNT)
+        self._unwritten = bytearray()
+        self._dropped_count = 0
         self.error: str | None = None
 
     def add_decision(self, time_s: float, decision_id: str | None, offer_id: str | None, is_shared: bool) -> None:
@@ -37,13 +41,37 @@ class DecisionLog:
         self._events.append(_OutcomeEvent(time_s, decision_id, bool(redeemed)))
 
     def write_events(self) -> None:
-        """Open the file for each write, so that it can be rotated. Events that cannot be written are dropped."""
+        """Append whole lines only. Events that cannot be written wait in memory, up to `MAX_UNWRITTEN_BYTES`."""
         events = [self._events.popleft() for _ in range(len(self._events))]
-        if not events:
+        if len(self._unwritten) < MAX_UNWRITTEN_BYTES:
+            self._unwritten += JSON_ENCODER.encode_lines(events)
+        else:
+            self._dropped_count += len(events)
+        if not self._unwritten:
             return
         try:
-            with open(self._path, "ab", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-                file.write(JSON_ENCODER.encode_lines(events))
-            self.error = None
+            self._append_unwritten()
+            errors = []
         except OSError as error:
-            self.error = f"cannot write the decision log {self._path}: {error.strerror}"
+            errors = [f"cannot write the decision log {self._path}: {error.strerror}"]
+        if self._dropped_count:
+            errors.append(f"the decision log {self._path} lacks {self._dropped_count} events")
+        self.error = "; ".join(errors) or None
+
+    def _append_unwritten(self) -> None:
+        """Open the file for each write, so that it can be rotated."""
+        descriptor = os.open(self._path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o600)
+        written_count = 0
+        try:
+            size = os.fstat(descriptor).st_size
+            if size and os.pread(descriptor, 1, size - 1) != b"\n":  # A power cut can leave a partial line.
+                size += os.write(descriptor, b"\n")
+            while written_count < len(self._unwritten):
+                written_count += os.write(descriptor, memoryview(self._unwritten)[written_count:])
+        finally:
+            complete_count = self._unwritten.rfind(b"\n", 0, written_count) + 1
+            if complete_count < written_count:
+                with suppress(OSError):  # The next write ends the partial line.
+                    os.ftruncate(descriptor, size + complete_count)
+            del self._unwritten[:complete_count]
+            os.close(descriptor)

@@ -1,7 +1,7 @@
 """One step of a store's background work: persist, plan, seal, and exchange one request with the coordinator.
 
 Invariants:
-- No request is sent and no view is used while the commit of a seal or of an earlier reply is outstanding.
+- While the commit of a seal or of a reply is outstanding, only views are requested, and they only withhold offers.
 - Each commit holds a snapshot of the whole state, so a shared decision leaves the unreleased set in the transaction
   that seals it. Snapshots are taken on a fixed grid and after replies, so the set of decisions that survives a crash
   depends on no outcome.
@@ -22,7 +22,7 @@ from fedbandit.client.database import Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.failover import Failover
-from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT
+from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
 from fedbandit.client.records import Records, Section
 from fedbandit.client.results import StoreStatus
 from fedbandit.client.sealing import build_increment, load_mask
@@ -37,7 +37,7 @@ from fedbandit.learning.store_planner import Seal, StorePlanner
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
 from fedbandit.privacy.padding import find_next_slot_s, pad_running_time
-from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.protocol.store_config import StoreConfig
 
@@ -88,7 +88,8 @@ class Engine:
         self._sampler = dependencies.create_sampler()
         self._clock = clock = dependencies.clock
         self._database = None if isinstance(database, StorageError) else database
-        self._storage_error = f"{database}; no increment is released" if self._database is None else None
+        self._storage_error = f"{database}; nothing is saved or released" if self._database is None else None
+        self._write_error: StorageError | None = None
         self._unsaved = Records()
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
         self._is_durable_commit_due = False
@@ -103,12 +104,14 @@ class Engine:
         self._acknowledged_sequence = self._uploader.acknowledged_sequence
         """As of the view that decisions use."""
         view = load_view(saved)
+        dependencies.blocklist.reload_file()
         self.decider = Decider(
             catalogue=config.catalogue,
             view=view,
             planner=dependencies.create_planner(saved.decode_section(Section.PLAN, bytes)),
             timeline=self._timeline,
             saved=saved,
+            blocklist=dependencies.blocklist,
             decision_log=dependencies.decision_log,
         )
         self.synchronizer = Synchronizer(
@@ -122,7 +125,6 @@ class Engine:
             unsaved=self._unsaved,
             discard_evidence=self._discard_evidence,
         )
-        self._reload_blocklist()
 
     def run_step(self, on_wait: Callable[[], None]) -> float:
         """Do the work that is due, and return the campaign seconds until the next step."""
@@ -155,7 +157,10 @@ class Engine:
                 self._persist_if_due(now_s)
 
     def commit_final_state(self) -> None:
+        """Raise `StorageError` if the write fails."""
         self._commit_state(self._timeline.get_elapsed_s(), is_durable=True)
+        if self._write_error is not None:
+            raise StorageError(f"the changes since the last successful write are lost: {self._write_error}")
 
     def get_status(self) -> StoreStatus:
         # Read before the view, which `_commit_state` publishes first.
@@ -165,18 +170,18 @@ class Engine:
         accountant, view = self._accountant, self.decider.view
         demanded_cost = 0 if view is None or view.model is None else view.model.demand.increment_cost
         decision_log = self._dependencies.decision_log
-        unknown_ids = self.decider.unknown_blocked_ids
+        timeline = self._timeline
         errors = (
             self._storage_error,
             self.synchronizer.last_error,
             self._dependencies.blocklist.error,
-            f"the blocklist's line {unknown_ids[0]!r:.100} matches no offer_id" if unknown_ids else None,
+            *self.decider.describe_withholding(),
             None if decision_log is None else decision_log.error,
         )
         return StoreStatus(
             store_id=self._config.store_id,
             view_version=None if view is None else view.version,
-            view_age_s=None if view is None else self._timeline.get_elapsed_s() - view.confirmed_s,
+            view_age_s=None if view is None else timeline.get_elapsed_s() - view.confirmed_s + timeline.missing_s,
             epsilon_spent=convert_to_epsilon(accountant.period_cost),
             epsilon_limit=convert_to_epsilon(accountant.period_limit),
             lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost),
@@ -190,6 +195,7 @@ class Engine:
             decision_count=self.decider.traffic.checkout_count,
             shared_decision_count=self.decider.traffic.shared_decision_count,
             unreleased_decision_count=self.decider.unreleased_count,
+            late_redemption_count=self.decider.late_redemption_count,
             last_error="; ".join(filter(None, errors)) or None,
             storage_error=self._storage_error,
         )
@@ -202,7 +208,8 @@ class Engine:
         )
         self._timeline.follow_wall_clock()
         self._accountant.renew_budget(self._timeline.get_proven_s())
-        self._reload_blocklist()
+        if self._dependencies.blocklist.reload_file():
+            self.decider.apply_blocklist()
         self._commit_state(now_s, is_durable=False)
 
     def _commit_state(self, now_s: float, *, is_durable: bool) -> None:
@@ -226,18 +233,22 @@ class Engine:
             try:
                 self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
             except StorageError as error:
+                self._write_error = error
                 self._storage_error = f"{error}; no increment is released until a write succeeds"
                 return
-            self._storage_error = None
+            self._storage_error = self._write_error = None
         self._unsaved.tables.clear()
         self._is_durable_commit_due = False
         view = self.synchronizer.view
         if view is not None and view is not self.decider.view:
             self.decider.set_view(view)
             self._acknowledged_sequence = self._uploader.acknowledged_sequence
-            # A planner that the caller supplies may not know the minimum.
-            delay_s = max(self.decider.draw_download_delay_s(view.confirmed_s), self._config.min_download_interval_s)
-            self.synchronizer.next_download_s = view.confirmed_s + delay_s
+            self._schedule_download(view.confirmed_s)
+
+    def _schedule_download(self, since_s: float) -> None:
+        # A planner that the caller supplies may not know the minimum.
+        delay_s = max(self.decider.draw_download_delay_s(since_s), self._config.min_download_interval_s)
+        self.synchronizer.next_download_s = since_s + delay_s
 
     def _is_disconnection_due(self, now_s: float) -> bool:
         if self._last_reply_s is None:
@@ -248,16 +259,21 @@ class Engine:
         view = self.synchronizer.view
         catalogue = self._config.catalogue if view is None else view.catalogue
         # The actual number of blocks includes those of offline decisions, and so depends on eligibility.
-        block_count = min(self.decider.traffic.checkout_count, MAX_ENTRY_COUNT) // BLOCK_ENTRY_COUNT
+        traffic = self.decider.traffic
+        entry_limit = max(MAX_ENTRY_COUNT, traffic.checkouts_per_day * self.decider.max_window_s / DAY_S)
+        block_count = min(min(traffic.checkout_count, entry_limit) // BLOCK_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT)
         return (
             STEP_PADDING_REAL_S
             + STEP_PADDING_PER_OFFER_REAL_S * len(catalogue.offers)
             + STEP_PADDING_PER_BLOCK_REAL_S * block_count
         )
 
+    def _is_commit_outstanding(self) -> bool:
+        return self._is_durable_commit_due or self._write_error is not None
+
     def _get_next_request_s(self) -> float:
-        is_write_failing = self._database is not None and self._storage_error is not None
-        return math.inf if self._is_durable_commit_due or is_write_failing else self.synchronizer.next_request_s
+        synchronizer = self.synchronizer
+        return synchronizer.next_view_request_s if self._is_commit_outstanding() else synchronizer.next_request_s
 
     def _get_earliest_seal_s(self) -> float:
         can_release = self.synchronizer.is_online and self._storage_error is None
@@ -265,7 +281,8 @@ class Engine:
 
     def _exchange_request(self, now_s: float, on_wait: Callable[[], None]) -> float:
         """Return the time at which the reply arrived or the request failed."""
-        request, transport = self.synchronizer.build_request(now_s), self._dependencies.transport
+        request = self.synchronizer.build_request(now_s, can_upload=not self._is_commit_outstanding())
+        transport = self._dependencies.transport
         try:
             status, body = transport.post(request.replica_url, request.path, request.body, request.timeout_s, on_wait)
         except TransportError as error:
@@ -278,6 +295,10 @@ class Engine:
         self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * len(body)
         if self._unsaved.tables:
             self._commit_state(now_s, is_durable=True)
+        if self._is_commit_outstanding():  # After a restart, the version of an unsaved view would go backward.
+            self._schedule_download(request.sent_s)
+            if (view := self.synchronizer.view) is not None and view is not self.decider.view:
+                self.decider.recall_offers(view.catalogue)
         return now_s
 
     def _advance_plan(self, now_s: float) -> None:
@@ -312,7 +333,3 @@ class Engine:
         """Another copy of this store may exist. If it was made from this memory, it has the same unused draws."""
         self.decider.discard_evidence()
         self._sampler = self._dependencies.create_sampler()
-
-    def _reload_blocklist(self) -> None:
-        if self._dependencies.blocklist.reload_file():
-            self.decider.set_blocked_offers(self._dependencies.blocklist.offer_ids)

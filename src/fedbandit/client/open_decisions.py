@@ -29,8 +29,12 @@ from fedbandit.learning.store_learner import StoreLearner
 from fedbandit.protocol.clock import DAY_S
 
 RETENTION_S = 35 * DAY_S
+"""How long a decision takes a late outcome after the catalogue's longest window has closed."""
 MAX_ENTRY_COUNT = 3_000_000
 MAX_BLOCK_COUNT = 16_384
+"""Above either count, the oldest blocks whose windows have closed are evicted early."""
+MAX_OPEN_BLOCK_COUNT = 160_000
+"""Above it, blocks with open windows are evicted too. It holds `MAX_OUTCOME_WINDOW_S` at 2.5 checkouts a second."""
 BLOCK_ENTRY_COUNT = 256
 """A block is complete when it is saved with this many entries or more, which bounds the size of the next write."""
 MAX_SCANNED_BLOCK_COUNT = 16
@@ -167,6 +171,13 @@ class OpenDecisions:
             self._learner.add_late_redemption(offer_id)
         return _RECORDED
 
+    def is_window_closed(self, decision_id: str, now_s: float) -> bool:
+        """`decision_id` must be one that `record_outcome` has just recorded."""
+        prefix, _, index_text = decision_id.partition("-")
+        block = self._blocks[prefix]
+        deadline_s: float = _ENTRY.unpack_from(block.entries, int(index_text) * _ENTRY.size)[1]
+        return now_s - block.start_s > deadline_s
+
     def close_windows(self, now_s: float) -> None:
         """Scan the blocks whose watermarks lag by the largest share of their age."""
         ages_s = {prefix: self._blocks[prefix].get_age_s(now_s) for prefix in self._watermarks_s}
@@ -178,13 +189,13 @@ class OpenDecisions:
     def evict_blocks(self, now_s: float, unsaved: Records) -> None:
         """The caller must save the learner in the same snapshot."""
         evicted: list[_Block] = []
-        entry_count = sum([len(block.states) for block in self._blocks.values()])
+        block_count, entry_count = len(self._blocks), sum([len(block.states) for block in self._blocks.values()])
         for block in self._blocks.values():
-            is_full = len(self._blocks) - len(evicted) > MAX_BLOCK_COUNT or entry_count > MAX_ENTRY_COUNT
-            if not (is_full or now_s - block.start_s > RETENTION_S + DAY_S):
-                break
-            evicted.append(block)
-            entry_count -= len(block.states)
+            is_full = block_count > MAX_BLOCK_COUNT or entry_count > MAX_ENTRY_COUNT
+            retention_s = 0.0 if is_full else RETENTION_S
+            if block_count > MAX_OPEN_BLOCK_COUNT or now_s > block.end_s + retention_s:
+                evicted.append(block)
+                block_count, entry_count = block_count - 1, entry_count - len(block.states)
         self._advance_watermarks({block.prefix: math.inf for block in evicted if block.prefix in self._watermarks_s})
         for block in evicted:
             if block is self._current:

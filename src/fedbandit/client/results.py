@@ -27,11 +27,11 @@ class OutcomeResult(enum.StrEnum):
 class RankedOffer(msgspec.Struct, frozen=True):
     offer_id: str
     ends_in_s: float | None
-    """Relative, so that it holds on a terminal whose clock is wrong."""
+    """Until its end date or `max_view_age_s`. Relative, so that it holds on a terminal whose clock is wrong."""
 
 
 class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """Costs are in nanoepsilon. No field depends on an outcome. docs/client.md describes each one."""
+    """Costs are in nanoepsilon. Only `late_redemption_count` depends on outcomes. docs/client.md describes each one."""
 
     store_id: str
     view_version: ViewVersion | None
@@ -49,5 +49,6 @@ class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
     decision_count: int
     shared_decision_count: int
     unreleased_decision_count: int
+    late_redemption_count: int
     last_error: str | None
     storage_error: str | None

@@ -5,19 +5,21 @@ import os
 import random
 import threading
 from collections.abc import Collection
+from contextlib import closing
 from pathlib import Path
 from types import TracebackType
 from typing import Any, Self
 
 import numpy as np
 
+from fedbandit.client import blocklist
 from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
-from fedbandit.client.blocklist import Blocklist
 from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
 from fedbandit.client.offline_decisions import OfflineDecision
+from fedbandit.client.process_hooks import ProcessHooks
 from fedbandit.client.records import Records
 from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, StoreStatus
 from fedbandit.client.transport import HttpsTransport, Transport, TransportError
@@ -75,7 +77,7 @@ class StoreClient:
             random_source=random_source,
             create_planner=create_planner,
             uploader_class=self.uploader_class,
-            blocklist=Blocklist(state_directory),
+            blocklist=blocklist.Blocklist(state_directory / blocklist.FILE_NAME),
             decision_log=None if decision_log_path is None else DecisionLog(Path(decision_log_path).absolute()),
         )
         self._database = self.database_class(state_directory)
@@ -85,12 +87,14 @@ class StoreClient:
             self._database.close()
             raise
         self._decider: Decider = self._engine.decider
+        self._process = ProcessHooks()
         self._is_closed = self._is_sync_requested = False
         self._step_lock = threading.Lock()
         self._wake_event = threading.Event()
         self._thread = threading.Thread(target=self._run_steps, name="fedbandit-store", daemon=True)
         if start_thread:
             self._thread.start()
+            self._process.close_at_exit(self.close)
 
     @classmethod
     def open(cls, config_path: str | os.PathLike[str], **options: Any) -> Self:
@@ -110,11 +114,13 @@ class StoreClient:
             customer_key: A stable identifier of the customer. With it, the budget covers all of that customer's
                 visits to this store. Without it, the budget covers one checkout per increment.
         """
+        self._process.check_owner()
         eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key)
         return self._decider.select_offer(eligible_offer_ids, customer_key)
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
         """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second."""
+        self._process.check_owner()
         check_outcome(decision_id, redeemed)
         if decision_id is None:
             return OutcomeResult.UNKNOWN
@@ -122,17 +128,21 @@ class StoreClient:
 
     def import_decision(self, decision: OfflineDecision) -> str:
         """Register a private decision that a terminal made by itself, once. Return its ID for `record_outcome`."""
+        self._process.check_owner()
         return self._decider.import_decision(decision)
 
     def get_status(self) -> StoreStatus:
+        self._process.check_owner()
         return self._engine.get_status()
 
     def get_ranking(self) -> list[RankedOffer]:
         """Return the active offers, best first. The order depends on raw outcomes, so it must stay in the store."""
+        self._process.check_owner()
         return self._decider.get_ranking()
 
     def request_sync(self) -> None:
         """Contact the coordinator now, for example when the link returns. Never call it in reaction to an outcome."""
+        self._process.check_owner()
         self._is_sync_requested = True
         self._wake_event.set()
 
@@ -141,6 +151,7 @@ class StoreClient:
 
         With `start_thread=False`, the caller must call it.
         """
+        self._process.check_owner()
         with self._step_lock:
             if self._is_closed:
                 raise ClosedError
@@ -150,20 +161,24 @@ class StoreClient:
             return self._engine.run_step(self._handle_wait)
 
     def close(self) -> None:
-        """Abandon any request, save the state and release the state directory. A pending increment stays pending."""
-        if self._is_closed:
+        """Abandon any request, save the state and release the state directory. A pending increment stays pending.
+
+        Raises `StorageError` if the state cannot be written. A normal exit of the process calls it too.
+        """
+        if self._is_closed or self._process.is_inherited:
             return
         self._is_closed = True
+        self._process.cancel_exit_hook()
         self._decider.refuse_calls()
         self._wake_event.set()
-        with self._step_lock:
-            try:
-                self._dependencies.transport.close()
-                self._engine.commit_final_state()
-            finally:
-                self._database.close()
         if self._thread.is_alive():
             self._thread.join()
+        with self._step_lock, closing(self._database):
+            self._dependencies.transport.close()
+            self._engine.commit_final_state()
+        decision_log = self._dependencies.decision_log
+        for error in filter(None, (self._engine.get_status().storage_error, decision_log and decision_log.error)):
+            logger.error("closed with unsaved changes: %s", error)
 
     def __enter__(self) -> Self:
         return self

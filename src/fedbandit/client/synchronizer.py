@@ -85,13 +85,17 @@ class Synchronizer:
         upload_s = math.inf if self._uploader.current is None else self._next_upload_s
         return max(self._backoff_end_s, min(upload_s, self.next_download_s))
 
+    @property
+    def next_view_request_s(self) -> float:
+        return max(self._backoff_end_s, self.next_download_s)
+
     def cancel_waits(self) -> None:
         self._failover.reset_backoff()
         self._backoff_end_s = self.next_download_s = -math.inf
 
-    def build_request(self, now_s: float) -> Request:
+    def build_request(self, now_s: float, *, can_upload: bool) -> Request:
         known = KnownSections() if self.view is None else self.view.known
-        release = self._uploader.current if now_s >= self._next_upload_s else None
+        release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
         message: messages.Message
         if release is None:
             path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known)

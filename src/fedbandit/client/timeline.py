@@ -1,8 +1,11 @@
-"""The store's three measures of time, in campaign seconds. A jump of the wall clock while it runs moves none of them.
+"""The store's three measures of time, in campaign seconds.
 
-- Elapsed time never decreases, and includes downtime. Ages, windows and schedules use it.
 - Proven time counts only what the monotonic clock measured. Budget renewal uses it.
+- Elapsed time adds the downtime across reboots. It never decreases. Windows, retention and schedules use it.
 - Campaign time is elapsed time plus an offset that each view corrects. Offer dates and the learner use it.
+
+Invariant: a wrong wall clock moves elapsed time by at most `MAX_PLAUSIBLE_DOWNTIME_S` per reboot, and the other
+effects of the wall clock end with the next view.
 """
 
 import functools
@@ -11,10 +14,12 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.client.records import Records, Section
-from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.clock import DAY_S, Clock
 
 WALL_CLOCK_TOLERANCE_S = 60.0
 LOGGED_TIME_LAG_REAL_S = 5.0
+MAX_PLAUSIBLE_DOWNTIME_S = 3 * DAY_S
+"""Covers a long weekend. After a longer downtime, outcome windows stay open longer, which loses nothing."""
 
 
 class _TimeRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -24,6 +29,7 @@ class _TimeRecord(msgspec.Struct, frozen=True, array_like=True):
     elapsed_s: float
     unproven_s: float
     campaign_offset_s: float | None
+    reboot_wall_offset_s: float | None = None
 
 
 @functools.cache
@@ -39,15 +45,28 @@ class Timeline:
         monotonic_s, wall_s = clock.get_monotonic_s(), clock.get_time_s()
         record = saved.decode_section(Section.TIME, _TimeRecord) or _TimeRecord(b"", 0, wall_s, 0, 0, None)
         self._unproven_s = record.unproven_s
+        self._confirmed_offset_s = record.campaign_offset_s
+        """The campaign offset that the last view set."""
+        self._reboot_wall_offset_s = record.reboot_wall_offset_s
+        """From a reboot until the next view: wall time minus elapsed time before that reboot."""
         if record.boot_id and record.boot_id == read_boot_id() and monotonic_s >= record.monotonic_s:
             downtime_s = monotonic_s - record.monotonic_s
         else:
-            downtime_s = max(0.0, wall_s - record.wall_s)
+            if self._reboot_wall_offset_s is None:
+                self._reboot_wall_offset_s = record.wall_s - record.elapsed_s
+            estimate_s = self._estimate_missing_s(wall_s - record.elapsed_s)
+            downtime_s = estimate_s if estimate_s <= MAX_PLAUSIBLE_DOWNTIME_S else 0.0
             self._unproven_s += downtime_s
         self._elapsed_offset_s = record.elapsed_s + downtime_s - monotonic_s
-        self._has_coordinator_time = record.campaign_offset_s is not None
+        self.missing_s = 0.0
+        """The downtime that the wall clock shows and elapsed time lacks. It counts in a view's age."""
         self.campaign_offset_s = record.campaign_offset_s or 0.0
         self.follow_wall_clock()
+
+    @property
+    def follows_wall_clock(self) -> bool:
+        """True before the first view, and from a reboot until the next view."""
+        return self._reboot_wall_offset_s is not None or self._confirmed_offset_s is None
 
     def get_elapsed_s(self) -> float:
         return self.clock.get_monotonic_s() + self._elapsed_offset_s
@@ -59,9 +78,15 @@ class Timeline:
         return self.get_elapsed_s() - self._unproven_s
 
     def follow_wall_clock(self) -> None:
-        """Until the first view arrives, the wall clock is the only source of campaign time."""
-        if not self._has_coordinator_time:
-            self.campaign_offset_s = self.clock.get_time_s() - self.get_elapsed_s()
+        """Call it regularly, because the wall clock is often corrected some time after a boot."""
+        if not self.follows_wall_clock:
+            return
+        wall_offset_s = self.clock.get_time_s() - self.get_elapsed_s()
+        if self._confirmed_offset_s is None:
+            self.campaign_offset_s, self._reboot_wall_offset_s = wall_offset_s, None
+        else:
+            self.missing_s = self._estimate_missing_s(wall_offset_s)
+            self.campaign_offset_s = self._confirmed_offset_s + self.missing_s
 
     def set_coordinator_time(self, time_s: float, reply_s: float) -> None:
         """Adopt the `time_s` of a reply that arrived at the elapsed time `reply_s`.
@@ -71,7 +96,7 @@ class Timeline:
         wall_s = self.clock.get_time_s()
         is_close = abs(wall_s - time_s) <= WALL_CLOCK_TOLERANCE_S + LOGGED_TIME_LAG_REAL_S * self.clock.scale
         self.campaign_offset_s = wall_s - self.get_elapsed_s() if is_close else time_s - reply_s
-        self._has_coordinator_time = True
+        self._confirmed_offset_s, self._reboot_wall_offset_s, self.missing_s = self.campaign_offset_s, None, 0.0
 
     def save_state(self, unsaved: Records) -> None:
         monotonic_s = self.clock.get_monotonic_s()
@@ -81,6 +106,13 @@ class Timeline:
             self.clock.get_time_s(),
             monotonic_s + self._elapsed_offset_s,
             self._unproven_s,
-            self.campaign_offset_s if self._has_coordinator_time else None,
+            self._confirmed_offset_s,
+            self._reboot_wall_offset_s,
         )
         unsaved.put_section(Section.TIME, record)
+
+    def _estimate_missing_s(self, wall_offset_s: float) -> float:
+        """The wall clock either has the same error as before the reboot, or none. Return the lower possible result."""
+        references_s = [each for each in (self._reboot_wall_offset_s, self._confirmed_offset_s) if each is not None]
+        gaps_s = [wall_offset_s - reference_s for reference_s in references_s]
+        return max(0.0, min((gap_s for gap_s in gaps_s if gap_s > -WALL_CLOCK_TOLERANCE_S), default=0.0))

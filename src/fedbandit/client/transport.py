@@ -1,21 +1,26 @@
 """HTTPS requests to a replica, bounded in size and time.
 
 The store has one background thread, which must also persist outcomes while a request waits. Every socket operation
-therefore blocks for at most `POLL_INTERVAL_S`, and calls `on_wait` before each attempt.
+and name resolution therefore blocks for at most `POLL_INTERVAL_S`, and calls `on_wait` before each attempt.
 """
 
 import base64
+import concurrent.futures
 import errno
 import functools
 import http.client
 import io
+import ipaddress
 import os
 import select
 import socket
 import ssl
+import threading
 import time
 import urllib.request
 from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
 from typing import Any, Protocol, TypeVar, cast
 from urllib.parse import SplitResult, unquote, urlsplit
 
@@ -31,6 +36,8 @@ POLL_INTERVAL_S = 0.1
 MIN_BYTES_PER_S = 2_000
 """A request fails if it is slower than this on average, after `SETUP_TIMEOUT_COUNT` timeouts for round trips."""
 SETUP_TIMEOUT_COUNT = 5
+RESOLUTION_TIMEOUT_S = 60.0
+"""Above a resolver's own timeouts, which it needs to reach its second name server."""
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
@@ -135,6 +142,17 @@ class _Deadline:
         self.allow_bytes(byte_count)
         self._timeout_s += byte_count / MIN_BYTES_PER_S / 4
 
+    def wait_for_resolution(self, future: Future[T]) -> T:
+        """The wait does not count towards the request's limits."""
+        start_s = time.monotonic()
+        while not future.done():
+            if time.monotonic() - start_s > RESOLUTION_TIMEOUT_S:
+                raise TransportError(f"name resolution gave no answer within {RESOLUTION_TIMEOUT_S:.0f} s")
+            self._on_wait()
+            concurrent.futures.wait([future], POLL_INTERVAL_S)
+        self._end_s += time.monotonic() - start_s
+        return future.result()
+
     def run_operation(self, operation: Callable[[], T]) -> T:
         """Repeat `operation` until it does not raise `TimeoutError`."""
         operation_end_s = time.monotonic() + self._timeout_s
@@ -188,9 +206,25 @@ def _read_body(response: http.client.HTTPResponse) -> bytes:
     return body
 
 
+def _resolve_host(host: str, port: int, deadline: _Deadline) -> list[Any]:
+    """`getaddrinfo` has no timeout, so a name is resolved in a daemon thread, which cannot delay the process's exit."""
+    with suppress(ValueError):
+        return socket.getaddrinfo(str(ipaddress.ip_address(host)), port, type=socket.SOCK_STREAM)
+    future: Future[list[Any]] = Future()
+
+    def run_resolution() -> None:
+        try:
+            future.set_result(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        except (OSError, ValueError) as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_resolution, name="fedbandit-resolver", daemon=True).start()
+    return deadline.wait_for_resolution(future)
+
+
 def _connect_tcp(host: str, port: int, deadline: _Deadline) -> socket.socket:
     errors: list[Exception] = []
-    for family, kind, protocol, _, address in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+    for family, kind, protocol, _, address in _resolve_host(host, port, deadline):
         connection = socket.socket(family, kind, protocol)
         try:
             connection.setblocking(False)

@@ -8,6 +8,8 @@ import msgspec
 from fedbandit.protocol.limits import (
     DEFAULT_OUTCOME_WINDOW_S,
     MAX_OFFER_COUNT,
+    MAX_TIME_S,
+    MIN_VIEW_AGE_LIMIT_S,
     Count,
     Identifier,
     Name,
@@ -26,6 +28,8 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     end_s: Seconds | None = None
     outcome_window_s: Seconds = DEFAULT_OUTCOME_WINDOW_S
     is_paused: bool = False
+    max_view_age_s: Annotated[float, msgspec.Meta(ge=MIN_VIEW_AGE_LIMIT_S, le=MAX_TIME_S)] | None = None
+    """A store withholds the offer while its view is older than this, and before its first view."""
 
     def __post_init__(self) -> None:
         if self.end_s is not None and self.end_s <= self.start_s:

@@ -1,10 +1,18 @@
 """Campaign time, which runs faster than real time in demos and tests."""
 
+import sys
 import time
 from dataclasses import dataclass
 
 HOUR_S = 3_600.0
 DAY_S = 24 * HOUR_S
+
+
+def read_uptime_s() -> float:
+    """Return a monotonic real time. On Linux it continues during a suspend, unlike `time.monotonic`."""
+    if sys.platform == "linux":
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    return time.monotonic()
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,8 +30,8 @@ class Clock:
         return self.origin_s + (time.time() - self.origin_s) * self.scale
 
     def get_monotonic_s(self) -> float:
-        """Return a time for measuring campaign durations within one process."""
-        return time.monotonic() * self.scale
+        """Return a time for measuring campaign durations within one boot."""
+        return read_uptime_s() * self.scale
 
     def to_real_s(self, duration_s: float) -> float:
         return duration_s / self.scale

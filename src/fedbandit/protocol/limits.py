@@ -14,6 +14,9 @@ MAX_SEGMENT_COUNT = 256
 MAX_STORE_COUNT = 1_000_000
 MAX_DECISION_COUNT = 2**24
 MAX_TIME_S = 1e11
+MAX_OUTCOME_WINDOW_S = 180 * 86_400.0
+"""Checked where an offer is entered, so that a stored catalogue with a longer window still opens."""
+MIN_VIEW_AGE_LIMIT_S = 60.0
 MAX_OFFER_VALUE = 1e12
 DIGEST_BYTES = 32
 SALT_BYTES = 16

@@ -52,9 +52,10 @@ def _find_synced_until_s(process: ProcessRecord) -> float:
 
 
 def _find_written_until_s(process: ProcessRecord) -> float:
-    """The step of a request, answered or not, writes what is due, and no request follows a failed write.
+    """The step of a request, answered or not, writes what is due, and the status reports a failed write.
 
     Unlike a deadline before the crash, this bound also holds on a full disk and for a thread that gets no CPU time.
     """
-    sent_times_s = [exchange.sent.time_s for exchange in process.exchanges if exchange.sent.charged_cost is not None]
+    requests = [exchange.sent for exchange in process.exchanges if exchange.sent.charged_cost is not None]
+    sent_times_s = [request.time_s for request in requests if not request.has_storage_error]
     return sent_times_s[-2] - MAX_WRITE_DELAY_S if len(sent_times_s) >= 2 else -math.inf

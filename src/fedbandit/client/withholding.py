@@ -1,0 +1,42 @@
+"""Which offers of its catalogue a store must not serve, whatever their dates."""
+
+import math
+
+from msgspec.structs import replace
+
+from fedbandit.client.blocklist import Blocklist
+from fedbandit.protocol.catalogue import Catalogue, Offer
+
+
+class Withholding:
+    """Times are campaign times."""
+
+    def __init__(
+        self, catalogue: Catalogue, view_time_s: float, blocklist: Blocklist, recalled_ids: frozenset[str]
+    ) -> None:
+        """`view_time_s` is when the coordinator last confirmed `catalogue`, or -inf for that of store.toml."""
+        self._catalogue = catalogue
+        blocked_ids, self.unmatched_lines = blocklist.match_offers([offer.offer_id for offer in catalogue.offers])
+        self._blocked_ids = blocked_ids | recalled_ids
+        self.expiry_times_s = {
+            offer.offer_id: view_time_s + offer.max_view_age_s
+            for offer in catalogue.offers
+            if offer.max_view_age_s is not None
+        }
+
+    def find_stale_ids(self, campaign_s: float) -> list[str]:
+        return [offer_id for offer_id, expiry_s in self.expiry_times_s.items() if expiry_s <= campaign_s]
+
+    def pause_offers(self, campaign_s: float) -> Catalogue:
+        """Return the catalogue with every withheld offer paused."""
+        withheld_ids = self._blocked_ids.union(self.find_stale_ids(campaign_s))
+        if not withheld_ids:
+            return self._catalogue
+        offers = self._catalogue.offers
+        paused = tuple(replace(offer, is_paused=True) if offer.offer_id in withheld_ids else offer for offer in offers)
+        return replace(self._catalogue, offers=paused)
+
+    def get_remaining_s(self, offer: Offer, campaign_s: float) -> float | None:
+        """Return how long `offer` may be served without a newer view, or None if there is no limit."""
+        end_s = min(offer.end_s or math.inf, self.expiry_times_s.get(offer.offer_id, math.inf))
+        return None if end_s == math.inf else end_s - campaign_s
