@@ -33,7 +33,7 @@ class Section(enum.IntEnum):
     ESTIMATES = 11
     LEARNER_SAVE = 12
     OFFER_CODES = 13
-    LATE_REDEMPTION_COUNT = 20
+    LATE_REDEMPTION_COUNT = 40
 
 
 class Records:
