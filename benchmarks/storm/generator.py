@@ -37,6 +37,7 @@ class Load:
     exchanges: Sequence[Exchange]
     window_s: float
     checks_digest: bool = True
+    lost_reply_probability: float = 0.0
 
 
 @dataclass
@@ -99,7 +100,11 @@ class _Generator:
         """Send `request` once, or twice with `DUPLICATE_PROBABILITY`, and return the replies."""
         replies = []
         for _ in range(1 + (self._random_source.random() < DUPLICATE_PROBABILITY)):
+            sent_s = time.time()
             status, body = await connection.post(request)
+            if self._random_source.random() < self._load.lost_reply_probability:
+                await asyncio.sleep(sent_s + connection.timeout_s - time.time())
+                raise TimeoutError
             while status == RefusalCode.PENDING.http_status:
                 await asyncio.sleep(decode_message(body, Refusal).retry_after_s)
                 status, body = await connection.post(request)

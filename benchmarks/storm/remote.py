@@ -14,7 +14,7 @@ import click
 
 from benchmarks.storm.chain import Chain, create_chain
 from benchmarks.storm.generator import DEADLINE_S, Load, LoadResult, run_load
-from benchmarks.storm.summary import check_totals, summarize_load
+from benchmarks.storm.summary import check_totals, summarize_load, summarize_period
 from benchmarks.storm.targets import read_coordinator_totals
 from fedbandit.cli.output import write_json
 from fedbandit.server.https import raise_file_limit
@@ -53,6 +53,7 @@ def prepare_chain(directory: Path, hosts: tuple[str, ...], **options) -> None:
 @click.option("--first-store", "first_index", default=0, help="The number of stores in earlier storms.")
 @click.option("--shard", type=(int, int), default=(0, 1), help="This machine's index, and the number of machines.")
 @click.option("--window", "window_s", default=1.0)
+@click.option("--lost-replies", "lost_reply_probability", default=0.0, help="The fraction that a store never gets.")
 @click.option("--start-at", "start_s", type=float, help="Unix time.")
 def generate_load(
     directory: Path,
@@ -61,11 +62,13 @@ def generate_load(
     first_index: int,
     shard: tuple[int, int],
     window_s: float,
+    lost_reply_probability: float,
     start_s: float | None,
 ) -> None:
     chain = load_chain(directory)
     exchanges = chain.exchanges[first_index + shard[0] : first_index + store_count : shard[1]]
-    load = Load(chain.admin_config.replica_urls, chain.admin_config.ca_certificate, exchanges, window_s)
+    config = chain.admin_config
+    load = Load(config.replica_urls, config.ca_certificate, exchanges, window_s, True, lost_reply_probability)
     result_path.write_bytes(pickle.dumps(run_load(load, sorted(os.sched_getaffinity(0)), start_s=start_s)))
 
 
@@ -84,11 +87,14 @@ def check_cluster(directory: Path, store_count: int) -> None:
 @main.command("report")
 @click.argument("result_paths", type=click.Path(path_type=Path), nargs=-1, required=True)
 @store_count_option
-def report_storm(result_paths: tuple[Path, ...], store_count: int) -> None:
+@click.option("--period", "periods_s", type=(float, float), multiple=True, help="Seconds after the first store.")
+def report_storm(result_paths: tuple[Path, ...], store_count: int, periods_s: tuple[tuple[float, float], ...]) -> None:
     result = LoadResult()
     for path in result_paths:
         result.add_result(pickle.loads(path.read_bytes()))
-    write_json(Path("-"), summarize_load(result, store_count))
+    first_s = min(result.scheduled_s)
+    periods = [summarize_period(result, first_s + start_s, first_s + end_s) for start_s, end_s in periods_s]
+    write_json(Path("-"), summarize_load(result, store_count) | {"periods": periods})
 
 
 if __name__ == "__main__":

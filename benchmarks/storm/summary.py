@@ -23,12 +23,25 @@ def summarize_load(result: LoadResult, store_count: int) -> dict[str, object]:
         "p99_s": p99_s,
         "max_s": max_s,
         "acknowledged_count": store_count,
+        # Until the last store starts, since later gaps are the stores' backoff.
+        "longest_gap_s": np.diff(np.sort(finished_s.clip(max=max(result.scheduled_s))), prepend=min(result.scheduled_s))
+        .max()
+        .item(),
         # Up to the 90th percentile: the last stores are in backoff while the server is idle.
         "goodput_per_s": 0.9 * store_count / (np.quantile(finished_s, 0.9).item() - min(result.scheduled_s)),
         "error_counts": dict(result.error_counts),
         "generator_p99_start_lag_s": np.quantile(result.start_lags_s, 0.99).item(),
         "generator_cpu_s": result.cpu_s,
     }
+
+
+def summarize_period(result: LoadResult, start_s: float, end_s: float) -> dict[str, float]:
+    """Return the latency of the stores that start in the period, and the rate of acknowledgements in it."""
+    scheduled_s, finished_s = np.array(result.scheduled_s), np.array(result.finished_s)
+    latencies_s = (finished_s - scheduled_s)[(start_s <= scheduled_s) & (scheduled_s < end_s)]
+    p50_s, p99_s = np.quantile(latencies_s, [0.5, 0.99]).tolist()
+    acknowledged_count = np.count_nonzero((start_s <= finished_s) & (finished_s < end_s))
+    return {"p50_s": p50_s, "p99_s": p99_s, "acknowledged_per_s": float(acknowledged_count / (end_s - start_s))}
 
 
 def check_totals(exchanges: Sequence[Exchange], merged_count: int, totals: OfferTotals) -> None:
