@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -15,6 +16,7 @@ import numpy as np
 import pytest
 
 from fedbandit import TerminalClient
+from fedbandit.client.agent.connection_table import MAX_CONNECTION_COUNT
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.server.deployment import find_free_ports
@@ -223,6 +225,36 @@ def test_terminal_stops_using_a_frozen_agent_after_one_timeout(create_agent):
         assert not terminal.get_status().is_connected
         agent.process.send_signal(signal.SIGCONT)
         wait_until(lambda: terminal.get_status().is_connected)
+
+
+def test_terminal_applies_the_blocklist_while_the_agent_is_down(create_agent, tmp_path):
+    agent, state_path = create_agent().start_process(), tmp_path / "terminal.sqlite3"
+    with TerminalClient(agent.url, state_path=state_path) as terminal:
+        wait_until(lambda: terminal.get_status().is_connected)
+        agent.stop_process()
+        assert terminal.select_offer(["cheese"]).offer_id == "cheese"
+        (agent.directory / "state" / "blocklist.txt").write_text("cheese\n")
+        wait_until(lambda: terminal.select_offer(["cheese"]).offer_id is None)
+    with TerminalClient(agent.url, state_path=state_path) as terminal:
+        assert [terminal.select_offer([each]).offer_id for each in ("bread", "cheese")] == ["bread", None]
+    (tmp_path / "own.txt").write_text("bread\n")
+    with TerminalClient(agent.url, state_path=state_path, blocklist_path=tmp_path / "own.txt") as terminal:
+        assert terminal.select_offer(["bread"]).offer_id is None
+
+
+def test_slow_connections_displace_no_terminal(create_agent):
+    agent = create_agent().start_process()
+    established = http.client.HTTPConnection("127.0.0.1", agent.port, timeout=PROCESS_TIMEOUT_S)
+    with ExitStack() as stack:
+        stack.callback(established.close)
+        for _ in range(2):
+            established.request("GET", "/v2/status")
+            assert json.load(established.getresponse())["decision_count"] == 0
+            for _ in range(MAX_CONNECTION_COUNT * 2 // 3):
+                stack.enter_context(socket.create_connection(("127.0.0.1", agent.port))).sendall(b"GET /v2/sta")
+        assert agent.call_api("/v2/status")[0] == 200
+        established.request("GET", "/v2/status")
+        assert established.getresponse().status == 200
 
 
 def test_terminal_imports_neither_numpy_nor_opendp():

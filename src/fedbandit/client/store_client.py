@@ -86,6 +86,7 @@ class StoreClient:
         except BaseException:
             self._database.close()
             raise
+        self.state_directory = state_directory.absolute()
         self._decider: Decider = self._engine.decider
         self._process = ProcessHooks()
         self._is_closed = self._is_sync_requested = False

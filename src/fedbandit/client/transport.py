@@ -209,7 +209,8 @@ def _read_body(response: http.client.HTTPResponse) -> bytes:
 def _resolve_host(host: str, port: int, deadline: _Deadline) -> list[Any]:
     """`getaddrinfo` has no timeout, so a name is resolved in a daemon thread, which cannot delay the process's exit."""
     with suppress(ValueError):
-        return socket.getaddrinfo(str(ipaddress.ip_address(host)), port, type=socket.SOCK_STREAM)
+        family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
+        return [(family, socket.SOCK_STREAM, 0, "", (host, port))]
     future: Future[list[Any]] = Future()
 
     def run_resolution() -> None:

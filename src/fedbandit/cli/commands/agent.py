@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 
 from fedbandit.client.agent import api
-from fedbandit.client.agent.server import AgentServer, is_loopback_host, load_token
+from fedbandit.client.agent.server import AgentServer, load_token
 from fedbandit.client.store_client import StoreClient, load_store_config
 from fedbandit.protocol.errors import ConfigurationError
 
@@ -45,7 +45,7 @@ def command(
     if key_path is not None and certificate_path is None:
         raise click.UsageError("--tls-key needs --tls-certificate")
     tls_context = None if certificate_path is None else _create_tls_context(certificate_path, key_path)
-    if token_path is None and not is_loopback_host(host):
+    if token_path is None and not api.is_loopback_host(host):
         token_path = state_directory / TOKEN_FILE_NAME
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     signal.signal(signal.SIGTERM, signal.default_int_handler)

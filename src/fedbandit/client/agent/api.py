@@ -1,5 +1,6 @@
 """The agent's JSON messages. The path prefix is the API's version."""
 
+import ipaddress
 from typing import Annotated
 
 import msgspec
@@ -24,6 +25,13 @@ MAX_DECISION_ID_LENGTH = 128
 IDLE_TIMEOUT_S = 120.0
 
 DecisionId = Annotated[str, Meta(max_length=MAX_DECISION_ID_LENGTH)]
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -59,6 +67,8 @@ class Ranking(msgspec.Struct, frozen=True):
     offers: list[RankedOffer]
     view_version: ViewVersion | None
     view_age_s: float | None
+    blocklist_path: str | None = None
+    """On the agent's machine."""
 
 
 class ErrorReply(msgspec.Struct, frozen=True):

@@ -1,7 +1,6 @@
 """The agent's HTTP server: one thread for each terminal's connection, and one `StoreClient` for all of them."""
 
 import hmac
-import ipaddress
 import logging
 import re
 import secrets
@@ -9,7 +8,6 @@ import socket
 import socketserver
 import ssl
 import sys
-import threading
 from collections.abc import Callable
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
@@ -18,7 +16,9 @@ from typing import Any
 
 import msgspec
 
+from fedbandit.client import blocklist
 from fedbandit.client.agent import api
+from fedbandit.client.agent.connection_table import ConnectionTable
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.results import Decision, OutcomeResult
@@ -28,7 +28,6 @@ from fedbandit.protocol.files import write_atomically
 
 logger = logging.getLogger(__name__)
 
-MAX_CONNECTION_COUNT = 512
 FIRST_REQUEST_TIMEOUT_S = 5.0
 MAX_CHUNK_SIZE_LINE_BYTES = 18
 _CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]+)\r\n")
@@ -50,13 +49,6 @@ def load_token(path: Path) -> str:
     if not _TOKEN_PATTERN.fullmatch(token):
         raise ConfigurationError(f"{path} must hold one token of 16 to 128 letters, digits, '_' or '-'")
     return token
-
-
-def is_loopback_host(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _select_offer(client: StoreClient, body: bytes) -> Decision:
@@ -85,7 +77,9 @@ def _resolve_id(client: StoreClient, decision_id: str) -> str:
 
 def _get_ranking(client: StoreClient, body: bytes) -> api.Ranking:
     status = client.get_status()
-    return api.Ranking(client.get_ranking(), status.view_version, status.view_age_s)
+    return api.Ranking(
+        client.get_ranking(), status.view_version, status.view_age_s, str(client.state_directory / blocklist.FILE_NAME)
+    )
 
 
 _ROUTES: dict[str, tuple[str, Callable[[StoreClient, bytes], object]]] = {
@@ -105,10 +99,10 @@ class AgentServer(socketserver.ThreadingTCPServer):
     def __init__(
         self, client: StoreClient, host: str, port: int, token: str | None, tls_context: ssl.SSLContext | None
     ) -> None:
-        if token is None and not is_loopback_host(host):
+        if token is None and not api.is_loopback_host(host):
             raise ConfigurationError(f"host {host!r} is not a loopback address, so the agent needs a token")
         self.client, self.token, self._tls_context = client, token, tls_context
-        self._connection_slots = threading.Semaphore(MAX_CONNECTION_COUNT)
+        self.connections = ConnectionTable()
         self._has_error = False
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
@@ -131,18 +125,17 @@ class AgentServer(socketserver.ThreadingTCPServer):
             logger.info("the store has no errors again")
         self._has_error = error is not None
 
-    def verify_request(self, request: Any, client_address: Any) -> bool:
-        return self._connection_slots.acquire(blocking=False)
+    def get_request(self) -> tuple[socket.socket, Any]:
+        connection, address = super().get_request()
+        connection.settimeout(FIRST_REQUEST_TIMEOUT_S)
+        if self._tls_context is not None:  # The handshake is part of the first read, in the connection's thread.
+            connection = self._tls_context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
+        self.connections.admit_connection(connection)
+        return connection, address
 
-    def finish_request(self, request: Any, client_address: Any) -> None:
-        try:
-            request.settimeout(FIRST_REQUEST_TIMEOUT_S)
-            if self._tls_context is not None:
-                request = self._tls_context.wrap_socket(request, server_side=True)
-            with request:
-                super().finish_request(request, client_address)
-        finally:
-            self._connection_slots.release()
+    def shutdown_request(self, request: Any) -> None:
+        self.connections.remove_connection(request)
+        super().shutdown_request(request)
 
     def handle_error(self, request: Any, client_address: Any) -> None:
         if not isinstance(sys.exception(), OSError):
@@ -158,7 +151,9 @@ class _Handler(BaseHTTPRequestHandler):
         try:
             self._check_access()
             route = self._find_route()
-            self._send_json(HTTPStatus.OK, route(self.server.client, self._read_body()))
+            body = self._read_body()
+            self.server.connections.record_request(self.connection)
+            self._send_json(HTTPStatus.OK, route(self.server.client, body))
         except _RequestError as error:
             self.send_error(error.status, str(error))
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:

@@ -1,45 +1,41 @@
 """A checkout terminal's client of the agent.
 
-Invariant: only the background thread connects. `select_offer` uses a connection that is already open, for at most
-`timeout_s` without a reply, and after one failure it does not use the network until the agent has answered again.
+Invariants:
+- Only the network thread connects. `select_offer` uses a connection that is already open, for at most `timeout_s`
+  without a reply, and after one failure it does not use the network until the agent has answered again.
+- The storage thread never waits for the network.
 """
 
 import http.client
-import itertools
+import logging
 import os
-import ssl
 import threading
 import time
-from collections import deque
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
-from typing import Self, TypeVar
-from urllib.parse import urlsplit
+from typing import Self
 
 import msgspec
 
 from fedbandit.client.agent import api
-from fedbandit.client.agent.terminal_state import EMPTY_STATE, TerminalState, TerminalStateFile
-from fedbandit.client.arguments import JSON_ENCODER, ClosedError, check_checkout, check_outcome
+from fedbandit.client.agent.connection import DEFAULT_URL, AgentEndpoint, AgentError
+from fedbandit.client.agent.report_queue import ReportQueue
+from fedbandit.client.agent.terminal_state import EMPTY_RANKING, SavedRanking, TerminalStateFile
+from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
+from fedbandit.client.blocklist import Blocklist
 from fedbandit.client.offline_decisions import generate_id_stems
+from fedbandit.client.process_hooks import ProcessHooks
 from fedbandit.client.results import Decision
-from fedbandit.protocol.errors import ConfigurationError, FedbanditError, InputError
+from fedbandit.protocol.clock import read_uptime_s
+from fedbandit.protocol.errors import ConfigurationError, InputError, StorageError
 from fedbandit.protocol.limits import MAX_ID_LENGTH
 
-T = TypeVar("T")
+logger = logging.getLogger(__name__)
 
-DEFAULT_URL = f"http://{api.DEFAULT_HOST}:{api.DEFAULT_PORT}"
 DEFAULT_TIMEOUT_S = 0.05
-BACKGROUND_TIMEOUT_S = 1.0
 REFRESH_INTERVAL_S = 1.0
-REPORT_RETENTION_S = 3.0
-"""The agent saves a report within a second. One that it took this recently is sent again after a failure."""
-MAX_QUEUED_REPORT_COUNT = 200_000
-
-
-class AgentError(FedbanditError):
-    """The agent gave no valid answer."""
+SAVE_INTERVAL_S = 0.5
 
 
 class TerminalStatus(msgspec.Struct, frozen=True):
@@ -56,6 +52,7 @@ class TerminalClient:
         url: str = DEFAULT_URL,
         *,
         state_path: str | os.PathLike[str] | None = None,
+        blocklist_path: str | os.PathLike[str] | None = None,
         token: str | None = None,
         ca_path: str | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
@@ -65,18 +62,13 @@ class TerminalClient:
         Args:
             state_path: A file of this terminal's own, which keeps the ranking and the queued reports across a restart.
                 Without it, a terminal that starts while the agent is down has no offer to serve.
+            blocklist_path: Offers to withhold while the agent is down. The default is the agent's blocklist, if
+                `url` is a loopback address and this process may enter the agent's state directory.
             ca_path: The certificates that an https `url` must match.
         """
-        parts = urlsplit(url)
-        if parts.scheme not in ("http", "https") or not parts.hostname:
-            raise ConfigurationError(f"url must look like {DEFAULT_URL}, not {url!r}")
+        self._endpoint = AgentEndpoint(url, token, ca_path)
         if not timeout_s > 0:
             raise ConfigurationError(f"timeout_s must be positive, not {timeout_s}")
-        self._address = parts.netloc
-        self._tls_context = ssl.create_default_context(cafile=ca_path) if parts.scheme == "https" else None
-        self._headers = {"Content-Type": api.CONTENT_TYPE}
-        if token is not None:
-            self._headers["Authorization"] = f"Bearer {token.strip()}"
         self._timeout_s = timeout_s
         self._lock = threading.Lock()
         """Guards `_decision_connection`."""
@@ -84,24 +76,29 @@ class TerminalClient:
         self._background_connection: http.client.HTTPConnection | None = None
         self._last_use_s = self._next_refresh_s = 0.0
         self._state_file = None if state_path is None else TerminalStateFile(Path(state_path))
-        state = EMPTY_STATE if self._state_file is None else self._state_file.state
-        self._ranking = (state.ranking, time.monotonic() - max(0.0, time.time() - state.ranking_unix_time_s))
-        self._queue_lock = threading.Lock()
+        self._ranking = _restore_ranking(EMPTY_RANKING if self._state_file is None else self._state_file.ranking)
+        self._queue = ReportQueue(0, ()) if self._state_file is None else self._state_file.queue
+        self._blocklist = None if blocklist_path is None else Blocklist(Path(blocklist_path))
+        self._blocked_ids: frozenset[str] = frozenset()
+        self._id_lock = threading.Lock()
         self._id_stems = generate_id_stems()
-        self._queued_reports: deque[api.Report] = deque(state.reports, maxlen=MAX_QUEUED_REPORT_COUNT)
-        self._recent_reports: deque[tuple[float, list[api.Report]]] = deque()
         self._last_error: str | None = None
         self._is_closed = False
-        self._wake_event = threading.Event()
+        self._wake_event, self._network_end_event = threading.Event(), threading.Event()
         self._synchronize_agent()
-        self._thread = threading.Thread(target=self._run_background, name="fedbandit-terminal", daemon=True)
-        self._thread.start()
+        self._reload_blocklist()
+        threading.Thread(target=self._run_network, name="fedbandit-terminal-network", daemon=True).start()
+        self._storage_thread = threading.Thread(
+            target=self._run_storage, name="fedbandit-terminal-storage", daemon=True
+        )
+        self._storage_thread.start()
+        self._process = ProcessHooks()
+        self._process.close_at_exit(self.close)
 
     def select_offer(
         self, eligible_offer_ids: Collection[str] | None = None, customer_key: str | None = None
     ) -> Decision:
-        if self._is_closed:
-            raise ClosedError
+        self._check_open()
         eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key)
         offer_ids = None
         if eligible_offer_ids is not None:  # A refused request would make the checkout count depend on eligibility.
@@ -109,9 +106,9 @@ class TerminalClient:
         if self._decision_connection is not None and self._lock.acquire(timeout=self._timeout_s):
             try:
                 if (connection := self._decision_connection) is not None:
-                    self._last_use_s = time.monotonic()
+                    self._last_use_s = read_uptime_s()
                     checkout = api.Checkout(offer_ids, customer_key)
-                    return self._send_request(connection, api.DECISIONS_PATH, checkout, Decision)
+                    return self._endpoint.send_request(connection, api.DECISIONS_PATH, checkout, Decision)
             except AgentError as error:
                 self._last_error = str(error)
                 self._replace_connection(None)
@@ -121,28 +118,40 @@ class TerminalClient:
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> None:
         """Queue the outcome for the background thread, which sends it as soon as the agent can be reached."""
-        if self._is_closed:
-            raise ClosedError
+        self._check_open()
         check_outcome(decision_id, redeemed)
         if decision_id is None:
             return
         if not _is_valid_id(decision_id, api.MAX_DECISION_ID_LENGTH):
             raise InputError(f"decision_id must be the ID of a decision, not {decision_id!r:.200}")
-        with self._queue_lock:
-            self._queued_reports.append(api.Report(str(decision_id), bool(redeemed)))
+        self._queue.add_report(api.Report(str(decision_id), bool(redeemed)))
         if self._decision_connection is not None:
             self._wake_event.set()
 
     def get_status(self) -> TerminalStatus:
-        storage_error = None if self._state_file is None else self._state_file.error
-        last_error = "; ".join(filter(None, (self._last_error, storage_error))) or None
-        return TerminalStatus(self._decision_connection is not None, len(self._queued_reports), last_error)
+        self._process.check_owner()
+        dropped_count = self._queue.dropped_count
+        errors = (
+            self._last_error,
+            None if self._state_file is None else self._state_file.error,
+            None if self._blocklist is None else self._blocklist.error,
+            f"the full queue has dropped {dropped_count} reports" if dropped_count else None,
+        )
+        last_error = "; ".join(filter(None, errors)) or None
+        return TerminalStatus(self._decision_connection is not None, len(self._queue), last_error)
 
     def close(self) -> None:
-        """Make one last attempt to send the queued reports, and save the rest."""
+        """Make one last attempt to send the queued reports, and save the rest, or raise `StorageError`."""
+        if self._is_closed or self._process.is_inherited:
+            return
         self._is_closed = True
+        self._process.cancel_exit_hook()
         self._wake_event.set()
-        self._thread.join()
+        self._storage_thread.join()
+        if self._queue and self._state_file is None:
+            logger.error("%d reports are lost, because the agent is down and state_path is None", len(self._queue))
+        elif self._queue and self._state_file is not None and self._state_file.error is not None:
+            raise StorageError(f"up to {len(self._queue)} reports are lost: {self._state_file.error}")
 
     def __enter__(self) -> Self:
         return self
@@ -150,80 +159,85 @@ class TerminalClient:
     def __exit__(self, *error_info: object) -> None:
         self.close()
 
+    def _check_open(self) -> None:
+        self._process.check_owner()
+        if self._is_closed:
+            raise ClosedError
+
     def _select_from_ranking(self, eligible_offer_ids: Collection[str] | None) -> Decision:
         ranking, requested_s = self._ranking
-        age_s = time.monotonic() - requested_s
+        age_s = read_uptime_s() - requested_s
         view_age_s = None if ranking.view_age_s is None else ranking.view_age_s + age_s
         for offer in ranking.offers:
-            is_active = offer.ends_in_s is None or age_s < offer.ends_in_s
+            is_active = (offer.ends_in_s is None or age_s < offer.ends_in_s) and offer.offer_id not in self._blocked_ids
             if is_active and (eligible_offer_ids is None or offer.offer_id in eligible_offer_ids):
-                with self._queue_lock:
+                with self._id_lock:
                     decision_id = next(self._id_stems) + offer.offer_id
-                    self._queued_reports.append(api.Report(decision_id))
+                self._queue.add_report(api.Report(decision_id))
                 return Decision(decision_id, offer.offer_id, ranking.view_version, view_age_s)
         return Decision(None, None, ranking.view_version, view_age_s)
 
-    def _run_background(self) -> None:
+    def _run_network(self) -> None:
+        try:
+            is_last_pass = False
+            while not is_last_pass:
+                self._wake_event.wait(max(0.0, self._next_refresh_s - read_uptime_s()))
+                self._wake_event.clear()
+                is_last_pass = self._is_closed
+                self._synchronize_agent()
+            self._disconnect_agent()
+        finally:
+            self._network_end_event.set()
+
+    def _run_storage(self) -> None:
         is_last_pass = False
         while not is_last_pass:
-            self._wake_event.wait(max(0.0, self._next_refresh_s - time.monotonic()))
-            self._wake_event.clear()
-            is_last_pass = self._is_closed
-            self._synchronize_agent()
+            is_last_pass = self._network_end_event.wait(SAVE_INTERVAL_S)
+            self._reload_blocklist()
             if self._state_file is not None:
-                self._state_file.save_state(self._capture_state())
-        self._disconnect_agent()
+                ranking, requested_s = self._ranking
+                self._state_file.save_state(SavedRanking(ranking, time.time() - (read_uptime_s() - requested_s)))
         if self._state_file is not None:
             self._state_file.close()
 
-    def _capture_state(self) -> TerminalState:
-        ranking, requested_s = self._ranking
-        with self._queue_lock:
-            return TerminalState(ranking, time.time() - (time.monotonic() - requested_s), list(self._queued_reports))
+    def _reload_blocklist(self) -> None:
+        ranking = self._ranking[0]
+        if self._blocklist is None and ranking.blocklist_path is not None and api.is_loopback_host(self._endpoint.host):
+            path = Path(ranking.blocklist_path)
+            self._blocklist = Blocklist(path) if os.access(path.parent, os.X_OK) else None
+        if self._blocklist is not None:
+            self._blocklist.reload_file()
+            self._blocked_ids = self._blocklist.match_offers([offer.offer_id for offer in ranking.offers])[0]
 
     def _synchronize_agent(self) -> None:
-        start_s = time.monotonic()
+        start_s, endpoint = read_uptime_s(), self._endpoint
         try:
-            if self._background_connection is None:
-                self._background_connection = self._connect_agent()
-            self._send_reports(self._background_connection)
+            connection = self._background_connection = self._background_connection or endpoint.open_connection()
+            while self._queue:
+                reports, end_number = self._queue.get_batch()
+                endpoint.send_request(connection, api.REPORTS_PATH, api.Reports(reports), dict)
+                self._queue.mark_sent(end_number, read_uptime_s())
             if start_s >= self._next_refresh_s:
                 self._next_refresh_s = start_s + REFRESH_INTERVAL_S
-                ranking = self._send_request(self._background_connection, api.RANKING_PATH, None, api.Ranking)
-                self._ranking = (ranking, start_s)
+                self._ranking = (endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking), start_s)
+                self._queue.confirm_deliveries(start_s)
                 self._renew_connection()
                 self._last_error = None
         except AgentError as error:
             self._last_error, self._next_refresh_s = str(error), start_s + REFRESH_INTERVAL_S
             self._disconnect_agent()
-            with self._queue_lock:
-                while self._recent_reports:
-                    self._queued_reports.extendleft(reversed(self._recent_reports.pop()[1]))
-        else:
-            while self._recent_reports and self._recent_reports[0][0] < start_s - REPORT_RETENTION_S:
-                self._recent_reports.popleft()
-
-    def _send_reports(self, connection: http.client.HTTPConnection) -> None:
-        while self._queued_reports:
-            with self._queue_lock:
-                reports = list(itertools.islice(self._queued_reports, api.MAX_REPORT_COUNT))
-            self._send_request(connection, api.REPORTS_PATH, api.Reports(reports), dict)
-            self._recent_reports.append((time.monotonic(), reports))
-            with self._queue_lock:
-                for report in reports:
-                    if self._queued_reports and self._queued_reports[0] is report:  # A full queue drops its oldest.
-                        self._queued_reports.popleft()
+            self._queue.requeue_retained()
 
     def _renew_connection(self) -> None:
         """Open the connection for decisions if there is none, or before the agent closes it as idle."""
-        if self._decision_connection is not None and time.monotonic() - self._last_use_s < api.IDLE_TIMEOUT_S / 2:
+        if self._decision_connection is not None and read_uptime_s() - self._last_use_s < api.IDLE_TIMEOUT_S / 2:
             return
-        connection = self._connect_agent()
-        self._send_request(connection, api.STATUS_PATH, None, dict)  # The agent closes a connection that stays silent.
+        connection = self._endpoint.open_connection()
+        self._endpoint.send_request(connection, api.STATUS_PATH, None, dict)  # The agent closes a silent connection.
         connection.sock.settimeout(self._timeout_s)
         with self._lock:
             self._replace_connection(connection)
-            self._last_use_s = time.monotonic()
+            self._last_use_s = read_uptime_s()
 
     def _replace_connection(self, connection: http.client.HTTPConnection | None) -> None:
         if self._decision_connection is not None:
@@ -237,35 +251,13 @@ class TerminalClient:
         with self._lock:
             self._replace_connection(None)
 
-    def _connect_agent(self) -> http.client.HTTPConnection:
-        try:
-            if self._tls_context is None:
-                connection = http.client.HTTPConnection(self._address, timeout=BACKGROUND_TIMEOUT_S)
-            else:
-                connection = http.client.HTTPSConnection(
-                    self._address, timeout=BACKGROUND_TIMEOUT_S, context=self._tls_context
-                )
-            connection.auto_open = 0
-            connection.connect()
-        except (OSError, ValueError, http.client.HTTPException) as error:
-            raise AgentError(f"cannot connect to the agent at {self._address}: {error}") from error
-        return connection
 
-    def _send_request(
-        self, connection: http.client.HTTPConnection, path: str, message: object, reply_type: type[T]
-    ) -> T:
-        try:
-            body = None if message is None else JSON_ENCODER.encode(message)
-            connection.request("GET" if body is None else "POST", path, body, self._headers)
-            response = connection.getresponse()
-            reply = response.read(api.MAX_BODY_BYTES * 2)
-            if response.status == http.HTTPStatus.OK:
-                return msgspec.json.decode(reply, type=reply_type)
-            reason = f"status {response.status}: {msgspec.json.decode(reply, type=api.ErrorReply).error}"
-        except (OSError, ValueError, http.client.HTTPException, msgspec.DecodeError) as error:
-            reason = str(error) or type(error).__name__
-        connection.close()
-        raise AgentError(f"the request to {self._address}{path} failed: {reason}")
+def _restore_ranking(saved: SavedRanking) -> tuple[api.Ranking, float]:
+    """Return the ranking and the uptime of its request. If the wall clock is behind that, any offer may have ended."""
+    ranking, age_s = saved.ranking, time.time() - saved.ranking_unix_time_s
+    if age_s < 0:
+        ranking = msgspec.structs.replace(ranking, offers=[each for each in ranking.offers if each.ends_in_s is None])
+    return ranking, read_uptime_s() - max(0.0, age_s)
 
 
 def _is_valid_id(identifier: object, max_length: int) -> bool:

@@ -7,68 +7,94 @@ from typing import Literal
 import msgspec
 
 from fedbandit.client.agent import api
+from fedbandit.client.agent.report_queue import ReportQueue
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ConfigurationError, ProtocolError
 
+RANKING_SAVE_INTERVAL_S = 60.0
+"""For a ranking whose only change is in its durations."""
 
-class TerminalState(msgspec.Struct, frozen=True):
+_SCHEMA = """
+PRAGMA locking_mode = EXCLUSIVE;
+BEGIN EXCLUSIVE;
+CREATE TABLE IF NOT EXISTS terminal (state BLOB);
+CREATE TABLE IF NOT EXISTS reports (number INTEGER PRIMARY KEY, report BLOB);
+COMMIT;
+"""
+
+
+class SavedRanking(msgspec.Struct, frozen=True):
     ranking: api.Ranking
     ranking_unix_time_s: float
-    reports: list[api.Report]
-    format_version: Literal[1] = 1
+    reports: list[api.Report] = []
+    """Format version 1 kept the queue here."""
+    format_version: Literal[1, 2] = 2
 
-    def is_equivalent(self, other: "TerminalState") -> bool:
+    def is_equivalent(self, other: "SavedRanking") -> bool:
         """Ignore the durations in the ranking, which change at every refresh. A changed end date needs a new view."""
         return (
-            self.reports == other.reports
-            and self.ranking.view_version == other.ranking.view_version
+            abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < RANKING_SAVE_INTERVAL_S
+            and (self.format_version, self.ranking.view_version) == (other.format_version, other.ranking.view_version)
             and [offer.offer_id for offer in self.ranking.offers] == [offer.offer_id for offer in other.ranking.offers]
         )
 
 
-EMPTY_STATE = TerminalState(api.Ranking([], None, None), 0.0, [])
+EMPTY_RANKING = SavedRanking(api.Ranking([], None, None), 0.0)
 
 
 class TerminalStateFile:
-    """One SQLite row, locked while it is open. A storage fault sets `error` and never stops the terminal."""
+    """A SQLite file, locked while it is open. A storage fault sets `error` and never stops the terminal."""
 
     def __init__(self, path: Path) -> None:
-        self.state = EMPTY_STATE
+        self.ranking = EMPTY_RANKING
         """As last loaded or saved."""
+        self.queue = ReportQueue(0, ())
         self.error: str | None = None
         self._path = path
+        self._saved_numbers = range(0)
         self._is_writable = True
         try:
             if not path.exists():  # Closing a second descriptor would release this process's lock on the file.
                 path.touch(mode=0o600)
-            self._connection = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
+            self._connection = sqlite3.connect(path, timeout=0, check_same_thread=False)
         except (OSError, sqlite3.Error) as error:
             raise ConfigurationError(f"cannot open state_path {path}: {error}") from error
         try:
             self._load_state()
-        except (sqlite3.Error, ProtocolError) as error:
-            if isinstance(error, sqlite3.Error) and error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
+        except (sqlite3.Error, ProtocolError, TypeError, UnicodeDecodeError) as error:
+            if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 self._connection.close()
                 raise ConfigurationError(f"state_path {path} is in use by another TerminalClient") from error
             self._is_writable = False
             self.error = f"cannot read {path}, so nothing is saved; move it away and restart the terminal: {error}"
 
-    def save_state(self, state: TerminalState) -> None:
-        if not self._is_writable or state.is_equivalent(self.state):
+    def save_state(self, ranking: SavedRanking) -> None:
+        """Write `ranking` if it has changed, and the changes of `queue`."""
+        numbers, new_reports = self.queue.get_changes(self._saved_numbers)
+        if not self._is_writable or (numbers == self._saved_numbers and ranking.is_equivalent(self.ranking)):
             return
         try:
-            self._connection.execute("REPLACE INTO terminal (rowid, state) VALUES (1, ?)", [encode_message(state)])
+            with self._connection as connection:
+                if ranking.is_equivalent(self.ranking):
+                    ranking = self.ranking
+                else:
+                    connection.execute("REPLACE INTO terminal (rowid, state) VALUES (1, ?)", [encode_message(ranking)])
+                connection.execute("DELETE FROM reports WHERE number < ?", [numbers.start])
+                rows = ((number, encode_message(report)) for number, report in new_reports.items())
+                connection.executemany("REPLACE INTO reports VALUES (?, ?)", rows)
         except sqlite3.Error as error:
             self.error = f"cannot write {self._path}: {error}"
         else:
-            self.state, self.error = state, None
+            self.ranking, self._saved_numbers, self.error = ranking, numbers, None
 
     def close(self) -> None:
         self._connection.close()
 
     def _load_state(self) -> None:
-        self._connection.executescript(
-            "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; CREATE TABLE IF NOT EXISTS terminal (state BLOB); COMMIT"
-        )
+        self._connection.executescript(_SCHEMA)
         if row := self._connection.execute("SELECT CAST(state AS BLOB) FROM terminal").fetchone():
-            self.state = decode_message(row[0], TerminalState)
+            self.ranking = decode_message(row[0], SavedRanking)
+        rows = self._connection.execute("SELECT number, CAST(report AS BLOB) FROM reports ORDER BY number").fetchall()
+        self._saved_numbers = range(rows[0][0], rows[0][0] + len(rows)) if rows else range(0)
+        reports = [decode_message(report, api.Report) for _, report in rows]
+        self.queue = ReportQueue(self._saved_numbers.start, reports + self.ranking.reports)
