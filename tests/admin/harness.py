@@ -11,7 +11,7 @@ from fedbandit import StoreClient
 from fedbandit.admin.client import AdminClient
 from fedbandit.cli.main import main
 from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
-from fedbandit.coordinator.enrolment import get_store_config_path
+from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME, get_store_config_path
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.config import load_replica_config
@@ -39,10 +39,10 @@ class Chain:
 
     @property
     def admin(self):
-        return AdminClient.open(self.deployment.admin_config_path)
+        return AdminClient.open(self.directory / ADMIN_FILE_NAME)
 
     def run_command(self, *arguments, exit_code=0):
-        environment = {"FEDBANDIT_ADMIN_CONFIG": str(self.deployment.admin_config_path)}
+        environment = {"FEDBANDIT_ADMIN_CONFIG": str(self.directory / ADMIN_FILE_NAME)}
         result = CliRunner().invoke(main, list(map(str, arguments)), env=environment, catch_exceptions=False)
         assert result.exit_code == exit_code, result.output
         return result.output
