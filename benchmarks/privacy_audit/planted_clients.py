@@ -29,10 +29,10 @@ class PrivateUploadClient(StoreClient):
         self._counts, self._sums = counts, sums = Counter(), Counter()
 
         class PrivateUploader(Uploader):
-            def seal_increment(self, increment, campaign_s):
+            def seal_increment(self, increment, *arguments):
                 rows = zip(increment.offer_ids, increment.unpack_values(), strict=True)
                 values = [(count + counts.pop(each, 0), total + sums.pop(each, 0)) for each, (count, total) in rows]
-                super().seal_increment(replace(increment, noised_values=pack_values(values)), campaign_s)
+                super().seal_increment(replace(increment, noised_values=pack_values(values)), *arguments)
 
         self.uploader_class = PrivateUploader
         super().__init__(*arguments, **options)

@@ -159,8 +159,9 @@ def describe_metadata(link: FakeLink) -> Features:
         features[f"request {index} time ({exchange.replica_url}{exchange.path})"] = exchange.time_s - START_S
         features[f"request {index} size"] = len(exchange.body)
     for index, increment in enumerate(link.list_increments()):
-        for name in ("sequence", "count_cost", "sum_cost", "evidence_start_s", "evidence_end_s", "checkouts_per_day"):
-            features[f"increment {index} {name}"] = getattr(increment, name)
+        for name, value in msgspec.structs.asdict(increment).items():
+            if isinstance(value, int | float):
+                features[f"increment {index} {name}"] = value
         features[f"increment {index} salt"] = float(int.from_bytes(increment.salt))
         if increment.envelope:
             for position, value in enumerate(np.ravel(list(increment.unpack_values()))):

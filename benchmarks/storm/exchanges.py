@@ -38,7 +38,7 @@ def build_exchange(
     mask = load_mask(config.privacy)
     noise_scale = STORE_NOISE_SHARE**0.5 if mask else 1.0  # A cohort with more noise than this counts as spoiled.
     increment = Increment(
-        format_version=2,
+        format_version=3,
         store_id=config.store_id,
         sequence=sequence,
         salt=random_source.randbytes(16),

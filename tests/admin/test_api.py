@@ -66,7 +66,7 @@ def test_each_route_opens_only_with_its_own_token(chain):
     }
     for path, operations in get_openapi(chain)["paths"].items():
         ((method, operation),) = operations.items()
-        if operation["security"] and not path.startswith("/v2"):
+        if operation["security"] and not path.startswith("/v3"):
             for name, token in tokens.items():
                 status, _ = send_request(chain, path, token, b"" if method == "post" else None)
                 assert (status != 401) == (name in operation["security"][0]), (path, name)

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from fedbandit import StoreClient
+from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.transport import TransportError
 from fedbandit.coordinator import genesis
 from fedbandit.coordinator.changes import Enrolment
@@ -19,7 +20,7 @@ from fedbandit.coordinator.operator_commands import apply_change
 from fedbandit.coordinator.store_api import PARSERS, answer_request
 from fedbandit.learning.model import Demand, SegmentModel, encode_model
 from fedbandit.learning.prior import create_default_prior
-from fedbandit.learning.store_planner import Seal
+from fedbandit.learning.store_planner import Discard, Seal
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
@@ -179,6 +180,9 @@ class FakeLink:
 class FixedPlanner:
     """Shares "apple" at every checkout, and seals `decision_count` mature decisions as soon as it may."""
 
+    cost = INCREMENT_COST
+    accepts_keyless = True
+
     def __init__(self, decision_count=4):
         self.decision_count = decision_count
         self.open_count = 0
@@ -189,10 +193,12 @@ class FixedPlanner:
 
     def advance(self, status):
         self.open_count = self.decision_count - sum(status.shared_counts.values())
-        if status.budget_left < INCREMENT_COST:
+        if status.budget_left < self.cost:
             self.open_count = 0
         elif self.open_count <= 0 and status.is_mature and status.now_s >= status.earliest_seal_s:
-            return Seal(("apple",), 1000, INCREMENT_COST - 1000)
+            return Seal(("apple",), 1000, self.cost - 1000)
+        elif self.open_count > 0 and status.now_s >= status.keyless_end_s:
+            return Discard()
         return None
 
     def set_model(self, model, catalogue):
@@ -206,6 +212,17 @@ class FixedPlanner:
 
     def dump(self):
         return b""
+
+
+class SnapshotDetector(CopyDetector):
+    """Takes a copy for the original, as after a snapshot of the whole machine."""
+
+    def verify_marker(self, saved):
+        return None if super().verify_marker(saved) is None else True
+
+
+class SnapshotClient(StoreClient):
+    copy_detector_class = SnapshotDetector
 
 
 def add_no_noise(values, cost):

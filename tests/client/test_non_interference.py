@@ -1,10 +1,14 @@
 """Apart from the noised values, nothing that leaves a store depends on an outcome or on eligibility.
 
-A history is a public script (checkouts with customer keys, waits, link failures, catalogue changes, restarts and
-crashes) plus a secret for each checkout (eligibility, outcome and the outcome's delay).
+A history is a public script (checkouts with customer keys, waits, link failures, catalogue changes, restarts,
+crashes, restores and renewals) plus a secret for each checkout (eligibility, outcome and the outcome's delay).
 """
 
 import itertools
+import shutil
+import tempfile
+from collections import Counter
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -12,11 +16,17 @@ from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from fedbandit import StoreClient
+from fedbandit.client.key_charges import KeyCharges
 from fedbandit.coordinator.changes import UpdateOffers
-from tests.client.harness import OFFER_IDS, Coordinator, ManualClock, Store, create_config
+from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.store_config import PrivacyConfig
+from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, ManualClock, Store, create_config
 
 CUSTOMER_KEYS = ("ann", "bob", "cy")
-CHECKOUTS_PER_ROUND = 16
+NEW_KEY = "new"
+"""Stands for a key that is used once."""
+CHECKOUTS_PER_ROUND = 24
+PERIOD_DAYS = 2
 
 
 class Secret(NamedTuple):
@@ -36,6 +46,8 @@ class Observation(NamedTuple):
     exchanges: list
     statuses: list
     values_before_noise: list
+    charges: list
+    """The budget period and the cost of each vector in `values_before_noise`."""
 
 
 secrets = st.builds(
@@ -45,30 +57,32 @@ secrets = st.builds(
     st.sampled_from([0, 0, 1, 3]),
 )
 secret_cycles = st.lists(secrets, min_size=1, max_size=7)
+costs = st.sampled_from([BUDGET, BUDGET * 2 // 5])
 rounds = st.builds(
     Round,
-    st.lists(st.sampled_from([None, None, None, *CUSTOMER_KEYS]), min_size=1, max_size=5),
-    st.sampled_from(["none", "none", "crash", "restart", "reboot", "cut_link", "pause_offer"]),
+    st.lists(st.sampled_from([None, None, NEW_KEY, NEW_KEY, *CUSTOMER_KEYS]), min_size=1, max_size=5),
+    st.sampled_from(["none", "none", "crash", "restart", "reboot", "cut_link", "pause_offer", "copy", "renew"]),
     st.sampled_from([0.2, 1.0, 10.0, 33.0]),
 )
-UNDISTURBED_ROUNDS = [Round([None, *CUSTOMER_KEYS], "none", duration_s) for duration_s in (45, 5, 5, 5, 40)]
+UNDISTURBED_ROUNDS = [Round([*CUSTOMER_KEYS, None, *[NEW_KEY] * 4], "none", each) for each in (45, 5, 5, 5, 40, 5) * 2]
 scripts = st.lists(rounds, min_size=2, max_size=6).map(lambda script: script + UNDISTURBED_ROUNDS)
 
 
-def observe_history(directory, script, get_secret, client_class=StoreClient):
+def observe_history(directory, script, get_secret, client_class=StoreClient, cost=BUDGET):
     """Run the default planner. The sampler returns constants, so that the views and the bytes are comparable."""
-    values_before_noise = []
+    values_before_noise, charges, period_index = [], [], 0
 
     def record_values(values, cost):
         values_before_noise.append(list(values))
+        charges.append((period_index, cost))
         return [1] * len(values)
 
-    coordinator = Coordinator(ManualClock(), upload_interval_s=0)
-    coordinator.publish_demand()
+    coordinator = Coordinator(ManualClock(), upload_interval_s=0, renewal_ms=round(PERIOD_DAYS * DAY_S * 1000))
+    coordinator.publish_demand(cost)
     store = Store(
         coordinator,
-        directory,
-        config=create_config(upload_interval_s=0),
+        directory / "state",
+        config=create_config(upload_interval_s=0, privacy=PrivacyConfig(epsilon=1.0, renew_every_days=PERIOD_DAYS)),
         create_planner=lambda: None,
         sampler=record_values,
         client_class=client_class,
@@ -78,8 +92,10 @@ def observe_history(directory, script, get_secret, client_class=StoreClient):
         store.link.is_down = event == "cut_link"
         coordinator.apply_change(UpdateOffers(("bread",), is_paused=event == "pause_offer"))
         for customer_key in itertools.islice(itertools.cycle(customer_keys), CHECKOUTS_PER_ROUND):
-            secret = get_secret(next(checkout_indexes), customer_key)
-            decision = store.client.select_offer(secret.eligible_offer_ids, customer_key)
+            index = next(checkout_indexes)
+            secret = get_secret(index, customer_key)
+            key = f"card-{index}" if customer_key == NEW_KEY else customer_key
+            decision = store.client.select_offer(secret.eligible_offer_ids, key)
             if secret.redeemed is not None:
                 outcomes.append((round_index + secret.delay_round_count, decision.decision_id, secret.redeemed))
         for due_index, decision_id, redeemed in outcomes:
@@ -94,9 +110,28 @@ def observe_history(directory, script, get_secret, client_class=StoreClient):
         elif event == "restart":
             store.client.close()
             store.start_client()
+        elif event == "copy":
+            store.client.close()
+            shutil.copytree(store.directory.rename(directory / str(round_index)), store.directory)
+            store.start_client()
+        elif event == "renew":
+            period_index += 1
+            store.skip_time(PERIOD_DAYS * DAY_S)
         statuses.append(msgspec.structs.replace(store.status, late_redemption_count=0))
     store.client.close()
-    return Observation(store.link.exchanges, statuses, values_before_noise)
+    return Observation(store.link.exchanges, statuses, values_before_noise, charges)
+
+
+def compute_max_loss(one, other):
+    """Return the largest privacy loss between two observations in any budget period, in nanoepsilon."""
+    losses = Counter()
+    for (period_index, cost), *vectors in zip(
+        one.charges, one.values_before_noise, other.values_before_noise, strict=True
+    ):
+        distance = sum(abs(left - right) for left, right in zip(*vectors, strict=True))
+        assert distance <= 1
+        losses[period_index] += cost * distance
+    return max(losses.values())
 
 
 def cycle_secrets(cycle):
@@ -104,10 +139,11 @@ def cycle_secrets(cycle):
 
 
 @settings(max_examples=25, phases=[Phase.generate])
-@given(script=scripts, first=secret_cycles, second=secret_cycles)
-def test_requests_times_and_status_do_not_depend_on_secrets(tmp_path_factory, script, first, second):
+@given(script=scripts, first=secret_cycles, second=secret_cycles, cost=costs)
+def test_requests_times_and_status_do_not_depend_on_secrets(tmp_path_factory, script, first, second, cost):
     one, other = (
-        observe_history(tmp_path_factory.mktemp("state"), script, cycle_secrets(cycle)) for cycle in (first, second)
+        observe_history(tmp_path_factory.mktemp("state"), script, cycle_secrets(cycle), cost=cost)
+        for cycle in (first, second)
     )
     assert one.values_before_noise, "the script must lead to an upload"
     assert one.exchanges == other.exchanges
@@ -120,23 +156,31 @@ def test_requests_times_and_status_do_not_depend_on_secrets(tmp_path_factory, sc
     cycle=secret_cycles,
     changed_cycle=secret_cycles,
     customer=st.sampled_from(CUSTOMER_KEYS) | st.integers(0, 5 * CHECKOUTS_PER_ROUND),
+    cost=costs,
 )
-def test_one_customer_moves_each_vector_by_at_most_one(tmp_path_factory, script, cycle, changed_cycle, customer):
+def test_one_customer_loses_at_most_epsilon_per_period(tmp_path_factory, script, cycle, changed_cycle, customer, cost):
     """`customer` is a key, all of whose visits change, or the index of one checkout."""
 
     def get_changed_secret(index, customer_key):
         return cycle_secrets(changed_cycle if customer in (index, customer_key) else cycle)(index, customer_key)
 
     one, other = (
-        observe_history(tmp_path_factory.mktemp("state"), script, get_secret).values_before_noise
+        observe_history(tmp_path_factory.mktemp("state"), script, get_secret, cost=cost)
         for get_secret in (cycle_secrets(cycle), get_changed_secret)
     )
-    distances = [
-        sum(abs(left - right) for left, right in zip(*vectors, strict=True)) for vectors in zip(one, other, strict=True)
-    ]
-    assert max(distances) <= 1
-    if isinstance(customer, int):
-        assert sum(distances[0::2]) <= 1 and sum(distances[1::2]) <= 1
+    assert compute_max_loss(one, other) <= BUDGET
+
+
+def test_loss_catches_a_client_that_forgets_the_keys_of_earlier_increments(tmp_path, monkeypatch):
+    def observe_regular(redeemed):
+        def get_secret(index, customer_key):
+            return Secret(None, redeemed and customer_key == "ann", 0)
+
+        return observe_history(Path(tempfile.mkdtemp(dir=tmp_path)), UNDISTURBED_ROUNDS, get_secret)
+
+    assert 0.9 * BUDGET < compute_max_loss(observe_regular(False), observe_regular(True)) <= BUDGET
+    monkeypatch.setattr(KeyCharges, "charge_keys", lambda *arguments: None)
+    assert compute_max_loss(observe_regular(False), observe_regular(True)) > BUDGET
 
 
 def test_comparison_catches_a_client_that_skips_checkouts_without_an_eligible_offer(tmp_path):

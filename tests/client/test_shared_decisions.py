@@ -1,5 +1,4 @@
 from fedbandit import OutcomeResult
-from fedbandit.client.database import FILE_NAME
 from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
 
 
@@ -22,40 +21,36 @@ def test_ineligible_customer_uses_up_the_shared_decision(store):
     assert release_values(store) == (4, 2, 2)
 
 
-def test_key_contributes_once_per_increment_across_a_crash(store):
+def test_key_takes_one_shared_decision_per_increment_across_a_crash(store):
     store.serve_customers(2, customer_key="card-4711")
     store.run_for(1)
     store.restart_after_crash()
     store.serve_customers(2, customer_key="card-4711")
-    assert release_values(store) == (4, 1, 1)
-    store.serve_customers(4, customer_key="card-4711")
-    assert release_values(store) == (4, 1, 1)
+    store.serve_customers(4, redeemed=False)
+    assert release_values(store) == (4, 4, 1)
 
 
 def test_ineligible_visit_consumes_the_key(store):
     store.serve_customers(1, customer_key="card-4711", eligible_offer_ids=[])
     store.serve_customers(3, customer_key="card-4711")
-    assert release_values(store) == (4, 0, 0)
+    store.serve_customers(4, redeemed=False)
+    assert release_values(store) == (4, 3, 0)
 
 
 def test_seal_enforces_one_contribution_per_key():
-    decisions = [SharedDecision(offer_id, 0, 0, b"key", "id", True) for offer_id in ("apple", "bread", "apple")]
-    evidence = sum_evidence(decisions, ["apple", "bread"], now_s=1)
-    assert (evidence.decision_counts, evidence.counts, evidence.sums) == ((2, 1), [1, 0], [1, 0])
+    decisions = [SharedDecision(offer_id, 0, 0, 1, "id", True) for offer_id in ("apple", "bread", "apple")]
+    evidence = sum_evidence(decisions, ["apple", "bread"], can_pay=lambda key_hash: True)
+    assert (evidence.decision_counts, evidence.counts, evidence.sums) == ((1, 0), [1, 0], [1, 0])
 
 
-def test_seal_leaves_out_immature_decisions():
-    decisions = [SharedDecision("apple", 0, maturity_s, None, "id", True) for maturity_s in (1, 3)]
-    assert sum_evidence(decisions, ["apple"], now_s=2).sums == [1]
-
-
-def test_outcome_after_the_window_counts_as_not_redeemed(store):
+def test_redemption_counts_until_the_seal_whatever_the_window(store):
     decisions = [store.client.select_offer() for _ in range(4)]
-    store.clock.advance_time(29)
+    store.clock.advance_time(1_000)
     store.client.record_outcome(decisions[0].decision_id, True)
-    store.clock.advance_time(2)
+    store.run_for(1)
     assert store.client.record_outcome(decisions[1].decision_id, True) is OutcomeResult.RECORDED
     assert release_values(store) == (4, 4, 1)
+    assert store.link.list_increments()[0].wait_s == 1_000
 
 
 def test_early_outcomes_do_not_advance_the_seal(store):
@@ -82,18 +77,3 @@ def test_crash_after_a_seal_does_not_release_a_decision_twice(store):
     store.restart_after_crash()
     store.skip_time(601)
     assert (len(store.link.list_increments()), store.status.unreleased_decision_count) == (1, 0)
-
-
-def test_keys_are_stored_only_as_hashes_that_expire_at_the_seal(store):
-    def read_state():
-        store.client.close()
-        content = (store.directory / FILE_NAME).read_bytes()
-        store.start_client()
-        return content
-
-    store.serve_customers(4, customer_key="card-4711")
-    key_hash = store.client._decider._shared.hash_key("card-4711")
-    content = read_state()
-    assert key_hash in content and b"card-4711" not in content
-    store.skip_time(601)
-    assert key_hash not in read_state()

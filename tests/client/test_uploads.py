@@ -17,7 +17,16 @@ from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, Grant, UploadReply, ViewReply
 from fedbandit.server.http import hash_token
-from tests.client.harness import INCREMENT_COST, STORE_ID, TOKEN, Coordinator, ManualClock, Store, create_config
+from tests.client.harness import (
+    INCREMENT_COST,
+    STORE_ID,
+    TOKEN,
+    Coordinator,
+    ManualClock,
+    SnapshotClient,
+    Store,
+    create_config,
+)
 
 
 def list_paths(store):
@@ -101,7 +110,7 @@ def test_restored_store_adopts_the_ledger_and_drops_its_evidence(store, coordina
     shutil.copytree(store.directory, tmp_path / "backup")
     store.start_client()
     store.skip_time(601)
-    restored = Store(coordinator, tmp_path / "backup", seed=1)
+    restored = Store(coordinator, tmp_path / "backup", seed=1, client_class=SnapshotClient)
     restored.skip_time(601)
     assert restored.link.list_sent_bytes() == []
     assert restored.status.lifetime_cost == INCREMENT_COST
@@ -114,7 +123,7 @@ def test_clone_never_reveals_its_second_noise(store, coordinator, tmp_path):
     store.client.close()
     shutil.copytree(store.directory, tmp_path / "clone")
     store.start_client()
-    clone = Store(coordinator, tmp_path / "clone", seed=1)
+    clone = Store(coordinator, tmp_path / "clone", seed=1, client_class=SnapshotClient)
     store.run_for(32)
     clone.run_for(2)
     (release,) = read_releases(clone.directory)

@@ -26,7 +26,6 @@ STORE_STATUS_KEYS = (
     "acknowledged_sequence",
     "decision_count",
     "shared_decision_count",
-    "unreleased_decision_count",
     "storage_error",
 )
 
@@ -133,6 +132,8 @@ def test_store_keeps_its_state(released_files, store_id):
         check_values(audit, expected["audit"], ("store_id", "lifetime_cost", "period_limit", "releases"))
         with chain.open_store(store_id, start_thread=False) as store:
             check_values(store.get_status(), expected["status"], STORE_STATUS_KEYS)
+            # The release cannot show that no copy has sent its shared decisions, so only the local learner keeps them.
+            assert store.get_status().unreleased_decision_count == 0
             ranking = [offer.offer_id for offer in store.get_ranking()]
             assert sorted(ranking) == sorted(expected["ranking"])
             if store_id != "003":  # These two have one view, so only their own evidence tells them apart.

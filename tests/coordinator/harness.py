@@ -36,10 +36,12 @@ class Sealed:
     sealed_bytes: bytes
 
 
-def seal_increment(store_id, sequence, values=None, cost=100, evidence_s=START_S, mask=lambda increment: increment):
+def seal_increment(
+    store_id, sequence, values=None, cost=100, evidence_s=START_S, mask=lambda increment: increment, is_keyed=False
+):
     values = values or {"tea": (10, 3)}
     increment = Increment(
-        2,
+        3,
         store_id,
         sequence,
         os.urandom(16),
@@ -51,6 +53,7 @@ def seal_increment(store_id, sequence, values=None, cost=100, evidence_s=START_S
         tuple(values),
         (12,) * len(values),
         pack_values(values.values()),
+        keyless_count=0 if is_keyed else 12 * len(values),
     )
     return Sealed(store_id, sequence, cost, encode_message(mask(increment)))
 

@@ -1,14 +1,16 @@
 import pytest
 
 from fedbandit.coordinator import evidence, uploads
-from fedbandit.coordinator.changes import RetireOffers, SetStoreToken, UpsertOffers
+from fedbandit.coordinator.changes import RetireOffers, SetBudgets, SetStoreToken, UpsertOffers
+from fedbandit.coordinator.state import Section
 from fedbandit.coordinator.store_api import parse_upload_request
 from fedbandit.protocol.catalogue import Offer
-from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.messages import Grant, UploadReply, UploadRequest
-from fedbandit.protocol.refusals import RefusalCode
-from fedbandit.protocol.view import KnownSections, Totals, compute_tag
+from fedbandit.protocol.increment import compute_digest
+from fedbandit.protocol.messages import Grant, UploadReply, UploadRequest, ViewReply, ViewRequest
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.view import Estimates, KnownSections, Totals, compute_tag
 from tests.coordinator.harness import BUDGET, INTERVAL_S, START_S, InMemoryCoordinator, Sealed, seal_increment
 
 DAY_S = 86_400
@@ -216,3 +218,62 @@ def test_too_many_unlisted_offers_wait_for_the_operator(coordinator):
     assert len(coordinator.state.offer_numbers) == 3
     coordinator.apply_change(UpsertOffers(tuple(map(Offer, values))))
     assert isinstance(coordinator.upload(sealed), UploadReply)
+
+
+def test_keyed_increments_do_not_spend_the_keyless_account():
+    coordinator = InMemoryCoordinator(upload_interval_s=0)
+    coordinator.exchange(seal_increment("a", 1, cost=BUDGET))
+    ledger = coordinator.exchange(seal_increment("a", 2, cost=BUDGET, is_keyed=True), has_keyless=False).ledger
+    assert (ledger.period_cost, ledger.lifetime_cost, ledger.period_increment_count) == (BUDGET, 2 * BUDGET, 2)
+    assert "keyless account" in coordinator.reserve(seal_increment("a", 3)).message
+    assert "per customer" in coordinator.reserve(seal_increment("a", 3, cost=BUDGET + 1), has_keyless=False).message
+
+
+def test_keyless_increment_needs_a_keyless_reservation():
+    refusal = InMemoryCoordinator().exchange(seal_increment("a", 1), has_keyless=False)
+    assert (refusal.code, refusal.ledger.merged_count) == (RefusalCode.MALFORMED, 0)
+
+
+def test_increment_limit_renews_and_a_year_of_uploads_does_not_grow_the_account():
+    coordinator, sizes = InMemoryCoordinator(renewal_ms=91 * DAY_S * 1000), []
+    for period_index in range(4):
+        fields = {"has_keyless": False, "period_index": period_index}
+        for sequence in range(2_000 * period_index + 1, 2_000 * period_index + 2_001):
+            coordinator.exchange(seal_increment("a", sequence, cost=BUDGET, is_keyed=True), **fields)
+            coordinator.advance_time()
+        refusal = coordinator.reserve(seal_increment("a", sequence + 1, is_keyed=True), **fields)
+        assert (refusal.code, refusal.ledger.merged_count) == (RefusalCode.BUDGET_EXHAUSTED, sequence)
+        assert "2000 increments" in refusal.message
+        sizes.append(len(encode_message(coordinator.state.accounts["a"])))
+        coordinator.advance_time(91 * DAY_S - 2_000 * INTERVAL_S)
+    assert max(sizes) < 400
+
+
+def test_change_of_renewal_continues_the_current_period():
+    coordinator = InMemoryCoordinator(renewal_ms=DAY_S * 1000)
+    coordinator.advance_time(10 * DAY_S)
+    coordinator.exchange(seal_increment("a", 1, cost=BUDGET), period_index=10)
+    for renewal_days in (0, 0.5, 7):
+        coordinator.apply_change(SetBudgets(("a",), renewal_ms=int(renewal_days * DAY_S * 1000)))
+        ledger = coordinator.download("a").ledger
+        assert (ledger.period_index, ledger.period_cost) == (10, BUDGET)
+    coordinator.advance_time(4 * DAY_S)
+    assert coordinator.exchange(seal_increment("a", 2, cost=BUDGET), period_index=11).ledger.period_index == 11
+
+
+def test_outdated_store_gets_offers_and_its_acknowledgement_but_no_model():
+    def call_outdated_path(name, request, reply_type):
+        return decode_message(coordinator.post(f"/v2/{name}", "a", encode_message(request))[1], reply_type)
+
+    coordinator = InMemoryCoordinator()
+    coordinator.state.segments["city"].estimates = Section.from_bytes(encode_message(Estimates(0, Totals(), b"new")))
+    view = call_outdated_path("view", ViewRequest("a", KnownSections()), ViewReply).view
+    assert decode_message(view.estimates, Estimates).model == b""
+    known = KnownSections(compute_tag(view.catalogue), b"old")
+    assert "upgrade fedbandit" in call_outdated_path("view", ViewRequest("a", known), Refusal).message
+    fields = decode_message(seal_increment("a", 1).sealed_bytes, list)
+    sealed_bytes = encode_message([2, *fields[1:13]])
+    call_outdated_path("reserve", ["a", 1, compute_digest(sealed_bytes), 100, 0, 0], Grant)
+    reply = call_outdated_path("upload", UploadRequest("a", sealed_bytes, known), UploadReply)
+    assert (reply.ledger.period_cost, reply.ledger.merged_count) == (100, 1)
+    assert (reply.view.estimates, reply.view.recent) == (None, Totals())

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedbandit.admin.client import AdminClient
 from fedbandit.aggregator.deployment import AggregatorDeployment
-from fedbandit.coordinator.changes import Enrolment, UpsertStores
+from fedbandit.coordinator.changes import Enrolment, SetBudgets, UpsertStores
 from fedbandit.coordinator.deployment import (
     ADMIN_FILE_NAME,
     STORES_DIRECTORY_NAME,
@@ -39,6 +39,8 @@ LOCAL_PRIVACY_SEGMENT = "segment-2"
 LARGE_BUDGET = PrivacyConfig(epsilon=4e5)
 SMALL_BUDGET = PrivacyConfig(epsilon=1.0)
 """Pays for about 12 increments."""
+MAX_INCREMENT_COUNT = 10_000_000
+"""A store uploads several times per second."""
 BUDGET_CYCLE_LENGTH = 11
 """Of each 11 stores, one has the small budget in its own configuration, and one in the coordinator's ledger."""
 
@@ -119,4 +121,6 @@ def lower_coordinator_limits(directory: Path, stores: Sequence[events.StoreEnrol
         Enrolment(store.store_id, store.segment, None, convert_to_nanoepsilon(store.coordinator_epsilon))
         for store in stores
     )
-    AdminClient.open(directory / ADMIN_FILE_NAME).submit_change(UpsertStores(enrolments))
+    client = AdminClient.open(directory / ADMIN_FILE_NAME)
+    client.submit_change(UpsertStores(enrolments))
+    client.submit_change(SetBudgets(tuple(store.store_id for store in stores), max_increment_count=MAX_INCREMENT_COUNT))

@@ -129,7 +129,9 @@ class SimulatedStore:
         self._faulty_path = ""
         self._earlier_replies = {}
         self._lineage = str(next(simulation.ids))
-        self._start_process(source)
+        self._directory = simulation.directory / self._lineage
+        shutil.copytree(source, self._directory) if source else self._directory.mkdir()
+        self._start_process()
 
     def run_steps(self, deliveries, step_s: float = UPLOAD_INTERVAL_S / 2, path: str = "") -> events.DecisionMade:
         """For each delivery serve checkouts, advance the time and run a step. Return the last decision."""
@@ -152,10 +154,9 @@ class SimulatedStore:
         return shutil.copytree(self._directory, self._simulation.directory / str(next(self._simulation.ids)))
 
     def crash_process(self) -> None:
-        source = self.copy_state()
-        self.stop_process()
+        self.client._database.close()
         decision_ids = list_reported_decision_ids(self._file)
-        self._start_process(source)
+        self._start_process()
         for decision_id in decision_ids:
             self._recorder.repeat_outcome(decision_id)
 
@@ -188,10 +189,8 @@ class SimulatedStore:
     def close(self) -> None:
         """The fake link has no connection to close."""
 
-    def _start_process(self, source: Path | None) -> None:
+    def _start_process(self) -> None:
         simulation, store = self._simulation, self
-        self._directory = simulation.directory / str(next(simulation.ids))
-        shutil.copytree(source, self._directory) if source else self._directory.mkdir()
         file = self._file = [events.FileHeader(simulation.read_time_s(), 4, "", self.enrolment.store_id, self._lineage)]
         simulation.files.append(file)
         self._recorder = Recorder(file.append, simulation.read_time_s)

@@ -52,6 +52,8 @@ class EagerPlanner(StorePlanner):
 
     def advance(self, status: SharingStatus) -> Seal | None:
         """Order seals after the budget is spent too: the client must refuse them."""
+        if status.now_s >= status.keyless_end_s:
+            self._planned_offer_ids = []
         if self._planned_offer_ids:
             return None
         if not any(status.shared_counts.values()):
@@ -61,9 +63,10 @@ class EagerPlanner(StorePlanner):
             return None
         count_cost = BASE_COST + int.from_bytes(self._plan_id_path.read_bytes())
         sum_cost = BASE_COST
-        if 2 <= status.budget_left < 2 * (count_cost + sum_cost):  # The last increment spends all that is left.
-            count_cost = min(count_cost, status.budget_left - 1)
-            sum_cost = status.budget_left - count_cost
+        budget_left = status.keyless_budget_left
+        if 2 <= budget_left < 2 * (count_cost + sum_cost):  # The last increment spends all that is left.
+            count_cost = min(count_cost, budget_left - 1)
+            sum_cost = budget_left - count_cost
         self._is_plan_due = True
         return Seal(tuple(status.shared_counts), count_cost, sum_cost)
 

@@ -15,10 +15,14 @@ class ClosedError(FedbanditError):
         super().__init__("the client is closed")
 
 
-def check_checkout(eligible_offer_ids: Collection[str] | None, customer_key: str | None) -> Collection[str] | None:
+def check_checkout(
+    eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
+) -> Collection[str] | None:
     """Return `eligible_offer_ids` as a collection with constant-time look-up."""
     if customer_key is not None and not (isinstance(customer_key, str) and customer_key):
         raise InputError("customer_key must be a non-empty string or None")
+    if is_private not in (True, False):
+        raise InputError(f"is_private must be True or False, not {is_private!r:.100}")
     if eligible_offer_ids is None:
         return None
     try:

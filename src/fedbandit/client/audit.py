@@ -31,6 +31,8 @@ class AuditedRelease(msgspec.Struct, frozen=True, kw_only=True):
     sealed_at_s: float
     period_index: int
     cost: int
+    keyless_count: int
+    """How many of the shared decisions had no customer key."""
     is_masked: bool
     """If True, the coordinator and the aggregator each add noise of the two variances."""
     count_noise_variance: float
@@ -46,16 +48,22 @@ class AuditedRelease(msgspec.Struct, frozen=True, kw_only=True):
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     """Costs are in nanoepsilon."""
 
-    format_version: int = 2
+    format_version: int = 3
     store_id: str
     privacy: PrivacyConfig
     lifetime_cost: int
+    """The sum over all increments."""
     lifetime_epsilon: float
+    """The most that one customer can have lost."""
     adopted_cost: int
     """The part of `lifetime_cost` that the coordinator's ledger showed for another copy of this store."""
     period_cost: int
     period_limit: int
     remaining_cost: int
+    """Of the keyless account."""
+    common_cost: int
+    """The part of `period_cost` that counts against every customer, because its customers are unknown."""
+    charged_key_count: int
     releases: list[AuditedRelease]
 
 
@@ -68,18 +76,20 @@ def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditRepor
     path = state_directory / FILE_NAME
     if not path.exists():
         raise StorageError(f"{path} does not exist, so store {config.store_id} has never run with this state directory")
-    records = read_records(path, [Table.SECTIONS, Table.RELEASES])
+    records = read_records(path, [Table.SECTIONS, Table.RELEASES, Table.KEY_CHARGES])
     accountant = Accountant(config.privacy, records, Records())
     releases = [_describe_release(release) for release in records.decode_rows(Table.RELEASES, Release)]
     return AuditReport(
         store_id=config.store_id,
         privacy=config.privacy,
         lifetime_cost=accountant.lifetime_cost,
-        lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost),
+        lifetime_epsilon=convert_to_epsilon(accountant.lifetime_customer_cost),
         adopted_cost=accountant.lifetime_cost - sum(release.cost for release in releases),
         period_cost=accountant.period_cost,
         period_limit=accountant.period_limit,
-        remaining_cost=accountant.remaining_cost,
+        remaining_cost=accountant.keyless_budget_left,
+        common_cost=accountant.common_cost,
+        charged_key_count=accountant.keys.key_count,
         releases=releases,
     )
 
@@ -94,6 +104,7 @@ def _describe_release(release: Release) -> AuditedRelease:
         sealed_at_s=release.sealed_at_s,
         period_index=release.period_index,
         cost=release.cost,
+        keyless_count=increment.keyless_count,
         is_masked=bool(increment.envelope),
         count_noise_variance=float(compute_noise_variance(increment.count_cost)),
         sum_noise_variance=float(compute_noise_variance(increment.sum_cost)),

@@ -1,20 +1,21 @@
 """The decision path: everything that `select_offer` and `record_outcome` touch, under one lock and without I/O.
 
-Invariant: the planner is asked once per checkout, before eligibility and the customer key are looked at, and is
-told nothing but public information.
+Invariant: the planner is asked once for each checkout that could contribute. That depends on the customer key and the
+budget, never on eligibility, and the planner is told nothing but public information.
 """
 
 import math
 import threading
 from collections.abc import Collection
 
+from fedbandit.client.accountant import Accountant
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.blocklist import Blocklist
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.offer_codes import OfferCodes
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import OpenDecisions
-from fedbandit.client.records import Records, Section
+from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.results import Decision, OutcomeResult, RankedOffer
 from fedbandit.client.shared_decisions import SharedDecision, SharedDecisions
 from fedbandit.client.timeline import Timeline
@@ -42,7 +43,9 @@ class Decider:
         view: DecodedView | None,
         planner: StorePlanner,
         timeline: Timeline,
+        accountant: Accountant,
         saved: Records,
+        is_original: bool,
         blocklist: Blocklist,
         decision_log: DecisionLog | None,
     ) -> None:
@@ -50,6 +53,7 @@ class Decider:
         self._is_closed = False
         self._planner = planner
         self._timeline = timeline
+        self._accountant = accountant
         self._decision_log = decision_log
         self._initial_catalogue = catalogue
         self._blocklist = blocklist
@@ -67,7 +71,13 @@ class Decider:
         self._offer_codes = OfferCodes(saved)
         self._apply_offers()
         self._open = OpenDecisions(self._learner, self._offer_codes, saved)
-        self._shared = SharedDecisions(saved)
+        self._shared = SharedDecisions(saved, is_unreleased=is_original)
+        if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
+            planner.cancel_plan()
+
+    @property
+    def plan_cost(self) -> int:
+        return self._planner.cost
 
     @property
     def unreleased_count(self) -> int:
@@ -77,7 +87,9 @@ class Decider:
     def max_window_s(self) -> float:
         return self._max_window_s
 
-    def select_offer(self, eligible_offer_ids: Collection[str] | None, customer_key: str | None) -> Decision:
+    def select_offer(
+        self, eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
+    ) -> Decision:
         with self._lock:
             if self._is_closed:
                 raise ClosedError
@@ -86,21 +98,16 @@ class Decider:
             if not self._active_since_s <= campaign_s < self._active_until_s:
                 self._update_active_offers(campaign_s)
             self.traffic.checkout_count += 1
-            shared, offer_id = None, self._planner.select_shared_offer()
-            if offer_id is not None and offer_id in self._windows_s and not self._shared.is_full:
-                key_hash = None if customer_key is None else self._shared.hash_key(customer_key)
-                shared = SharedDecision(offer_id, campaign_s, now_s + self._windows_s[offer_id], key_hash, None)
-                is_eligible = eligible_offer_ids is None or offer_id in eligible_offer_ids
-                is_shared = is_eligible and not self._shared.is_key_consumed(key_hash)
-            else:
-                is_shared = False
-            if not is_shared:
-                offer_id = self._learner.select_offer(eligible_offer_ids)
+            self.traffic.keyed_checkout_count += customer_key is not None
+            shared = None if is_private else self._draw_shared_decision(customer_key, now_s, campaign_s)
+            is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
+            offer_id = shared.offer_id if shared and is_shared else self._learner.select_offer(eligible_offer_ids)
             window_s = 0.0 if offer_id is None else self._windows_s[offer_id]
             decision_id = self._open.add_checkout(offer_id, now_s, window_s, self._max_window_s)
             if shared is not None:
                 shared.decision_id = decision_id if is_shared else None
-                self._shared.add_decision(shared)
+                self._shared.add_decision(shared, now_s)
+                self.traffic.keyless_shared_decision_count += customer_key is None
                 self.traffic.shared_decision_count += 1
             if self._decision_log is not None:
                 self._decision_log.add_decision(campaign_s, decision_id, offer_id, is_shared)
@@ -115,7 +122,7 @@ class Decider:
                 raise ClosedError
             # Eviction depends on the terminals' offline decisions, so a shared outcome does not rely on it.
             if decision_id in self._shared.awaiting_indexes:
-                self._shared.record_outcome(decision_id, redeemed, self._timeline.get_elapsed_s())
+                self._shared.record_outcome(decision_id, redeemed)
             result = self._open.record_outcome(decision_id, redeemed)
             if redeemed and result is OutcomeResult.RECORDED:
                 self.late_redemption_count += self._open.is_window_closed(decision_id, self._timeline.get_elapsed_s())
@@ -176,7 +183,7 @@ class Decider:
             return min(delay_s, min(age_limits_s, default=math.inf) / 2)
 
     def advance_plan(
-        self, now_s: float, budget_left: int, earliest_seal_s: float
+        self, now_s: float, earliest_seal_s: float, *, can_save: bool
     ) -> tuple[Seal, list[SharedDecision]] | None:
         """If the planner returns a `Seal`, remove every unreleased shared decision, and return both."""
         with self._lock:
@@ -185,7 +192,13 @@ class Decider:
                 now_s=now_s + offset_s,
                 shared_counts=dict(self._shared.decision_counts),
                 is_mature=self._shared.maturity_s <= now_s,
-                budget_left=budget_left,
+                last_decision_s=self._shared.last_decision_s,
+                keyless_end_s=self._shared.keyless_end_s + offset_s,
+                budget_left=self._accountant.budget_left if can_save else 0,
+                keyless_budget_left=self._accountant.keyless_budget_left if can_save else 0,
+                min_cost=self._accountant.min_cost,
+                checkout_count=self.traffic.checkout_count,
+                checkouts_per_day=self.traffic.checkouts_per_day,
                 earliest_seal_s=earliest_seal_s + offset_s,
                 view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s + self._timeline.missing_s,
             )
@@ -229,6 +242,20 @@ class Decider:
             if (plan := self._planner.dump()) != self._saved_plan:
                 unsaved.put_section(Section.PLAN, plan)
                 self._saved_plan = plan
+
+    def _draw_shared_decision(self, customer_key: str | None, now_s: float, campaign_s: float) -> SharedDecision | None:
+        accountant, planner = self._accountant, self._planner
+        cost, key_hash = max(planner.cost, accountant.min_cost), None
+        if customer_key is not None and cost <= accountant.budget_left:
+            key_hash = accountant.keys.hash_key(customer_key)
+        elif customer_key is not None or not planner.accepts_keyless:
+            return None
+        if accountant.get_budget_left(key_hash) < cost or not self._shared.can_add_decision(key_hash, now_s):
+            return None
+        offer_id = planner.select_shared_offer()
+        if offer_id is None or offer_id not in self._windows_s:
+            return None
+        return SharedDecision(offer_id, campaign_s, now_s + self._windows_s[offer_id], key_hash, None)
 
     def _apply_offers(self) -> None:
         catalogue = self._initial_catalogue if self.view is None else self.view.catalogue

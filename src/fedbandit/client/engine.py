@@ -18,13 +18,14 @@ from dataclasses import dataclass
 
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.blocklist import Blocklist
+from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.failover import Failover
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
 from fedbandit.client.records import Records, Section
-from fedbandit.client.results import StoreStatus
+from fedbandit.client.results import ReachedLimit, StoreStatus
 from fedbandit.client.sealing import build_increment, load_mask
 from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
 from fedbandit.client.synchronizer import Synchronizer
@@ -32,7 +33,6 @@ from fedbandit.client.timeline import Timeline
 from fedbandit.client.transport import Transport, TransportError
 from fedbandit.client.uploader import Uploader
 from fedbandit.client.views import load_view
-from fedbandit.learning.planner import MIN_COST_FRACTION
 from fedbandit.learning.store_planner import Seal, StorePlanner
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
@@ -47,7 +47,6 @@ PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
 KEEP_ALIVE_REAL_S = 20.0
 """Below the 30 s after which a replica closes an idle connection."""
-MIN_INCREMENT_COST = 2
 STEP_PADDING_REAL_S = 0.02
 STEP_PADDING_PER_OFFER_REAL_S = 2e-5
 """With `STEP_PADDING_REAL_S`, about eight times a refresh of the learner."""
@@ -66,6 +65,7 @@ class Dependencies:
     create_planner: Callable[[bytes | None], StorePlanner]
     """Takes the planner's saved state, if there is one."""
     uploader_class: type[Uploader]
+    copy_detector: CopyDetector
     blocklist: Blocklist
     decision_log: DecisionLog | None
 
@@ -103,6 +103,9 @@ class Engine:
         self._uploader = dependencies.uploader_class(config, self._accountant, saved, self._unsaved)
         self._acknowledged_sequence = self._uploader.acknowledged_sequence
         """As of the view that decisions use."""
+        is_original = dependencies.copy_detector.verify_marker(saved)
+        if is_original is False:
+            self._uploader.mark_as_copy()
         view = load_view(saved)
         dependencies.blocklist.reload_file()
         self.decider = Decider(
@@ -110,7 +113,9 @@ class Engine:
             view=view,
             planner=dependencies.create_planner(saved.decode_section(Section.PLAN, bytes)),
             timeline=self._timeline,
+            accountant=self._accountant,
             saved=saved,
+            is_original=bool(is_original),
             blocklist=dependencies.blocklist,
             decision_log=dependencies.decision_log,
         )
@@ -168,7 +173,8 @@ class Engine:
         pending = self._uploader.pending
         latest_sequence = self._uploader.acknowledged_sequence if pending is None else pending.sequence
         accountant, view = self._accountant, self.decider.view
-        demanded_cost = 0 if view is None or view.model is None else view.model.demand.increment_cost
+        reached_limit, traffic = accountant.find_reached_limit(self.decider.plan_cost), self.decider.traffic
+        can_share_keys = reached_limit is ReachedLimit.KEYLESS_ACCOUNT and traffic.keyed_checkout_count > 0
         decision_log = self._dependencies.decision_log
         timeline = self._timeline
         errors = (
@@ -184,16 +190,18 @@ class Engine:
             view_age_s=None if view is None else timeline.get_elapsed_s() - view.confirmed_s + timeline.missing_s,
             epsilon_spent=convert_to_epsilon(accountant.period_cost),
             epsilon_limit=convert_to_epsilon(accountant.period_limit),
-            lifetime_epsilon=convert_to_epsilon(accountant.lifetime_cost),
+            lifetime_epsilon=convert_to_epsilon(accountant.lifetime_customer_cost),
             lifetime_cost=accountant.lifetime_cost,
             period_cost=accountant.period_cost,
             period_limit=accountant.period_limit,
-            remaining_cost=accountant.remaining_cost,
-            is_budget_exhausted=accountant.remaining_cost < max(MIN_INCREMENT_COST, MIN_COST_FRACTION * demanded_cost),
+            remaining_cost=accountant.keyless_budget_left,
+            is_budget_exhausted=reached_limit is not None and not can_share_keys,
+            reached_limit=reached_limit,
             pending_sequence=latest_sequence if latest_sequence > acknowledged_sequence else None,
             acknowledged_sequence=acknowledged_sequence,
-            decision_count=self.decider.traffic.checkout_count,
-            shared_decision_count=self.decider.traffic.shared_decision_count,
+            decision_count=traffic.checkout_count,
+            shared_decision_count=traffic.shared_decision_count,
+            keyless_shared_decision_count=traffic.keyless_shared_decision_count,
             unreleased_decision_count=self.decider.unreleased_count,
             late_redemption_count=self.decider.late_redemption_count,
             last_error="; ".join(filter(None, errors)) or None,
@@ -231,7 +239,9 @@ class Engine:
             if is_checkpoint_due:  # Before the commit, or an outcome could decide which step syncs the log's header.
                 self._database.checkpoint_log()
             try:
+                self._dependencies.copy_detector.create_marker(self._unsaved)
                 self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
+                self._dependencies.copy_detector.delete_expired_markers()
             except StorageError as error:
                 self._write_error = error
                 self._storage_error = f"{error}; no increment is released until a write succeeds"
@@ -302,31 +312,32 @@ class Engine:
         return now_s
 
     def _advance_plan(self, now_s: float) -> None:
-        budget_left = 0 if self._database is None else self._accountant.remaining_cost
         earliest_seal_s = self._get_earliest_seal_s()
-        planned_seal = self.decider.advance_plan(now_s, budget_left, earliest_seal_s)
-        if planned_seal is None:
-            return
-        seal, decisions = planned_seal
-        if now_s >= earliest_seal_s and seal.count_cost + seal.sum_cost <= budget_left:
-            self._seal_increment(seal, decisions, now_s)
+        planned_seal = self.decider.advance_plan(now_s, earliest_seal_s, can_save=self._database is not None)
+        if planned_seal is not None and now_s >= earliest_seal_s:
+            self._seal_increment(*planned_seal, now_s)
 
     def _seal_increment(self, seal: Seal, decisions: list[SharedDecision], now_s: float) -> None:
-        evidence = sum_evidence(decisions, seal.offer_ids, now_s)
-        if evidence is None:
+        """A budget can fall and a cost can rise during a plan, so each account is checked again."""
+        accountant, cost = self._accountant, seal.count_cost + seal.sum_cost
+        evidence = sum_evidence(decisions, seal.offer_ids, lambda key: accountant.get_budget_left(key) >= cost)
+        if evidence is None or cost < accountant.min_cost:
             return
+        campaign_s = now_s + self._timeline.campaign_offset_s
         increment = build_increment(
             evidence,
             seal,
             store_id=self._config.store_id,
             sequence=self._uploader.next_sequence,
+            campaign_s=campaign_s,
             checkouts_per_day=self.decider.traffic.checkouts_per_day,
             sampler=self._sampler,
             random_source=self._dependencies.random_source,
             mask=self._mask,
         )
         self._is_durable_commit_due = True
-        self._uploader.seal_increment(increment, self._timeline.get_campaign_s())
+        self._dependencies.copy_detector.expire_marker()
+        self._uploader.seal_increment(increment, evidence.key_hashes, campaign_s)
         self._commit_state(now_s, is_durable=True)
 
     def _discard_evidence(self) -> None:

@@ -15,6 +15,7 @@ class Table(enum.StrEnum):
     DECISION_BLOCKS = "decision_blocks"
     SHARED_DECISIONS = "shared_decisions"
     RELEASES = "releases"
+    KEY_CHARGES = "key_charges"
 
 
 class Section(enum.IntEnum):
@@ -33,6 +34,7 @@ class Section(enum.IntEnum):
     ESTIMATES = 11
     LEARNER_SAVE = 12
     OFFER_CODES = 13
+    MARKER = 14
     LATE_REDEMPTION_COUNT = 40
 
 

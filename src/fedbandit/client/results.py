@@ -30,6 +30,17 @@ class RankedOffer(msgspec.Struct, frozen=True):
     """Until its end date or `max_view_age_s`. Relative, so that it holds on a terminal whose clock is wrong."""
 
 
+class ReachedLimit(enum.StrEnum):
+    KEYLESS_ACCOUNT = "keyless_account"
+    """Only checkouts with a customer key can still contribute."""
+    INCREMENT_COUNT = "increment_count"
+    """The coordinator grants no more increments in this period."""
+    ALL_CUSTOMERS = "all_customers"
+    """Costs whose customers are unknown, from a copy of the store or from version 0.1, have spent every account."""
+    KEY_CAPACITY = "key_capacity"
+    """The store cannot record more charges in this period."""
+
+
 class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Costs are in nanoepsilon. Only `late_redemption_count` depends on outcomes. docs/client.md describes each one."""
 
@@ -44,10 +55,12 @@ class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
     period_limit: int
     remaining_cost: int
     is_budget_exhausted: bool
+    reached_limit: ReachedLimit | None
     pending_sequence: int | None
     acknowledged_sequence: int
     decision_count: int
     shared_decision_count: int
+    keyless_shared_decision_count: int
     unreleased_decision_count: int
     late_redemption_count: int
     last_error: str | None

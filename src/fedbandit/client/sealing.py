@@ -33,6 +33,7 @@ def build_increment(
     *,
     store_id: str,
     sequence: int,
+    campaign_s: float,
     checkouts_per_day: int,
     sampler: Sampler,
     random_source: random.Random,
@@ -44,7 +45,7 @@ def build_increment(
         for values, cost in ((evidence.counts, seal.count_cost), (evidence.sums, seal.sum_cost))
     )
     increment = Increment(
-        format_version=2,
+        format_version=3,
         store_id=store_id,
         sequence=sequence,
         salt=random_source.randbytes(SALT_BYTES),
@@ -56,6 +57,9 @@ def build_increment(
         offer_ids=evidence.offer_ids,
         decision_counts=evidence.decision_counts,
         noised_values=pack_values(zip(noised_counts, noised_sums, strict=True)),
+        keyless_count=evidence.keyless_count,
+        wait_s=max(0.0, _round_time_s(campaign_s) - _round_time_s(evidence.end_s)),
+        slot_id=seal.slot_id,
     )
     return increment if mask is None else mask(increment)
 

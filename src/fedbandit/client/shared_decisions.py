@@ -7,19 +7,18 @@ Invariant: between neighbours, `Evidence.counts` and `Evidence.sums` each differ
 everything else that this module returns to the planner or the uploader is equal.
 """
 
-import hashlib
 import math
-import secrets
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
-from fedbandit.client.records import Records, Section, Table
+from fedbandit.client.records import Records, Table
+from fedbandit.protocol.clock import HOUR_S
 
 MAX_SHARED_DECISION_COUNT = 100_000
-KEY_HASH_BYTES = 16
-_SECRET_BYTES = 32
+MAX_KEYLESS_SPAN_S = 12 * HOUR_S
+"""Of the keyless decisions in one increment, so that it holds at most one checkout of a daily visitor."""
 
 
 class SharedDecision(msgspec.Struct, array_like=True, gc=False):
@@ -28,9 +27,9 @@ class SharedDecision(msgspec.Struct, array_like=True, gc=False):
     """In campaign time."""
     maturity_s: float
     """The elapsed time at which the outcome window closes."""
-    key_hash: bytes | None
+    key_hash: int | None
     decision_id: str | None
-    """None if the customer was ineligible or a repeat, and was served privately."""
+    """None if the customer was ineligible, and was served privately."""
     redeemed: bool | None = None
 
 
@@ -43,62 +42,66 @@ class Evidence(msgspec.Struct, frozen=True):
     sums: list[int]
     start_s: float
     end_s: float
+    key_hashes: set[int | None]
+    """The accounts to charge, with None for the keyless one."""
+    keyless_count: int
 
 
 class SharedDecisions:
-    """Not thread-safe."""
+    """Not thread-safe. `now_s` is elapsed time."""
 
     maturity_s: float
     """The elapsed time at which the last outcome window closes."""
+    keyless_end_s: float
+    """The elapsed time from which the increment takes no keyless decision. Infinite before the first."""
 
-    def __init__(self, saved: Records) -> None:
-        self._start_increment(saved.decode_section(Section.KEY_SECRET, bytes))
-        for decision in saved.decode_rows(Table.SHARED_DECISIONS, SharedDecision):
-            self.add_decision(decision)
+    def __init__(self, saved: Records, *, is_unreleased: bool) -> None:
+        """Without `is_unreleased`, another copy of `saved` may have released its decisions, so they are deleted."""
+        self._start_increment()
+        if is_unreleased:
+            for decision in saved.decode_rows(Table.SHARED_DECISIONS, SharedDecision):
+                self.add_decision(decision, -math.inf)  # The downtime is unknown, so it ends the keyless span.
         self._unsaved_indexes.clear()
-        self._saved_count = len(self._decisions)
+        self._saved_count = len(saved.tables[Table.SHARED_DECISIONS])
 
     def __len__(self) -> int:
         return len(self._decisions)
 
     @property
-    def is_full(self) -> bool:
-        return len(self._decisions) >= MAX_SHARED_DECISION_COUNT
+    def last_decision_s(self) -> float:
+        """In campaign time."""
+        return self._decisions[-1].time_s if self._decisions else -math.inf
 
-    def hash_key(self, customer_key: str) -> bytes:
-        key_bytes = customer_key.encode(errors="surrogatepass")
-        return hashlib.blake2b(key_bytes, key=self._secret, digest_size=KEY_HASH_BYTES).digest()
+    def can_add_decision(self, key_hash: int | None, now_s: float) -> bool:
+        is_open = now_s < self.keyless_end_s if key_hash is None else key_hash not in self._key_hashes
+        return is_open and len(self._decisions) < MAX_SHARED_DECISION_COUNT
 
-    def is_key_consumed(self, key_hash: bytes | None) -> bool:
-        return key_hash in self._key_hashes
-
-    def add_decision(self, decision: SharedDecision) -> None:
+    def add_decision(self, decision: SharedDecision, now_s: float) -> None:
         index = len(self._decisions)
         self._decisions.append(decision)
         self._unsaved_indexes.add(index)
         self.decision_counts[decision.offer_id] += 1
         self.maturity_s = max(self.maturity_s, decision.maturity_s)
-        if decision.key_hash is not None:
+        if decision.key_hash is None:
+            self.keyless_end_s = min(self.keyless_end_s, now_s + MAX_KEYLESS_SPAN_S)
+        else:
             self._key_hashes.add(decision.key_hash)
         if decision.decision_id is not None and decision.redeemed is None:
             self.awaiting_indexes[decision.decision_id] = index
 
-    def record_outcome(self, decision_id: str, redeemed: bool, now_s: float) -> None:
-        """Take the first outcome of a decision in `awaiting_indexes`. After the window it counts as not redeemed."""
+    def record_outcome(self, decision_id: str, redeemed: bool) -> None:
+        """Take the first outcome of a decision in `awaiting_indexes`."""
         index = self.awaiting_indexes.pop(decision_id)
-        decision = self._decisions[index]
-        decision.redeemed = bool(redeemed) and now_s < decision.maturity_s
+        self._decisions[index].redeemed = bool(redeemed)
         self._unsaved_indexes.add(index)
 
     def take_decisions(self) -> list[SharedDecision]:
-        """Remove and return every decision. The key hashes and their secret expire with them."""
+        """Remove and return every decision."""
         decisions = self._decisions
-        self._start_increment(None)
+        self._start_increment()
         return decisions
 
     def save_state(self, unsaved: Records) -> None:
-        if 0 in self._unsaved_indexes or self._saved_count > len(self._decisions):
-            unsaved.put_section(Section.KEY_SECRET, self._secret)
         for index in range(len(self._decisions), self._saved_count):
             unsaved.delete_row(Table.SHARED_DECISIONS, index)
         for index in self._unsaved_indexes:
@@ -106,35 +109,35 @@ class SharedDecisions:
         self._unsaved_indexes.clear()
         self._saved_count = len(self._decisions)
 
-    def _start_increment(self, secret: bytes | None) -> None:
-        self._secret = secret or secrets.token_bytes(_SECRET_BYTES)
+    def _start_increment(self) -> None:
         self._decisions: list[SharedDecision] = []
-        self._key_hashes: set[bytes] = set()
+        self._key_hashes: set[int] = set()
         self._unsaved_indexes: set[int] = set()
         self.awaiting_indexes: dict[str, int] = {}
         self.decision_counts: Counter[str] = Counter()
-        self.maturity_s = -math.inf
+        self.maturity_s, self.keyless_end_s = -math.inf, math.inf
 
 
-def sum_evidence(decisions: Iterable[SharedDecision], offer_ids: Sequence[str], now_s: float) -> Evidence | None:
-    """Sum the mature decisions for `offer_ids`, or return None if there are none.
+def sum_evidence(
+    decisions: Iterable[SharedDecision], offer_ids: Sequence[str], can_pay: Callable[[int | None], bool]
+) -> Evidence | None:
+    """Sum the decisions for `offer_ids` whose accounts can pay, or return None if there are none.
 
-    A key's first decision consumes the key, whatever its offer and whether or not the customer was eligible.
+    Only a key's first such decision counts, whether or not the customer was eligible.
     """
     decision_counts = dict.fromkeys(offer_ids, 0)
     counts, sums = decision_counts.copy(), decision_counts.copy()
-    consumed_hashes: set[bytes] = set()
-    times_s = []
+    key_hashes: set[int | None] = set()
+    times_s, keyless_count = [], 0
     for decision in decisions:
-        is_repeat = decision.key_hash in consumed_hashes
-        if decision.key_hash is not None:
-            consumed_hashes.add(decision.key_hash)
-        if decision.offer_id in decision_counts and decision.maturity_s <= now_s:
-            is_counted = decision.decision_id is not None and not is_repeat
+        is_repeat = decision.key_hash is not None and decision.key_hash in key_hashes
+        if decision.offer_id in decision_counts and not is_repeat and can_pay(decision.key_hash):
+            key_hashes.add(decision.key_hash)
             times_s.append(decision.time_s)
+            keyless_count += decision.key_hash is None
             decision_counts[decision.offer_id] += 1
-            counts[decision.offer_id] += is_counted
-            sums[decision.offer_id] += is_counted and decision.redeemed is True
+            counts[decision.offer_id] += decision.decision_id is not None
+            sums[decision.offer_id] += decision.redeemed is True
     if not times_s:
         return None
     return Evidence(
@@ -144,4 +147,6 @@ def sum_evidence(decisions: Iterable[SharedDecision], offer_ids: Sequence[str], 
         list(sums.values()),
         min(times_s),
         max(times_s),
+        key_hashes,
+        keyless_count,
     )

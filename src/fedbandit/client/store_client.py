@@ -14,6 +14,7 @@ import numpy as np
 
 from fedbandit.client import blocklist
 from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
+from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
@@ -47,6 +48,7 @@ class StoreClient:
 
     uploader_class: type[Uploader] = Uploader
     database_class: type[Database] = Database
+    copy_detector_class: type[CopyDetector] = CopyDetector
     noise_pool_class: type[NoisePool] = NoisePool
 
     def __init__(
@@ -77,6 +79,7 @@ class StoreClient:
             random_source=random_source,
             create_planner=create_planner,
             uploader_class=self.uploader_class,
+            copy_detector=self.copy_detector_class(state_directory),
             blocklist=blocklist.Blocklist(state_directory / blocklist.FILE_NAME),
             decision_log=None if decision_log_path is None else DecisionLog(Path(decision_log_path).absolute()),
         )
@@ -104,20 +107,25 @@ class StoreClient:
         return cls(config, state_directory, **options)
 
     def select_offer(
-        self, eligible_offer_ids: Collection[str] | None = None, customer_key: str | None = None
+        self,
+        eligible_offer_ids: Collection[str] | None = None,
+        customer_key: str | None = None,
+        *,
+        is_private: bool = False,
     ) -> Decision:
         """Decide one checkout, without network or disk access. Call it once per checkout, even if nothing is eligible.
 
         Args:
             eligible_offer_ids: The offers that this customer may get, or None for all. Unknown IDs are ignored.
-                For the privacy guarantee they must depend neither on other customers' outcomes nor on the offers
-                that were served earlier.
+                They may depend on outcomes or on the offers served earlier only if `is_private` is set.
             customer_key: A stable identifier of the customer. With it, the budget covers all of that customer's
                 visits to this store. Without it, the budget covers one checkout per increment.
+            is_private: Keeps the checkout out of every increment. It must itself depend on no outcome, offer or
+                eligibility: for "never the same coupon twice", set it for each customer who has visited before.
         """
         self._process.check_owner()
-        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key)
-        return self._decider.select_offer(eligible_offer_ids, customer_key)
+        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
+        return self._decider.select_offer(eligible_offer_ids, customer_key, is_private)
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
         """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second."""

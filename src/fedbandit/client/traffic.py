@@ -6,7 +6,8 @@ import msgspec
 
 from fedbandit.protocol.clock import DAY_S
 
-MIN_OBSERVED_S = 60.0
+MIN_OBSERVED_S = 1.0
+RATE_STEPS_PER_DOUBLING = 2
 
 
 class Traffic(msgspec.Struct, array_like=True):
@@ -16,15 +17,21 @@ class Traffic(msgspec.Struct, array_like=True):
     weighted_duration_s: float = 0.0
     updated_s: float = 0.0
     updated_count: int = 0
+    keyed_checkout_count: int = 0
+    keyless_shared_decision_count: int = 0
 
     def update_rate(self, now_s: float) -> None:
         """Advance an exponentially weighted rate with a time constant of one day."""
-        duration_s = max(0.0, now_s - self.updated_s)
-        decay = math.exp(-duration_s / DAY_S)
-        self.weighted_count = self.weighted_count * decay + self.checkout_count - self.updated_count
-        self.weighted_duration_s = self.weighted_duration_s * decay + min(duration_s, DAY_S)
+        age = max(0.0, now_s - self.updated_s) / DAY_S
+        decay, mean_weight = math.exp(-age), -math.expm1(-age) / age if age else 1.0
+        self.weighted_count = self.weighted_count * decay + mean_weight * (self.checkout_count - self.updated_count)
+        self.weighted_duration_s = self.weighted_duration_s * decay + mean_weight * age * DAY_S
         self.updated_s, self.updated_count = now_s, self.checkout_count
 
     @property
     def checkouts_per_day(self) -> int:
-        return round(DAY_S * self.weighted_count / max(self.weighted_duration_s, MIN_OBSERVED_S))
+        """Rounded to a power of the square root of 2, so that successive reports do not count single visits."""
+        rate = DAY_S * self.weighted_count / max(self.weighted_duration_s, MIN_OBSERVED_S)
+        if rate == 0:
+            return 0
+        return round(math.exp2(round(RATE_STEPS_PER_DOUBLING * math.log2(rate)) / RATE_STEPS_PER_DOUBLING))

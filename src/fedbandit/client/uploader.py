@@ -3,11 +3,13 @@
 Invariants:
 - Sealed bytes never change, and are never deleted.
 - They enter a request only after this process has received a grant for their digest.
+- Every grant that the ledger shows and this store did not request is charged to all customers.
 - At most one increment is pending, and it stays pending until it is acknowledged or finally refused.
 """
 
 import enum
 import math
+from collections.abc import Collection
 
 import msgspec
 
@@ -46,6 +48,7 @@ class Release(msgspec.Struct, array_like=True):
     """The latest epoch that is known to include the increment."""
     acknowledgement: Acknowledgement | None = None
     refusal: str | None = None
+    has_keyless: bool = True
 
     @property
     def digest(self) -> bytes:
@@ -63,6 +66,12 @@ class _Progress(msgspec.Struct, array_like=True):
     adopted_digest: bytes = b""
     """The latest grant that the ledger showed for another copy of this store."""
     next_seal_s: float = -math.inf
+    explained_cost: int = -1
+    """The part of the ledger's `lifetime_cost` that the store has charged. State format 3 lacks it."""
+    explained_sequence: int = 0
+    """The highest grant in `explained_cost`."""
+    is_copy: bool = False
+    """True from the start of a copied state directory until the first reply."""
 
 
 class Uploader:
@@ -71,6 +80,9 @@ class Uploader:
         self._accountant = accountant
         self._unsaved = unsaved
         self._progress = saved.decode_section(Section.UPLOADER, _Progress) or _Progress()
+        if self._progress.explained_cost < 0:
+            self._progress.explained_cost = accountant.lifetime_cost
+            self._progress.explained_sequence = self._progress.last_sequence
         self.releases = {release.sequence: release for release in saved.decode_rows(Table.RELEASES, Release)}
         self.pending: Release | None = None
         self.acknowledged_sequence = 0
@@ -116,15 +128,16 @@ class Uploader:
         """Count the releases that any epoch acknowledged."""
         return sum(release.acknowledgement is not None for release in self.releases.values())
 
-    def seal_increment(self, increment: Increment, campaign_s: float) -> None:
+    def seal_increment(self, increment: Increment, key_hashes: Collection[int | None], campaign_s: float) -> None:
         """Charge and record `increment`. The caller commits durably before it calls `build_request`."""
-        self._accountant.charge_cost(increment.cost)
+        self._accountant.charge_increment(increment.cost, key_hashes)
         self.pending = self.releases[increment.sequence] = Release(
             increment.sequence,
             encode_message(increment),
             increment.cost,
             self._accountant.ledger_period_index,
             campaign_s,
+            has_keyless=increment.keyless_count > 0,
         )
         self._progress.last_sequence = increment.sequence
         self._save_release(self.pending)
@@ -135,28 +148,37 @@ class Uploader:
             return UploadRequest(store_id, release.sealed_bytes, known)
         granted_epoch = release.granted_epoch if release.granted_epoch < self.epoch else 0
         return ReserveRequest(
-            store_id, release.sequence, release.digest, release.cost, release.period_index, granted_epoch
+            store_id,
+            release.sequence,
+            release.digest,
+            release.cost,
+            release.period_index,
+            granted_epoch,
+            release.has_keyless,
         )
 
+    def mark_as_copy(self) -> None:
+        """Record that another copy of this state may have received grants that only the ledger can show."""
+        self._progress.is_copy = True
+        self._save_progress()
+
     def observe_ledger(self, version: ViewVersion, ledger: Ledger) -> bool:
-        """Adopt `version` and `ledger`. Return True if they show a new grant to another copy of this store."""
+        """Adopt `version` and `ledger`. Return True if another copy may have released the shared decisions."""
         progress = self._progress
         self._accountant.adopt_ledger(ledger)
-        is_new_epoch, progress.version = version.epoch > self.epoch, version
-        self._save_progress()
+        is_new_epoch, is_restored = version.epoch > self.epoch, version.epoch > self.epoch > 0
+        if progress.is_copy and is_restored:  # The ledger may have lost the other copy's grants.
+            self._accountant.charge_foreign_grants(None)
+        progress.version, progress.is_copy = version, False
         if is_new_epoch:
             self._granted = None
             self.resends = self._find_resends()
             if ledger.merged_count == ledger.merged_sequence:  # No gap: the ledger has every sequence up to it.
                 for release in [each for each in self.resends if each.sequence <= ledger.merged_sequence]:
                     self.settle_release(release)
-        own = self.releases.get(ledger.granted_sequence)
-        if ledger.granted_sequence == 0 or ledger.granted_digest in (progress.adopted_digest, own and own.digest):
-            return False
-        progress.last_sequence = max(progress.last_sequence, ledger.granted_sequence)
-        progress.adopted_digest = ledger.granted_digest
+        has_foreign_grant = self._charge_foreign_grants(ledger)
         self._save_progress()
-        return True
+        return has_foreign_grant or is_restored
 
     def accept_grant(self, release: Release, elapsed_s: float) -> None:
         self._granted = release
@@ -184,6 +206,27 @@ class Uploader:
         """Record that the current epoch includes `release`."""
         release.settled_epoch = self.epoch
         self._finish_release(release)
+
+    def _charge_foreign_grants(self, ledger: Ledger) -> bool:
+        """Return True if `ledger` shows a grant to another copy of this store that no earlier one showed."""
+        progress, own = self._progress, self.releases.get(ledger.granted_sequence)
+        is_own = own is not None and own.digest == ledger.granted_digest
+        is_new = ledger.granted_sequence > progress.explained_sequence
+        is_foreign = not is_own and ledger.granted_digest not in (b"", progress.adopted_digest)
+        if own is not None and is_own and is_new:
+            progress.explained_cost += own.cost
+        foreign_cost = ledger.lifetime_cost - progress.explained_cost
+        if foreign_cost > 0:
+            self._accountant.charge_foreign_grants(foreign_cost)
+        elif is_foreign and is_new:  # A restored ledger lacks earlier grants, which hides this one's cost.
+            self._accountant.charge_foreign_grants(None)
+        if foreign_cost > 0 or self.current is None:  # Otherwise a restored ledger may still regain own grants.
+            progress.explained_cost = ledger.lifetime_cost
+        progress.explained_sequence = max(progress.explained_sequence, ledger.granted_sequence)
+        if is_foreign:
+            progress.last_sequence = max(progress.last_sequence, ledger.granted_sequence)
+            progress.adopted_digest = ledger.granted_digest
+        return is_foreign or foreign_cost > 0
 
     def _finish_release(self, release: Release) -> None:
         if release is self.pending:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT
 from fedbandit.protocol.view import ViewVersion
 
 RETAINED_MERGED_COUNT = 2
@@ -33,6 +34,7 @@ class RetainedGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     merged_version: ViewVersion | None = None
     is_rejected: bool = False
     """Whether the aggregator could not open the increment's envelope."""
+    has_keyless: bool = True
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -47,8 +49,9 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     period_limit: int
     renewal_ms: int | None
     period_index: int = 0
-    """The period that `period_cost` refers to: the last one charged."""
+    """The period that `period_cost` and `period_increment_count` refer to: the last one charged."""
     period_cost: int = 0
+    """The keyless account. Only the store knows the accounts of customer keys."""
     lifetime_cost: int = 0
     next_grant_ms: int = 0
     grants: tuple[RetainedGrant, ...] = ()
@@ -62,6 +65,14 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_excluded: bool = False
     forgotten_sequence: int = 0
     """The highest sequence number that was dropped from `grants` or `gaps` without having been merged."""
+    period_increment_count: int = 0
+    max_increment_count: int = DEFAULT_MAX_INCREMENT_COUNT
+    period_offset: int = 0
+    """Added to the period's index, so that a change of `renewal_ms` neither ends a period nor repeats one."""
+    keyed_cost: int = 0
+    """The part of `lifetime_cost` from grants without a keyless decision."""
+    has_customer_keys: bool = False
+    """Whether an upload of this store has held a decision with a key."""
 
     @property
     def granted_sequence(self) -> int:

@@ -40,6 +40,17 @@ class SetExcluded(OperatorChange, frozen=True, tag="set_excluded"):
     is_excluded: bool
 
 
+class SetBudgets(OperatorChange, frozen=True, tag="set_budgets"):
+    """Changes the coordinator's limits. A field that is None keeps its value, and the current period continues."""
+
+    store_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_STORE_COUNT)]
+    period_limit: Count | None = None
+    """In nanoepsilon."""
+    renewal_ms: Count | None = None
+    """0 ends renewal."""
+    max_increment_count: Annotated[int, Meta(ge=1, le=2**31 - 1)] | None = None
+
+
 class UpsertOffers(OperatorChange, frozen=True, tag="upsert_offers"):
     """Adds or replaces offers, ignoring their `number`. A retired offer returns with its evidence."""
 
@@ -74,6 +85,7 @@ Change = (
     UpsertStores
     | SetStoreToken
     | SetExcluded
+    | SetBudgets
     | UpsertOffers
     | UpdateOffers
     | RetireOffers

@@ -26,6 +26,8 @@ class Reserve(LoggedCommand, frozen=True, tag=1):
     cost: int
     period_index: int
     granted_epoch: int
+    has_keyless: bool | None = None
+    """None in log format 2, whose reservations are all keyless and are replayed under that format's limits."""
 
 
 class Merge(LoggedCommand, frozen=True, tag=2):
@@ -44,6 +46,14 @@ class Merge(LoggedCommand, frozen=True, tag=2):
     decision_counts: tuple[int, ...]
     noised_values: bytes
     envelope: bytes = b""
+    keyless_count: int | None = None
+    """None in log format 2, whose decisions all count as keyless."""
+    wait_ms: int = 0
+    slot_id: int = 0
+
+    @property
+    def keyless_share(self) -> float:
+        return 1.0 if self.keyless_count is None else self.keyless_count / max(1, sum(self.decision_counts))
 
 
 class Tick(LoggedCommand, frozen=True, tag=3):

@@ -70,6 +70,9 @@ def plan_change(state: CoordinatorState, change: Change) -> Plan:
         case changes.SetExcluded():
             account = _get_existing(state.accounts, "store_id", change.store_id)
             return _plan_accounts(state, [replace(account, is_excluded=change.is_excluded)])
+        case changes.SetBudgets():
+            accounts = [_get_existing(state.accounts, "store_id", each) for each in dict.fromkeys(change.store_ids)]
+            return _plan_accounts(state, [_set_budget(state, account, change) for account in accounts])
         case changes.UpsertOffers():
             _check_unique("offer_id", (offer.offer_id for offer in change.offers))
             upserted = {offer.offer_id: offer for offer in change.offers}
@@ -121,7 +124,7 @@ def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int) -
         enrolment.token_hash,
         enrolment.period_limit,
         enrolment.renewal_ms,
-        state.get_period_index(enrolment.renewal_ms),
+        state.count_renewals(enrolment.renewal_ms),
     )
 
 
@@ -132,9 +135,20 @@ def _update_account(state: CoordinatorState, account: Account, enrolment: Enrolm
     if enrolment.renewal_ms != account.renewal_ms:
         if account.lifetime_cost:
             raise InputError(f"store_id {account.store_id!r} has spent budget, so its renewal period cannot change")
-        period_index = state.get_period_index(enrolment.renewal_ms)
-        account = replace(account, renewal_ms=enrolment.renewal_ms, period_index=period_index)
+        period_index = state.count_renewals(enrolment.renewal_ms)
+        account = replace(account, renewal_ms=enrolment.renewal_ms, period_index=period_index, period_offset=0)
     return replace(account, period_limit=enrolment.period_limit)
+
+
+def _set_budget(state: CoordinatorState, account: Account, change: changes.SetBudgets) -> Account:
+    renewal_ms = account.renewal_ms if change.renewal_ms is None else change.renewal_ms or None
+    return replace(
+        account,
+        period_limit=account.period_limit if change.period_limit is None else change.period_limit,
+        renewal_ms=renewal_ms,
+        period_offset=state.get_period_index(account) - state.count_renewals(renewal_ms),
+        max_increment_count=change.max_increment_count or account.max_increment_count,
+    )
 
 
 def _plan_accounts(state: CoordinatorState, accounts: Sequence[Account]) -> Plan:

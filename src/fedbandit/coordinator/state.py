@@ -126,11 +126,14 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             self.segments[name] = Segment(len(self.segments))
         return self.segments[name]
 
-    def get_period_index(self, renewal_ms: int | None) -> int:
+    def count_renewals(self, renewal_ms: int | None) -> int:
         return 0 if renewal_ms is None else (self.logged_time.time_ms - self.created_ms) // renewal_ms
 
+    def get_period_index(self, account: Account) -> int:
+        return account.period_offset + self.count_renewals(account.renewal_ms)
+
     def get_period_end_ms(self, renewal_ms: int) -> int:
-        return self.created_ms + (self.get_period_index(renewal_ms) + 1) * renewal_ms
+        return self.created_ms + (self.count_renewals(renewal_ms) + 1) * renewal_ms
 
     def get_cohort_rule(self, pending: PendingIncrement) -> CohortRule:
         return self.aggregation.cohort_rules.get(self.accounts[pending.merge.store_id].segment, DEFAULT_COHORT_RULE)
@@ -139,7 +142,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return pending.received_ms + round(1000 * self.get_cohort_rule(pending).deadline_s)
 
     def build_ledger(self, account: Account) -> Ledger:
-        period_index = self.get_period_index(account.renewal_ms)
+        period_index = self.get_period_index(account)
+        is_current = account.period_index == period_index
         highest = account.grants[-1] if account.grants else None
         return Ledger(
             highest.sequence if highest else 0,
@@ -148,7 +152,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             account.merged_count,
             account.lifetime_cost,
             period_index,
-            account.period_cost if account.period_index == period_index else 0,
+            account.period_cost if is_current else 0,
             account.period_limit,
             account.next_grant_ms / 1000,
+            account.period_increment_count if is_current else 0,
+            account.max_increment_count,
         )

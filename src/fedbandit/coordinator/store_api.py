@@ -1,5 +1,6 @@
 """The store API without I/O: parses a request into a command, and answers it from the state."""
 
+import functools
 from typing import Any
 
 import msgspec
@@ -7,15 +8,22 @@ import msgspec
 from fedbandit.coordinator.accounts import Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Reserve
 from fedbandit.coordinator.logged_time import to_milliseconds
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state import EMPTY_ESTIMATES, CoordinatorState
 from fedbandit.coordinator.uploads import UNAUTHENTICATED, authenticate_store, check_merge, check_reserve
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
-from fedbandit.protocol.refusals import Refusal
-from fedbandit.protocol.view import KnownSections, View
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.view import KnownSections, Totals, View
 from fedbandit.server.http import RequestParser, Response, encode_refusal
+
+UPGRADE_REQUIRED = Refusal(
+    RefusalCode.NOT_FOUND,
+    "upgrade fedbandit in this store; until then it receives changes of the offers, but no estimates",
+    retry_after_s=300.0,
+)
+"""Answers an outdated store whose catalogue is current. The store shows it as `last_error`, and seals nothing."""
 
 
 class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
@@ -25,6 +33,8 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """None for a download."""
     known: KnownSections | None
     """None for a reservation, whose reply has no view."""
+    is_outdated: bool = False
+    """Whether the store cannot decode the model."""
 
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
@@ -42,6 +52,7 @@ def parse_reserve_request(token_hash: bytes, body: bytes) -> StoreRequest:
         request.cost,
         request.period_index,
         request.granted_epoch,
+        request.has_keyless,
     )
     return StoreRequest(request.store_id, token_hash, command, None)
 
@@ -65,14 +76,26 @@ def parse_upload_request(token_hash: bytes, body: bytes) -> StoreRequest:
         increment.decision_counts,
         increment.noised_values,
         increment.envelope,
+        increment.keyless_count,
+        to_milliseconds(increment.wait_s),
+        increment.slot_id,
     )
     return StoreRequest(request.store_id, token_hash, command, request.known)
+
+
+def _parse_outdated_request(parse_request: RequestParser, token_hash: bytes, body: bytes) -> StoreRequest:
+    request: StoreRequest = parse_request(token_hash, body)
+    return msgspec.structs.replace(request, is_outdated=True)
 
 
 PARSERS: dict[str, RequestParser] = {
     messages.VIEW_PATH: parse_view_request,
     messages.RESERVE_PATH: parse_reserve_request,
     messages.UPLOAD_PATH: parse_upload_request,
+}
+PARSERS |= {
+    messages.OUTDATED_PATH_PREFIX + path.rpartition("/")[2]: functools.partial(_parse_outdated_request, parse_request)
+    for path, parse_request in PARSERS.items()
 }
 
 
@@ -97,25 +120,32 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
     ledger = state.build_ledger(account)
     reply: messages.Message
     if result is None:
-        reply = messages.ViewReply(_build_view(state, account, request.known), ledger)
+        view = _build_view(state, account, request)
+        if request.is_outdated and view.catalogue is None:
+            return encode_refusal(UPGRADE_REQUIRED)
+        reply = messages.ViewReply(view, ledger)
     elif request.known is None:
         reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
     else:
         assert result.merged_version is not None
         acknowledgement = messages.Acknowledgement(result.sequence, result.digest, result.merged_version)
-        reply = messages.UploadReply(acknowledgement, _build_view(state, account, request.known), ledger)
+        reply = messages.UploadReply(acknowledgement, _build_view(state, account, request), ledger)
     return Response(200, encode_message(reply))
 
 
-def _build_view(state: CoordinatorState, account: Account, known: KnownSections | None) -> View:
+def _build_view(state: CoordinatorState, account: Account, request: StoreRequest) -> View:
     """The view refers to mutable columns, so it must be encoded before the next command is applied."""
+    known = request.known
     assert known is not None
     segment, catalogue = state.segments[account.segment], state.catalogue_section
     recent: Any = segment.recent.columns
+    estimates = None if known.estimates_tag == segment.estimates.tag else segment.estimates.encoded
+    if request.is_outdated:  # It keeps the model that it has.
+        estimates, recent = None if known.estimates_tag else EMPTY_ESTIMATES.encoded, Totals()
     return View(
         state.version,
         state.logged_time.time_ms / 1000,
         None if known.catalogue_tag == catalogue.tag else catalogue.encoded,
-        None if known.estimates_tag == segment.estimates.tag else segment.estimates.encoded,
+        estimates,
         recent,
     )

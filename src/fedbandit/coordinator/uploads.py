@@ -47,16 +47,12 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
         if not (_is_resend(state, command) and account.is_in_gap(sequence)):
             return _build_superseded_refusal(state, account, sequence)
 
-    period_index = state.get_period_index(account.renewal_ms)
-    if account.renewal_ms and command.period_index > period_index:
+    if account.renewal_ms and command.period_index > state.get_period_index(account):
         next_period_ms = state.get_period_end_ms(account.renewal_ms)
         message = f"budget period {command.period_index} has not started"
         return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, next_period_ms - state.time_ms)
-    _, period_cost = _charge_period(state, account, command)
-    lifetime_limit = min(account.period_limit * (period_index + 1), MAX_LIFETIME_COST)
-    if period_cost > account.period_limit or account.lifetime_cost + command.cost > lifetime_limit:
-        message = f"cost {command.cost} exceeds what is left of the budget of {account.period_limit} nanoepsilon"
-        return _build_refusal(state, account, RefusalCode.BUDGET_EXHAUSTED, message)
+    if exceeded_limit := _describe_exceeded_limit(state, account, command):
+        return _build_refusal(state, account, RefusalCode.BUDGET_EXHAUSTED, exceeded_limit)
     wait_ms = account.next_grant_ms - state.logged_time.time_ms
     if wait_ms > 0 and not _is_exempt_resend(state, account, command):
         message = f"the upload interval of {state.upload_interval_ms} ms ends in {wait_ms} ms"
@@ -69,16 +65,19 @@ def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
     if not isinstance(account, Account):
         return
     is_exempt = _is_exempt_resend(state, account, command)
-    period_index, period_cost = _charge_period(state, account, command)
+    period_index, period_cost, increment_count = _charge_period(state, account, command)
+    grant = RetainedGrant(command.sequence, command.digest, command.cost, has_keyless=command.has_keyless is not False)
     state.accounts[command.store_id] = replace(
-        account.add_grant(RetainedGrant(command.sequence, command.digest, command.cost)),
+        account.add_grant(grant),
         period_index=period_index,
         period_cost=period_cost,
+        period_increment_count=increment_count,
         lifetime_cost=account.lifetime_cost + command.cost,
+        keyed_cost=account.keyed_cost + (0 if grant.has_keyless else command.cost),
         next_grant_ms=account.next_grant_ms if is_exempt else state.logged_time.time_ms + state.upload_interval_ms,
         resend_count=account.resend_count + is_exempt,
     )
-    if not is_exempt:
+    if grant.has_keyless and not is_exempt:
         spending, hour = state.granted_cost_by_hour, (state.logged_time.time_ms - state.created_ms) // HOUR_MS
         spending[hour] = min(spending.get(hour, 0) + command.cost, MAX_LIFETIME_COST)
         if len(spending) > SPENDING_HOUR_COUNT:
@@ -103,6 +102,9 @@ def check_merge(state: CoordinatorState, command: Merge) -> CheckResult:
     if cost != grant.cost:
         message = f"the increment's cost {cost} differs from the reserved cost {grant.cost}"
         return _build_refusal(state, account, RefusalCode.MALFORMED, message)
+    if command.keyless_count != 0 and not grant.has_keyless:
+        message = "the increment holds keyless decisions, but its reservation did not charge the keyless account"
+        return _build_refusal(state, account, RefusalCode.MALFORMED, message)
     if command.envelope and (refusal := _check_masked_increment(state, account, grant)):
         return refusal
     if not all(map(state.offer_numbers.__contains__, command.offer_ids)):
@@ -121,6 +123,8 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         state.unlisted_offer_count += unlisted_count
         account = replace(account, unlisted_offer_count=account.unlisted_offer_count + unlisted_count)
         state.accounts[command.store_id] = account
+    if not account.has_customer_keys and command.keyless_share < 1:
+        account = state.accounts[command.store_id] = replace(account, has_customer_keys=True)
     end_ms = min(command.evidence_end_ms, state.logged_time.time_ms)
     evidence_ms = max((min(command.evidence_start_ms, end_ms) + end_ms) // 2, state.created_ms)
     if command.envelope:
@@ -188,13 +192,30 @@ def _is_exempt_resend(state: CoordinatorState, account: Account, command: Reserv
     return account.resend_count < state.resend_allowance and _is_resend(state, command)
 
 
-def _charge_period(state: CoordinatorState, account: Account, command: Reserve) -> tuple[int, int]:
-    """Return the account's period and its cost after the grant."""
-    if account.renewal_ms and command.period_index > account.period_index:
-        return command.period_index, command.cost
+def _charge_period(state: CoordinatorState, account: Account, command: Reserve) -> tuple[int, int, int]:
+    """Return the account's period, keyless cost and increment count after the grant."""
+    cost, count = 0 if command.has_keyless is False else command.cost, int(command.has_keyless is not None)
+    if (period_index := min(command.period_index, state.get_period_index(account))) > account.period_index:
+        return period_index, cost, count
     if command.period_index < account.period_index and _is_exempt_resend(state, account, command):
-        return account.period_index, account.period_cost  # A closed period: only the lifetime limit applies.
-    return account.period_index, account.period_cost + command.cost
+        cost = count = 0  # A closed period: only the limit over all periods applies.
+    return account.period_index, account.period_cost + cost, account.period_increment_count + count
+
+
+def _describe_exceeded_limit(state: CoordinatorState, account: Account, command: Reserve) -> str | None:
+    _, period_cost, increment_count = _charge_period(state, account, command)
+    cost, limit, lifetime_limit = command.cost, account.period_limit, MAX_LIFETIME_COST
+    if command.has_keyless is None or (command.has_keyless and _is_resend(state, command)):
+        lifetime_limit = min(account.keyed_cost + limit * (state.get_period_index(account) + 1), lifetime_limit)
+    if command.has_keyless is not False and period_cost > limit:
+        return f"cost {cost} exceeds what is left of the keyless account of {limit} nanoepsilon"
+    if command.has_keyless is not None and cost > limit:
+        return f"cost {cost} exceeds the budget of {limit} nanoepsilon per customer"
+    if increment_count > account.max_increment_count:
+        return f"the limit of {account.max_increment_count} increments per budget period is reached"
+    if account.lifetime_cost + cost > lifetime_limit:
+        return f"the costs of all grants would exceed {lifetime_limit} nanoepsilon"
+    return None
 
 
 def _check_unlisted_offers(state: CoordinatorState, account: Account, command: Merge) -> Account | Refusal:

@@ -77,6 +77,12 @@ class Planner:
         self._download_interval_s[stores] = download_interval_s
         self._set_targets(stores[self.has_plan[stores]], demand)
 
+    def limit_plans(self, stores: IndexArray, cost: int, *, is_closed: bool) -> None:
+        """Replace the demanded cost. A closed plan serves no more decisions."""
+        self._increment_cost[stores] = cost
+        if is_closed:
+            self._deadline_s[stores] = 0
+
     def add_checkouts(
         self,
         checkout_counts: IntArray,

@@ -29,8 +29,14 @@ class SharingStatus:
     Attributes:
         shared_counts: The unreleased shared decisions by offer ID, immature ones included.
         is_mature: Whether the outcome windows of all those decisions have closed.
-        budget_left: In nanoepsilon.
+        budget_left: The highest cost that a key without charges can pay, in nanoepsilon. 0 once a limit is reached.
         earliest_seal_s: Infinite while an increment is pending.
+        keyless_budget_left: The same for checkouts without a key.
+        min_cost: The store refuses a `Seal` that costs less.
+        last_decision_s: The time of the latest unreleased shared decision.
+        keyless_end_s: The time from which the increment takes no keyless decision. Infinite before the first.
+        checkout_count: All checkouts of the store so far, whether or not they could contribute.
+        checkouts_per_day: The coarse rate that an increment reports.
     """
 
     now_s: float
@@ -39,6 +45,12 @@ class SharingStatus:
     budget_left: int
     earliest_seal_s: float
     view_age_s: float
+    keyless_budget_left: int = 0
+    min_cost: int = 2
+    last_decision_s: float = -np.inf
+    keyless_end_s: float = np.inf
+    checkout_count: int = 0
+    checkouts_per_day: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,6 +60,7 @@ class Seal:
     offer_ids: tuple[str, ...]
     count_cost: int
     sum_cost: int
+    slot_id: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +78,10 @@ class _SavedPlanner(msgspec.Struct, frozen=True, array_like=True):
 class StorePlanner:
     """Not thread-safe. It shares nothing until `set_model` is called."""
 
+    cost = 0
+    """Of the present or next plan, in nanoepsilon. The store offers only checkouts whose account can pay it."""
+    accepts_keyless = True
+
     def __init__(self, random_source: np.random.Generator, min_download_interval_s: float = 0.0) -> None:
         self._planner = Planner(1, random_source, min_download_interval_s)
         self._offers: tuple[Offer, ...] | None = None
@@ -76,6 +93,7 @@ class StorePlanner:
         self._counted_until_s = np.inf
         self._has_new_model = False
         self._start_probability = 0.0
+        self._demanded_cost = 0
 
     def set_model(self, model: SegmentModel, catalogue: Catalogue) -> None:
         self._offers, self._has_new_model = catalogue.offers, True
@@ -85,11 +103,11 @@ class StorePlanner:
             self._planner.offers[0, slot] = indexes.get(offer_id, NO_OFFER)
         demand = model.get_demand([offer.number for offer in catalogue.offers])
         self._planner.set_demand(_STORE, demand, model.download_interval_s)
-        self._start_probability = demand.start_probability
+        self._start_probability, self._demanded_cost = demand.start_probability, demand.increment_cost
         self._clear_queue()
 
     def select_shared_offer(self) -> str | None:
-        """Count one checkout, and return the offer that it serves as a shared decision, if any."""
+        """Count one checkout that could contribute, and return the offer of its shared decision, if any."""
         self._checkout_count += 1
         return self._queue.pop() if self._queue else None
 
@@ -102,6 +120,8 @@ class StorePlanner:
         if self._offers is None:
             return None
         planner = self._planner
+        self.cost = max(status.min_cost, min(self._demanded_cost, status.budget_left))
+        planner.limit_plans(_STORE, self.cost, is_closed=status.now_s >= status.keyless_end_s)
         counts = [status.shared_counts.get(offer_id, 0) for offer_id in self._plan_offer_ids]
         planner.shared_counts[0, : len(counts)] = counts
         if not self._plan_offer_ids and any(status.shared_counts.values()):

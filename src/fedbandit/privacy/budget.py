@@ -17,6 +17,9 @@ NOISE_BOUND_ERROR_PROBABILITY = 1e-12
 MIN_NOISE_VARIANCE = 1e-12
 """Reached at epsilon = 28. The exact variance underflows at larger costs, and estimators divide by it."""
 
+MIN_INCREMENT_COST = 50_000_000
+MIN_INCREMENTS_PER_BUDGET = 10
+
 _CHERNOFF_FRACTION = 0.9
 
 FloatOrArray = TypeVar("FloatOrArray", float, NDArray[np.float64])
@@ -31,6 +34,11 @@ def convert_to_nanoepsilon(epsilon: float) -> int:
     if not 0 < epsilon < math.inf:
         raise ValueError(f"epsilon must be positive and finite, not {epsilon}")
     return math.floor(Fraction(str(epsilon)) * NANOEPSILON_PER_EPSILON)
+
+
+def compute_min_cost(own_limit: int) -> int:
+    """Return the least cost of an increment, so that a store's exact public fields are never sent for free."""
+    return min(MIN_INCREMENT_COST, own_limit // MIN_INCREMENTS_PER_BUDGET)
 
 
 def convert_to_epsilon(cost: FloatOrArray) -> FloatOrArray:

@@ -28,7 +28,7 @@ _UNSIGNED_VALUE_PAIR = struct.Struct("<II")
 
 
 class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
-    format_version: Literal[2]
+    format_version: Literal[2, 3]
     store_id: Identifier
     sequence: SequenceNumber
     salt: Salt
@@ -38,6 +38,7 @@ class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     evidence_start_s: Seconds
     evidence_end_s: Seconds
     checkouts_per_day: Count
+    """Rounded to a power of the square root of 2."""
     offer_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(min_length=1, max_length=MAX_OFFERS_PER_INCREMENT)]
     decision_counts: tuple[DecisionCount, ...]
     """The number of shared decisions for each offer, including those that contributed (0, 0)."""
@@ -45,6 +46,12 @@ class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     """For each offer, the noised count of contributing customers and the noised sum of their redemptions."""
     envelope: Annotated[bytes, msgspec.Meta(max_length=MAX_ENVELOPE_BYTES)] = b""
     """Under distributed privacy, the seed of the mask on `noised_values`, sealed to the aggregator."""
+    keyless_count: Count = 0
+    """How many of the shared decisions had no customer key. Format 2 ends before this field, and counts as keyless."""
+    wait_s: Seconds = 0.0
+    """From `evidence_end_s` to the seal. A redemption counts if it was reported before the seal."""
+    slot_id: Count = 0
+    """The planner's name for the plan."""
 
     def __post_init__(self) -> None:
         offer_count = len(self.offer_ids)
@@ -52,6 +59,10 @@ class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
             raise ValueError("offer_ids names an offer twice")
         if len(self.decision_counts) != offer_count or len(self.noised_values) != offer_count * _VALUE_PAIR.size:
             raise ValueError(f"decision_counts and noised_values must each describe {offer_count} offers")
+        if self.format_version == 2:
+            msgspec.structs.force_setattr(self, "keyless_count", sum(self.decision_counts))
+        elif self.keyless_count > sum(self.decision_counts):
+            raise ValueError(f"keyless_count {self.keyless_count} exceeds the sum of decision_counts")
 
     @property
     def cost(self) -> int:

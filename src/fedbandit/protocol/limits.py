@@ -23,6 +23,8 @@ SALT_BYTES = 16
 MAX_ENVELOPE_BYTES = 128
 
 DEFAULT_UPLOAD_INTERVAL_S = 600.0
+DEFAULT_MAX_INCREMENT_COUNT = 2_000
+"""Per store and budget period: two weeks of uploads at the default interval."""
 DEFAULT_OUTCOME_WINDOW_S = 30.0
 
 Identifier = Annotated[str, Meta(min_length=1, max_length=MAX_ID_LENGTH, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]

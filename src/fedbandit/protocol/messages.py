@@ -6,12 +6,22 @@ and every other status a `Refusal`.
 
 import msgspec
 
-from fedbandit.protocol.limits import Cost, Count, Digest, Identifier, Seconds, SequenceNumber
+from fedbandit.protocol.limits import (
+    DEFAULT_MAX_INCREMENT_COUNT,
+    Cost,
+    Count,
+    Digest,
+    Identifier,
+    Seconds,
+    SequenceNumber,
+)
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
-VIEW_PATH = "/v2/view"
-RESERVE_PATH = "/v2/reserve"
-UPLOAD_PATH = "/v2/upload"
+VIEW_PATH = "/v3/view"
+RESERVE_PATH = "/v3/reserve"
+UPLOAD_PATH = "/v3/upload"
+OUTDATED_PATH_PREFIX = "/v2/"
+"""Stores of version 0.1 use it. Their messages lack the appended fields, and they cannot decode the model."""
 
 PENDING_HOLD_S = 4.0
 """A replica may hold a masked upload this long for its cohort, which saves the store a second connection."""
@@ -31,12 +41,18 @@ class Ledger(Message, frozen=True):
     """The highest sequence number merged, or 0."""
     merged_count: Count
     lifetime_cost: Count
+    """The sum over all grants."""
     period_index: Count
     """The current budget period by the coordinator's time. Always 0 if the budget does not renew."""
     period_cost: Count
+    """The keyless account: the sum over this period's grants that hold a keyless decision."""
     period_limit: Count
+    """Bounds `period_cost` and the cost of any grant."""
     next_grant_s: Seconds
     """The coordinator's time before which a new reservation is refused."""
+    period_increment_count: Count = 0
+    max_increment_count: Count = DEFAULT_MAX_INCREMENT_COUNT
+    """Of grants in one period."""
 
 
 class ViewRequest(Message, frozen=True):
@@ -60,6 +76,8 @@ class ReserveRequest(Message, frozen=True):
     """The budget period that the store charged."""
     granted_epoch: Count = 0
     """When an increment is sent again in a new epoch: the epoch of its first grant. Otherwise 0."""
+    has_keyless: bool = True
+    """Whether the increment holds a keyless decision."""
 
 
 class Grant(Message, frozen=True):

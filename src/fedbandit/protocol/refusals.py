@@ -14,6 +14,7 @@ class RefusalCode(enum.Enum):
     NOT_FOUND = "not_found"
     TOO_LARGE = "too_large"
     BUDGET_EXHAUSTED = "budget_exhausted"
+    """The cost exceeds the limit or the rest of the keyless account, or the period allows no more increments."""
     CONFLICT = "conflict"
     """The sequence number was granted to other bytes."""
     SUPERSEDED = "superseded"

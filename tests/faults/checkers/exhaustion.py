@@ -1,37 +1,27 @@
 """P3: a spent budget is reported, and uploads are refused, exactly when what is left cannot pay."""
 
 import bisect
-import functools
 import itertools
 from collections.abc import Iterator
 
-from fedbandit.learning.model import decode_model
-from fedbandit.learning.planner import MIN_COST_FRACTION
-from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import ReserveRequest
 from fedbandit.protocol.refusals import RefusalCode
-from fedbandit.protocol.view import Estimates
 from tests.faults.checkers.privacy import compute_cost_limit
-from tests.faults.checkers.totals import collect_views
 from tests.faults.history import History, ProcessRecord
 from tests.faults.planner import MAX_INCREMENT_COST
 
-MIN_INCREMENT_COST = 2
-"""One nanoepsilon for the counts and one for the sums."""
+MIN_INCREMENT_COST = 50_000_000
+"""Or a tenth of the store's own limit, if that is less."""
 
 
 def check_exhaustion_is_reported(history: History) -> Iterator[str]:
-    """At every decision, `is_budget_exhausted` says whether less is left than the store's view makes it spend."""
-    compute_min_cost = functools.cache(_compute_min_cost)
-    min_costs = {
-        segment: {version: compute_min_cost(view.estimates) for version, view in views}
-        for segment, views in collect_views(history).items()
-    }
+    """At every decision, `is_budget_exhausted` says whether less is left than the least cost of an increment."""
     for processes in history.lineages.values():
         store = history.stores[processes[0].header.store_id]
         if store.store_id not in history.copied_store_ids:
             limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon))
-            yield from itertools.islice(_find_wrong_flags(processes, limit, min_costs.get(store.segment, {})), 1)
+            min_cost = min(MIN_INCREMENT_COST, compute_cost_limit(store.store_epsilon) // 10)
+            yield from itertools.islice(_find_wrong_flags(processes, limit, min_cost), 1)
 
 
 def check_budget_refusals_are_justified(history: History) -> Iterator[str]:
@@ -43,12 +33,7 @@ def check_budget_refusals_are_justified(history: History) -> Iterator[str]:
                 yield f"{exchange} was refused although its cost was within the limit"
 
 
-def _compute_min_cost(estimates: bytes | None) -> float:
-    model = decode_message(estimates, Estimates).model if estimates else b""
-    return max(MIN_INCREMENT_COST, MIN_COST_FRACTION * decode_model(model).demand.increment_cost if model else 0)
-
-
-def _find_wrong_flags(processes: list[ProcessRecord], limit: int, min_costs: dict) -> Iterator[str]:
+def _find_wrong_flags(processes: list[ProcessRecord], limit: int, min_cost: int) -> Iterator[str]:
     """The store has paid for every increment that it had reserved, and for at most one more, which it had sealed."""
     reservations = {}
     for exchange in (exchange for process in processes for exchange in process.exchanges):
@@ -61,8 +46,8 @@ def _find_wrong_flags(processes: list[ProcessRecord], limit: int, min_costs: dic
         for decision in process.decisions:
             max_left = limit - spent_costs[bisect.bisect(times_s, decision.status_time_s)]
             min_left = limit - spent_costs[bisect.bisect(times_s, decision.time_s) + 1]
-            if (min_cost := min_costs.get(decision.status_view_version)) is None:
-                continue  # No view yet. `check_view_age` reports a version that no replica served.
+            if decision.status_view_version is None:
+                continue  # The store does not know the coordinator's limit yet.
             if min_left >= min_cost if decision.is_budget_exhausted else max_left < min_cost:
                 yield (
                     f"{process.header.store_id} reported is_budget_exhausted={decision.is_budget_exhausted} at "

@@ -21,16 +21,18 @@ def command(config_path: Path, json_path: Path | None) -> None:
     click.echo(
         f"Store {report.store_id}: lifetime epsilon {report.lifetime_epsilon:.4g}, "
         f"for each customer_key, or for one checkout per increment without a key.\n"
-        f"Budget: {report.period_cost} of {report.period_limit} nanoepsilon spent, {report.remaining_cost} left."
+        f"This period: at most {report.period_cost} of {report.period_limit} nanoepsilon spent per customer, "
+        f"{report.charged_key_count} keys charged, {report.remaining_cost} left for keyless checkouts."
     )
     print_table(
-        ["sequence", "state", "cost", "shared decisions", "offers"],
+        ["sequence", "state", "cost", "shared decisions", "keyless", "offers"],
         [
             (
                 release.sequence,
                 release.state,
                 release.cost,
                 sum(offer.decision_count for offer in release.offers),
+                release.keyless_count,
                 ", ".join(offer.offer_id for offer in release.offers),
             )
             for release in report.releases

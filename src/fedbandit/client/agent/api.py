@@ -39,6 +39,7 @@ class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     eligible_offer_ids: Annotated[list[str], Meta(max_length=MAX_OFFER_COUNT)] | None = None
     customer_key: str | None = None
+    is_private: bool = False
 
 
 class Outcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -53,7 +53,7 @@ def load_token(path: Path) -> str:
 
 def _select_offer(client: StoreClient, body: bytes) -> Decision:
     checkout = msgspec.json.decode(body or b"{}", type=api.Checkout)
-    return client.select_offer(checkout.eligible_offer_ids, checkout.customer_key)
+    return client.select_offer(checkout.eligible_offer_ids, checkout.customer_key, is_private=checkout.is_private)
 
 
 def _record_outcome(client: StoreClient, body: bytes) -> api.OutcomeReply:

@@ -96,10 +96,14 @@ class TerminalClient:
         self._process.close_at_exit(self.close)
 
     def select_offer(
-        self, eligible_offer_ids: Collection[str] | None = None, customer_key: str | None = None
+        self,
+        eligible_offer_ids: Collection[str] | None = None,
+        customer_key: str | None = None,
+        *,
+        is_private: bool = False,
     ) -> Decision:
         self._check_open()
-        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key)
+        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
         offer_ids = None
         if eligible_offer_ids is not None:  # A refused request would make the checkout count depend on eligibility.
             offer_ids = [each for each in eligible_offer_ids if _is_valid_id(each, MAX_ID_LENGTH)]
@@ -107,7 +111,7 @@ class TerminalClient:
             try:
                 if (connection := self._decision_connection) is not None:
                     self._last_use_s = read_uptime_s()
-                    checkout = api.Checkout(offer_ids, customer_key)
+                    checkout = api.Checkout(offer_ids, customer_key, bool(is_private))
                     return self._endpoint.send_request(connection, api.DECISIONS_PATH, checkout, Decision)
             except AgentError as error:
                 self._last_error = str(error)

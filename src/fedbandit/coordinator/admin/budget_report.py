@@ -25,7 +25,7 @@ class BudgetTally:
         self._renewals_ms: set[int | None] = set()
 
     def add_account(self, account: Account) -> None:
-        is_current_period = account.period_index == self._state.get_period_index(account.renewal_ms)
+        is_current_period = account.period_index == self._state.get_period_index(account)
         left = max(0, account.period_limit - account.period_cost) if is_current_period else account.period_limit
         self._counts[bisect.bisect(_LIMITS, left / (account.period_limit or 1))] += 1
         self._limit_sum += account.period_limit

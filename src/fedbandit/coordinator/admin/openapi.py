@@ -19,7 +19,7 @@ _TOKEN_DESCRIPTIONS = {
     "metricsToken": "The output of `fedbandit token metrics`.",
 }
 _DESCRIPTION = (
-    "Any replica takes any request. Bodies under /v2 are MessagePack arrays with fields by position; "
+    "Any replica takes any request. Bodies under /v3 are MessagePack arrays with fields by position; "
     "a field described as base64 is raw binary there."
 )
 

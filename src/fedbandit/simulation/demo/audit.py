@@ -139,9 +139,10 @@ def check_single_noise(store: StoreEvidence) -> Iterator[str]:
 def check_budgets(evidence: Evidence) -> Iterator[str]:
     for store in evidence.stores:
         store_id, ledger = store.history.store_id, store.ledger
-        sealed_cost = sum(increment.cost for increment in store.sealed_increments.values())
-        if sealed_cost > evidence.budget_limit:
-            yield f"{store_id}: sealed increments cost {sealed_cost} nanoepsilon; the budget is {evidence.budget_limit}"
+        increments = store.sealed_increments.values()
+        keyless_cost = sum(increment.cost for increment in increments if increment.keyless_count)
+        if (cost := max([keyless_cost, *(increment.cost for increment in increments)])) > evidence.budget_limit:
+            yield f"{store_id}: one account was charged {cost} nanoepsilon; the budget is {evidence.budget_limit}"
         granted_sequences = {ledger.granted_sequence, *(item.sequence for item in store.merged_increments.values())}
         granted_cost = sum(item.cost for item in store.sealed_increments.values() if item.sequence in granted_sequences)
         if ledger.lifetime_cost != granted_cost:
