@@ -209,3 +209,17 @@ def test_privacy_mode_survives_new_files_and_tokens(chain, tmp_path):
     chain.run_command("stores", "write-configs")
     assert list_keys() == [key, None, key]
     assert load_toml(chain.get_store_path("002"), StoreConfig) == chain.deployment.store_configs["002"]
+
+
+def test_budget_of_a_store_that_has_uploaded_can_change(chain):
+    with chain.open_store("001") as store:
+        upload_increments(store)
+        chain.run_command("stores", "set-budget", "--renew-every-days", "28", "--max-increments", "9")
+        chain.run_command("stores", "set-budget", "001", "--epsilon", "0.5")
+        wait_for_sync(store, lambda status: status.epsilon_limit == 0.5)
+    record = chain.admin.get_store("001")
+    assert (record.renew_every_days, record.max_increment_count, record.period_cost > 0) == (28, 9, True)
+    for option in ("--epsilon=nan", "--epsilon=0", "--renew-every-days=-1", "404"):
+        chain.run_command("stores", "set-budget", "--max-increments", "1", option, exit_code=1)
+    chain.run_command("stores", "set-budget", "--renew-every-days", "0")
+    assert {(each.renew_every_days, each.max_increment_count) for each in chain.admin.get_stores()} == {(None, 9)}

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from fedbandit.coordinator.admin.store_reports import build_chain_status
-from fedbandit.coordinator.changes import SetStoreToken, UpdateOffers
+from fedbandit.coordinator.changes import SetBudgets, SetStoreToken, UpdateOffers
 from fedbandit.coordinator.commands import Tick
 from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
 
@@ -46,3 +46,13 @@ def test_exhaustion_extrapolates_the_last_day_until_the_renewal(renewal_days, ex
     coordinator.advance_time(7 * DAY_S)
     budget = summarize_stores(coordinator).budget
     assert (budget.left_fraction, budget.exhaustion_s) == (1 if renewal_days else 0.8, None)
+
+
+def test_store_with_customer_keys_spends_its_number_of_increments():
+    coordinator = InMemoryCoordinator(budget=10**9)
+    coordinator.apply_change(SetBudgets(("a", "b", "c"), max_increment_count=10))
+    for store_id in "abc":
+        coordinator.exchange(seal_increment(store_id, 1, cost=10**9, is_keyed=True), has_keyless=False)
+    coordinator.advance_time(DAY_S)
+    budget = summarize_stores(coordinator).budget
+    assert (budget.left_fraction, budget.exhaustion_s) == pytest.approx((0.9, START_S + 10 * DAY_S))

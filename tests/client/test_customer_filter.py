@@ -267,6 +267,21 @@ def test_restored_store_charges_the_keys_that_it_lost_to_everybody(coordinator, 
     assert (restored.status.reached_limit, restored.status.epsilon_spent) == ("all_customers", 1)
 
 
+def test_restored_store_does_not_renew_a_period_that_the_original_has_used(tmp_path):
+    store = open_store(tmp_path / "state", Coordinator(ManualClock(), renewal_ms=RENEWAL_MS), config=RENEWING_CONFIG)
+    release_round(store)
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "backup")
+    store.start_client()
+    store.skip_time(29 * DAY_S)
+    release_round(store)
+    restored = open_store(tmp_path / "backup", store.coordinator, config=RENEWING_CONFIG, seed=1)
+    for duration_s, expected_sums in [(DAY_S, []), (28 * DAY_S, [1])]:
+        restored.skip_time(duration_s)
+        release_round(restored)
+        assert (list_sums(store), list_sums(restored)) == ([1, 1], expected_sums)
+
+
 def test_copy_that_missed_no_grant_keeps_sharing(coordinator, tmp_path):
     store = open_store(tmp_path / "state", coordinator)
     release_round(store)

@@ -27,6 +27,7 @@ class _Account(msgspec.Struct, array_like=True):
     period_cost: int = 0
     """The most that one customer can have lost in this period."""
     period_start_s: float = 0.0
+    """In proven time. Infinite until the next `renew_budget` call, if a foreign grant has restarted the period."""
     ledger: Ledger | None = None
     """The coordinator's latest."""
     is_filtered: bool = False
@@ -112,6 +113,9 @@ class Accountant:
     def renew_budget(self, proven_s: float) -> None:
         """Start a period if both the store's and the coordinator's have ended. Unspent budget expires."""
         account = self._account
+        if account.period_start_s == math.inf:
+            account.period_start_s = proven_s
+            self._save_account()
         is_ledger_period_open = account.ledger_period_index == self.ledger_period_index
         if proven_s >= account.period_start_s + self._period_s and not is_ledger_period_open:
             account.closed_cost += account.period_cost
@@ -137,8 +141,12 @@ class Accountant:
         self._record_charge()
 
     def charge_foreign_grants(self, cost: int | None) -> None:
-        """Charge every account for grants to another copy of this store. An unknown `cost` ends the budget."""
+        """Charge every account for grants to another copy of this store. An unknown `cost` ends the budget.
+
+        The other copy may have just started a period, so this one lasts a whole period from now.
+        """
         account = self._account
+        account.period_start_s, account.ledger_period_index = math.inf, None
         account.lifetime_cost += cost or 0
         cost = self._own_limit if cost is None else cost
         account.common_cost += cost

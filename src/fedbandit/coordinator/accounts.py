@@ -78,6 +78,13 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def granted_sequence(self) -> int:
         return self.grants[-1].sequence if self.grants else 0
 
+    def compute_left_fraction(self, period_index: int) -> float:
+        """Return what is left of the limit that ends the store's uploads. With customer keys, that is their number."""
+        if period_index != self.period_index:
+            return 1.0
+        keyless_fraction = 0.0 if self.has_customer_keys else self.period_cost / max(1, self.period_limit)
+        return max(0.0, 1 - max(keyless_fraction, self.period_increment_count / self.max_increment_count))
+
     def find_grant(self, sequence: int) -> RetainedGrant | None:
         for grant in self.grants:
             if grant.sequence == sequence:

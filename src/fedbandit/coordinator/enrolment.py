@@ -33,11 +33,15 @@ class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     """The budget of the stores that this operator enrols."""
 
 
+def convert_to_renewal_ms(renew_every_days: float | None) -> int | None:
+    return None if renew_every_days is None else max(1, to_milliseconds(renew_every_days * DAY_S))
+
+
 def create_enrolment(store_id: str, segment: str, token: str, privacy: PrivacyConfig) -> Enrolment:
-    renewal_days = privacy.renew_every_days
-    renewal_ms = None if renewal_days is None else max(1, to_milliseconds(renewal_days * DAY_S))
     period_limit = convert_to_nanoepsilon(privacy.epsilon)
-    return Enrolment(store_id, segment, hash_token(token), period_limit, renewal_ms)
+    return Enrolment(
+        store_id, segment, hash_token(token), period_limit, convert_to_renewal_ms(privacy.renew_every_days)
+    )
 
 
 def build_store_config(admin: AdminConfig, store_id: str, token: str, catalogue: Catalogue) -> StoreConfig:

@@ -103,7 +103,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     estimation_basis: EstimationBasis = EstimationBasis()
     aggregation: Aggregation = msgspec.field(default_factory=Aggregation)
     granted_cost_by_hour: dict[int, int] = {}
-    """The chain's spending in the most recent hours in which it spent, by hours since `created_ms`."""
+    """The chain's spending in the most recent hours in which it spent, by hours since `created_ms`.
+
+    An increment of a store with customer keys counts as its share of `max_increment_count`.
+    """
 
     accounts: dict[str, Account] = {}
     contacts: dict[str, Contact] = {}

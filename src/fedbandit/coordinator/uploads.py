@@ -77,11 +77,11 @@ def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
         next_grant_ms=account.next_grant_ms if is_exempt else state.logged_time.time_ms + state.upload_interval_ms,
         resend_count=account.resend_count + is_exempt,
     )
-    if grant.has_keyless and not is_exempt:
-        spending, hour = state.granted_cost_by_hour, (state.logged_time.time_ms - state.created_ms) // HOUR_MS
-        spending[hour] = min(spending.get(hour, 0) + command.cost, MAX_LIFETIME_COST)
-        if len(spending) > SPENDING_HOUR_COUNT:
-            del spending[next(iter(spending))]
+    if not is_exempt:
+        is_keyless_store = grant.has_keyless and not account.has_customer_keys
+        _record_spending(
+            state, command.cost if is_keyless_store else account.period_limit // account.max_increment_count
+        )
 
 
 def check_merge(state: CoordinatorState, command: Merge) -> CheckResult:
@@ -125,6 +125,8 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         state.accounts[command.store_id] = account
     if not account.has_customer_keys and command.keyless_share < 1:
         account = state.accounts[command.store_id] = replace(account, has_customer_keys=True)
+        if command.keyless_count:  # Its reservation was taken for the spending of a store without keys.
+            _record_spending(state, -command.count_cost - command.sum_cost)
     end_ms = min(command.evidence_end_ms, state.logged_time.time_ms)
     evidence_ms = max((min(command.evidence_start_ms, end_ms) + end_ms) // 2, state.created_ms)
     if command.envelope:
@@ -166,6 +168,13 @@ def record_merge(state: CoordinatorState, account: Account, sequence: int) -> No
         merged_sequence=max(account.merged_sequence, sequence),
         merged_count=account.merged_count + 1,
     )
+
+
+def _record_spending(state: CoordinatorState, cost: int) -> None:
+    spending, hour = state.granted_cost_by_hour, (state.logged_time.time_ms - state.created_ms) // HOUR_MS
+    spending[hour] = max(-MAX_LIFETIME_COST, min(spending.get(hour, 0) + cost, MAX_LIFETIME_COST))
+    if len(spending) > SPENDING_HOUR_COUNT:
+        del spending[next(iter(spending))]
 
 
 def _check_masked_increment(state: CoordinatorState, account: Account, grant: RetainedGrant) -> Refusal | None:

@@ -28,7 +28,7 @@ DEFAULT_PORT = 8440
 @add_replica_options(DEFAULT_PORT)
 @click.option("--stores", "stores_path", type=INPUT_FILE, help="CSV file of the stores to enrol.")
 @click.option("--offers", "offers_path", type=INPUT_FILE, help="CSV file of the offers.")
-@click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="Each store's privacy budget.")
+@click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="The privacy budget of each customer at each store.")
 @click.option("--renew-every-days", type=float, help="Renew the budget with this period.  [default: never]")
 @click.option(
     "--upload-interval",

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
+import msgspec
 
 from fedbandit.admin import stores
 from fedbandit.admin.session import AdminSession
@@ -12,8 +13,11 @@ from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import format_duration
-from fedbandit.coordinator.changes import SetExcluded, SetStoreToken
+from fedbandit.coordinator.changes import SetBudgets, SetExcluded, SetStoreToken
+from fedbandit.coordinator.enrolment import convert_to_renewal_ms
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores, unify_segments
 
 MAX_PRINTED_CHANGE_COUNT = 20
@@ -24,7 +28,7 @@ _store_ids_argument = click.argument("store_ids", metavar="[STORE_ID]...", nargs
 
 @click.group()
 def command() -> None:
-    """Enrol stores, and manage their tokens."""
+    """Enrol stores, and manage their tokens and budgets."""
 
 
 @command.command("import")
@@ -69,7 +73,16 @@ def list_stores(session: AdminSession, outdated: bool, output_format: str) -> No
         click.echo(session.client.export_records(schema.STORES_PATH, format=output_format, **query), nl=False)
         return
     records, time_s = session.client.get_stores(**query), session.client.get_status().time_s
-    titles = ("store_id", "segment", "last contact", "offers", "increments", "budget spent", "state")
+    titles = (
+        "store_id",
+        "segment",
+        "last contact",
+        "offers",
+        "increments",
+        "of the period's limit",
+        "keyless budget spent",
+        "state",
+    )
     print_table(titles, (_format_store(record, time_s) for record in records))
 
 
@@ -97,6 +110,40 @@ def set_privacy(mode: str, store_ids: tuple[str, ...], session: AdminSession) ->
     stores.set_aggregator_key(session, records, aggregator_key)
     _write_configs(session, records)
     click.echo(f"A store uses {mode} privacy once it has its new file and has restarted its client.")
+
+
+@command.command("set-budget")
+@_store_ids_argument
+@click.option("--epsilon", type=float, help="The budget per customer and period.")
+@click.option("--renew-every-days", type=float, help="The length of a period, or 0 for no renewal.")
+@click.option("--max-increments", "max_increment_count", type=click.IntRange(1, 2**31 - 1), help="Per period.")
+@session_option
+def set_budget(
+    store_ids: tuple[str, ...],
+    epsilon: float | None,
+    renew_every_days: float | None,
+    max_increment_count: int | None,
+    session: AdminSession,
+) -> None:
+    """Change the coordinator's limits, by default for every store. Charges stay, and the current period continues."""
+    if (epsilon, renew_every_days, max_increment_count) == (None, None, None):
+        raise InputError("give at least one of --epsilon, --renew-every-days and --max-increments")
+    try:
+        fields = {"epsilon": 1.0 if epsilon is None else epsilon, "renew_every_days": renew_every_days or None}
+        msgspec.convert(fields, PrivacyConfig)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid budget: {error}") from error
+    change = SetBudgets(
+        tuple(record.store_id for record in _get_stores(session, store_ids)),
+        None if epsilon is None else convert_to_nanoepsilon(epsilon),
+        0 if renew_every_days == 0 else convert_to_renewal_ms(renew_every_days),
+        max_increment_count,
+    )
+    session.apply_change(change)
+    click.echo(
+        f"Set the budget of {len(change.store_ids):,} stores. "
+        "None spends more or renews sooner than [privacy] in its own store.toml allows."
+    )
 
 
 @command.command("rotate-token")
@@ -156,6 +203,7 @@ def _format_store(record: schema.StoreRecord, time_s: float) -> list[object]:
         "never" if record.last_contact_s is None else f"{format_duration(time_s - record.last_contact_s)} ago",
         "current" if record.has_current_catalogue else "outdated",
         record.merged_count,
+        f"{record.period_increment_count / record.max_increment_count:.0%}",
         f"{record.period_cost / max(1, record.period_limit):.0%}",
         "revoked" if record.token_hash is None else "excluded" if record.is_excluded else "active",
     ]

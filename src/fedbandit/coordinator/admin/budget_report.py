@@ -25,11 +25,10 @@ class BudgetTally:
         self._renewals_ms: set[int | None] = set()
 
     def add_account(self, account: Account) -> None:
-        is_current_period = account.period_index == self._state.get_period_index(account)
-        left = max(0, account.period_limit - account.period_cost) if is_current_period else account.period_limit
-        self._counts[bisect.bisect(_LIMITS, left / (account.period_limit or 1))] += 1
+        left_fraction = account.compute_left_fraction(self._state.get_period_index(account))
+        self._counts[bisect.bisect(_LIMITS, left_fraction)] += 1
         self._limit_sum += account.period_limit
-        self._left_sum += left
+        self._left_sum += round(left_fraction * account.period_limit)
         self._renewals_ms.add(account.renewal_ms)
 
     def build_summary(self) -> BudgetSummary:
@@ -51,4 +50,4 @@ def _compute_cost_per_ms(state: CoordinatorState) -> float:
     age_ms = state.time_ms - state.created_ms
     first_hour = max(0, age_ms // HOUR_MS - SPENDING_HOUR_COUNT + 1)
     cost = sum(cost for hour, cost in state.granted_cost_by_hour.items() if hour >= first_hour)
-    return cost / max(1, age_ms - first_hour * HOUR_MS)
+    return max(0, cost) / max(1, age_ms - first_hour * HOUR_MS)

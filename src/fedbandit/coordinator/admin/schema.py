@@ -73,7 +73,11 @@ class StoreRecord(Body, frozen=True):
     lifetime_cost: int
     period_index: int
     period_cost: int
+    """The keyless account."""
     period_limit: int
+    period_increment_count: int
+    max_increment_count: int
+    renew_every_days: float | None
 
 
 class OfferTotals(Body, frozen=True):

@@ -15,6 +15,7 @@ from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.budget_report import BudgetTally
 from fedbandit.coordinator.admin.schema import ChainStatus, StoreRecord, StoresQuery, StoreSummary
 from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.protocol.clock import DAY_S
 
 STORES_PER_STEP = 500
 CONTACT_AGE_LIMITS_S = {"under_30m": 1_800, "30m_to_2h": 7_200, "2h_to_24h": 86_400, "over_24h": math.inf}
@@ -38,6 +39,9 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         ledger.period_index,
         ledger.period_cost,
         ledger.period_limit,
+        ledger.period_increment_count,
+        ledger.max_increment_count,
+        None if account.renewal_ms is None else account.renewal_ms / 1000 / DAY_S,
     )
 
 
