@@ -90,6 +90,23 @@ as the real estimator and links do. The number of uploads in a launch does depen
 The full `launch-day` was not run. In ten minutes it needs an estimated 150 cores or more, and one coordinator machine
 would then allow a download only every nine campaign minutes, which would measure the acceleration and not the fleet.
 
+## Uploads in flight when the leader dies
+
+The release killed the leader at 50% of the campaign, when nearly all stores had already uploaded. A fixed time
+is right only for one planner, so the kill now follows the first upload that commits after the regional outage.
+
+| Kill | Uploads in flight, by run of the default demo (150 stores, 2 shared cores, seed 0) |
+|---|---|
+| At once | 5, 2, 2 |
+| After the leader has hung for 1 s, half its election timeout (chosen) | 3, 6, 8, 4 |
+
+The hang makes the count depend on how often uploads start, and not on how long each takes. The runs used the release's
+learner. `federated` lost 8.7 to 9.2% of the value in the first row and 8.9 to 10.0% in the second, which ran under a higher
+load, against 12.7% for `local-only`. The default seed is now 0: choosing the best of five overstated the gain.
+
+A wrong guess: the backlog was first counted as the offline stores with a sealed increment. That is 0, because a
+store seals only while it is online. It is now the stores that begin an upload within 10 real seconds of reconnecting.
+
 ## Measurements of the release
 
 These runs had no customer keys, an outcome window of 0, and the leader killed at 50% of the campaign.

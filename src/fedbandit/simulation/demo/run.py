@@ -42,6 +42,8 @@ LEADER_LOOKUP_INTERVAL_S = 1.0
 """The leader is found in advance, since a lookup takes longer than an upload."""
 MAX_UPLOAD_WAIT_FRACTION = 0.3
 """Of the campaign that is left after the regional outage."""
+LEADER_PAUSE_S = ELECTION_TIMEOUT_S / 2
+"""The leader hangs before it is killed, so that uploads queue at it however briefly each one takes."""
 LEADER_DOWN_FRACTION = 0.1
 MAX_LEADER_DOWN_S = 20.0
 MAX_COHORT_WAIT_S = 660.0
@@ -161,6 +163,8 @@ class CampaignRun:
         self._run_until(region.end_s)
         self._print_event("their link returns")
         self._killed_index = index = self._wait_for_upload(admin, leader_index)
+        self._cluster.pause_replica(index)
+        self._run_until(self._get_time_s() + LEADER_PAUSE_S * self._clock.scale)
         kill_time_s = self._get_time_s()
         self._cluster.kill_replica(index)
         self._print_event(f"the leader, replica {index + 1}, is killed")
