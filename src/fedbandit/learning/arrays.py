@@ -1,5 +1,6 @@
-"""Aliases for numpy array types."""
+"""Aliases for numpy array types, and a grouped sum."""
 
+import math
 from typing import TypeVar
 
 import numpy as np
@@ -11,3 +12,8 @@ IntArray = NDArray[np.int64]
 IndexArray = NDArray[np.intp]
 
 Number = TypeVar("Number", float, FloatArray)
+
+
+def sum_by_index(indexes: IndexArray, values: FloatArray, *shape: int) -> FloatArray:
+    """Return the sum of `values` for each flat index into an array of `shape`."""
+    return np.bincount(indexes, values, math.prod(shape)).astype(float, copy=False).reshape(shape)

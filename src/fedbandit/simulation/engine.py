@@ -4,7 +4,6 @@ A learner sees the public `Campaign` and one `Step` at a time. Hidden rates stay
 `Step` and the decision kernels read.
 """
 
-import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -14,12 +13,14 @@ import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.protocol.clock import HOUR_S
+from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE, get_outcome_window_s
 from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
 from fedbandit.simulation.workload import Campaign, Workload
 
 CUSTOMER_CLASS_COUNT = 8
-MIN_STEP_DECISIONS = 12.5
-MIN_STEP_RANGE_S = (1.0, 60.0)
+MIN_STEP_DECISIONS = 5.0
+MIN_STEP_RANGE_S = (1.0, 300.0)
+STEP_GROWTH = 0.1
 
 
 @dataclass(frozen=True)
@@ -27,8 +28,8 @@ class Settings:
     """The conditions of one run. They apply to every learner.
 
     Attributes:
-        repeat_probability: Probability that a shared decision meets a customer who is already in the increment.
         eligibility: Probability that a class of customers is eligible for an offer.
+        step_scale: Multiplies the length of every step.
         end_s: Stop early. Learners still plan for the whole campaign.
     """
 
@@ -36,14 +37,18 @@ class Settings:
     epsilon: float = 1.0
     privacy: Literal["local", "distributed"] = "local"
     outcome_delay_s: float = 0.0
-    keyed_share: float = 0.7
+    keyed_share: float = DEFAULT_KEYED_SHARE
     redemption_delay_s: float = 0.0
-    repeat_probability: float = 0.0
     eligibility: float = 1.0
     end_s: float = np.inf
     max_step_s: float = 1200.0
+    step_scale: float = 1.0
     renew_every_days: float | None = None
     min_download_interval_s: float = 0.0
+
+    @property
+    def outcome_window_s(self) -> float:
+        return self.outcome_delay_s + get_outcome_window_s(self.redemption_delay_s)
 
 
 class Customers:
@@ -58,14 +63,17 @@ class Customers:
         class_count = 1 if settings.eligibility == 1.0 else CUSTOMER_CLASS_COUNT
         self._is_eligible = rng.random((class_count, workload.offer_count)) < settings.eligibility
         self.regret = np.zeros(workload.store_count)
-        self.start_period(0.0)
+        self._period: tuple[int, bytes] | None = None
+        self.set_time(0.0)
 
-    def start_period(self, time_s: float) -> None:
+    def set_time(self, time_s: float) -> None:
         """Switch to the rates and the active offers at `time_s`."""
         workload = self._workload
-        phase = np.searchsorted(workload.phase_start_s, time_s, "right") - 1
-        self.rates = workload.redemption_rate[phase].astype(float)
-        self.active = (workload.offer_start_s <= time_s) & (time_s < workload.offer_end_s)
+        phase = int(np.searchsorted(workload.phase_start_s, time_s, "right")) - 1
+        active = (workload.offer_start_s <= time_s) & (time_s < workload.offer_end_s)
+        if self._period == (period := (phase, active.tobytes())):
+            return
+        self._period, self.active, self.rates = period, active, workload.redemption_rate[phase].astype(float)
         self.can_serve = self._is_eligible & self.active  # Shape (classes, offers).
         values = self.rates * workload.offer_value
         self.best_value = np.column_stack([values[:, row].max(axis=1, initial=0.0) for row in self.can_serve])
@@ -73,7 +81,7 @@ class Customers:
 
 @dataclass
 class Step:
-    """The checkouts in [start_s, end_s). Rates and active offers are constant within a step.
+    """The checkouts in [start_s, end_s). They all have the rates of the step's middle.
 
     Attributes:
         decision_count: Per store, the checkouts not served yet. The learner must bring it to 0.
@@ -91,10 +99,13 @@ class Step:
     _rng: np.random.Generator
     max_next_step_s: float = np.inf
 
-    def serve_offers(self, stores: IntArray, offers: IntArray, counts: IntArray) -> tuple[IntArray, IntArray]:
+    def serve_offers(
+        self, stores: IntArray, offers: IntArray, counts: IntArray, rate_factors: FloatArray | float = 1.0
+    ) -> tuple[IntArray, IntArray]:
         """Offer `offers[i]` to `counts[i]` customers of `stores[i]`. Return the counts served and redeemed.
 
         A store may appear more than once. Ineligible customers are not served, and stay in `decision_count`.
+        `rate_factors` says how much more readily than the average these customers redeem.
         """
         customers = self.customers
         can_serve = customers.can_serve[:, offers].T
@@ -106,7 +117,13 @@ class Step:
         best_value = (customers.best_value[stores] * can_serve).sum(axis=1) / np.maximum(eligible_class_count, 1)
         value = customers.rates[stores, offers] * self._workload.offer_value[offers]
         np.add.at(customers.regret, stores, served * (best_value - value))
-        return served, draw_batch_redemptions(customers.streams, customers.rates, stores, offers, served)
+        rates = customers.rates[stores, offers] * rate_factors
+        return served, draw_batch_redemptions(customers.streams, rates, stores, offers, served)
+
+    @property
+    def checkouts_per_day(self) -> FloatArray:
+        """Each store's long-run traffic, which sets its number of customers. No policy may read it."""
+        return self._workload.checkouts_per_day
 
     def get_transfer_s(self, stores: IntArray, round_trip_count: int, byte_count: int) -> FloatArray:
         """Return how long an exchange takes on the links of `stores`."""
@@ -172,37 +189,44 @@ def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Se
     customers = Customers(workload, settings, customer_rng)
     best_value = np.zeros(workload.store_count)
     curve = [(0.0, 0.0)]
-    events_s = np.concatenate([[0.0, np.inf], workload.offer_start_s, workload.offer_end_s, workload.phase_start_s])
-    boundaries_s = np.unique(np.clip(events_s, 0.0, min(workload.duration_s, settings.end_s))).tolist()
-    max_step_s = settings.max_step_s
-    for start_s, period_end_s in itertools.pairwise(boundaries_s):
-        customers.start_period(start_s)
-        while start_s < period_end_s:
-            end_s = min(_choose_step_end(workload, start_s), start_s + max_step_s, period_end_s)
-            profile = workload.traffic_profile[:, int(start_s // HOUR_S) % workload.traffic_profile.shape[1]]
-            decisions_per_s = workload.peak_decisions_per_s * profile[workload.time_zone] * customers.active.any()
-            counts = traffic_rng.poisson(decisions_per_s * (end_s - start_s))
-            best_value += counts * customers.best_value.mean(axis=1)
-            online = _get_online_mask(workload, start_s)
-            step = Step(start_s, end_s, counts, customers.active, online, customers, workload, step_rng)
-            learner.run_step(step)
-            if step.decision_count.any():
-                raise RuntimeError(f"{type(learner).__name__} left checkouts unserved in the step at {start_s} s")
-            curve.append((end_s, float(customers.regret.mean())))
-            start_s, max_step_s = end_s, min(step.max_next_step_s, settings.max_step_s)
+    boundaries_s = np.unique(np.concatenate([[np.inf], workload.offer_start_s, workload.offer_end_s]))
+    start_s, stop_s = 0.0, min(workload.duration_s, settings.end_s)
+    max_step_s, trading_s, offer_trading_s = np.inf, 0.0, 0.0
+    while start_s < stop_s:
+        profile = workload.traffic_profile[:, int(start_s // HOUR_S) % workload.traffic_profile.shape[1]]
+        decisions_per_s = workload.peak_decisions_per_s * profile[workload.time_zone]
+        offer_trading_s *= start_s not in workload.offer_start_s
+        step_s = _choose_step_s(float(decisions_per_s.mean()), trading_s, offer_trading_s, max_step_s, settings)
+        next_boundary_s = min(boundaries_s[boundaries_s > start_s][0], (start_s // HOUR_S + 1) * HOUR_S, stop_s)
+        end_s = float(min(start_s + step_s, next_boundary_s))
+        customers.set_time((start_s + end_s) / 2)
+        counts = traffic_rng.poisson(decisions_per_s * customers.active.any() * (end_s - start_s))
+        best_value += counts * customers.best_value.mean(axis=1)
+        if counts.any():
+            trading_s, offer_trading_s = trading_s + end_s - start_s, offer_trading_s + end_s - start_s
+        online = _get_online_mask(workload, start_s)
+        step = Step(start_s, end_s, counts, customers.active, online, customers, workload, step_rng)
+        learner.run_step(step)
+        if step.decision_count.any():
+            raise RuntimeError(f"{type(learner).__name__} left checkouts unserved in the step at {start_s} s")
+        curve.append((end_s, float(customers.regret.mean())))
+        start_s, max_step_s = end_s, step.max_next_step_s
     curve_time_s, curve_regret = np.array(curve).T
     return Result(customers.regret, best_value, curve_time_s, curve_regret, learner.get_statistics())
 
 
-def _choose_step_end(workload: Workload, start_s: float) -> float:
-    """Steps are short after an offer starts, when knowledge changes quickly, and end on the hour.
+def _choose_step_s(
+    decisions_per_s: float, trading_s: float, offer_trading_s: float, max_step_s: float, settings: Settings
+) -> float:
+    """Steps are short in the first trading hours of the campaign and of an offer, when knowledge changes quickly.
 
-    They are not shortened after a phase starts, which would tell the learner about it.
+    They do not depend on the phases, which would tell the learner about them.
     """
-    min_step_s = np.clip(MIN_STEP_DECISIONS / max(workload.peak_decisions_per_s.mean(), 1e-9), *MIN_STEP_RANGE_S)
-    offer_age_s = start_s - workload.offer_start_s[workload.offer_start_s <= start_s].max(initial=0.0)
-    step_s = max(min_step_s, min(0.1 * start_s, 0.2 * offer_age_s))
-    return float(min(start_s + step_s, (start_s // HOUR_S + 1) * HOUR_S))
+    if decisions_per_s == 0:
+        return HOUR_S
+    min_step_s = float(np.clip(MIN_STEP_DECISIONS / decisions_per_s, *MIN_STEP_RANGE_S))
+    step_s = max(min_step_s, min(STEP_GROWTH * min(trading_s, 3 * offer_trading_s + 30 * min_step_s), max_step_s))
+    return settings.step_scale * min(step_s, settings.max_step_s)
 
 
 def _get_online_mask(workload: Workload, time_s: float) -> BoolArray:

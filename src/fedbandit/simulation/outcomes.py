@@ -61,9 +61,9 @@ def draw_redemptions(stream: np.void, count: int, rate: float) -> int:
 def draw_batch_redemptions(
     streams: NDArray[np.void], rates: FloatArray, stores: IntArray, offers: IntArray, counts: IntArray
 ) -> IntArray:
-    """Return the redemptions of `counts[i]` decisions for `offers[i]` at `stores[i]`."""
+    """Return the redemptions of `counts[i]` decisions for `offers[i]` at `stores[i]`, at `rates[i]`."""
     redeemed = np.empty(len(stores), np.int64)
     for row in range(len(stores)):
         store, offer = stores[row], offers[row]
-        redeemed[row] = draw_redemptions(streams[store, offer], counts[row], rates[store, offer])
+        redeemed[row] = draw_redemptions(streams[store, offer], counts[row], rates[row])
     return redeemed

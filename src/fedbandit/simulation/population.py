@@ -1,34 +1,31 @@
 """The store-side learners of a whole chain, as arrays."""
 
-from collections import deque
 from typing import NamedTuple
 
 import numpy as np
 
-from fedbandit.learning import store_state as layout
+from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
-from fedbandit.learning.index import DEFAULT_TUNING
-from fedbandit.learning.prior import MAX_RANK, Prior, create_default_prior
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.delay_fit import fit_delays
+from fedbandit.learning.view import delay
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.simulation import simd
 from fedbandit.simulation.engine import Settings, Step
 from fedbandit.simulation.parallel import run_store_ranges
-from fedbandit.simulation.store_kernels import (
-    StepArrays,
-    StoreArrays,
-    compile_decision_loop,
-    move_columns,
-    shift_tables,
-)
+from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
+from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, compile_decision_loop, move_columns
 from fedbandit.simulation.workload import Campaign
 
 BATCH_GROWTH = 0.02
-PRIOR_ROW_COUNT = layout.PRIOR_LOADINGS + 1 + MAX_RANK
+DELAY_FIT_GROWTH = 0.08
+"""The stores refit their delays when the campaign's age has grown by this share. A real store does so at each refresh."""
 NO_COLUMN = -1
-LOG_TRAFFIC_STEP = 0.3
 
 
 class Outcomes(NamedTuple):
-    """Sparse outcome counts: one row per store and offer."""
+    """Sparse counts: decisions, and redemptions whenever they will be reported."""
 
     stores: IntArray
     offers: IntArray
@@ -37,7 +34,7 @@ class Outcomes(NamedTuple):
 
 
 class StorePopulation:
-    """One `StoreLearner` per store, each with its own prior. All start with the default prior.
+    """One `StoreLearner` per store, each with its own model. All start without one.
 
     In every step, call `run_shared_decisions` any number of times and then `run_private_decisions` once.
     """
@@ -45,153 +42,156 @@ class StorePopulation:
     def __init__(
         self, campaign: Campaign, settings: Settings, batch_growth: float = BATCH_GROWTH, records_outcomes: bool = False
     ) -> None:
-        self._records_outcomes = records_outcomes or settings.outcome_delay_s > 0
+        self._is_delayed = settings.outcome_delay_s + settings.redemption_delay_s > 0
+        self._records_outcomes = records_outcomes or self._is_delayed
         self._campaign, self._settings, self._batch_growth = campaign, settings, batch_growth
-        self.tuning = DEFAULT_TUNING
         self._rng = np.random.default_rng([settings.seed, 1])
-        store_count, offer_count = campaign.store_count, campaign.offer_count
-        start_s, end_s = campaign.offer_start_s, campaign.offer_end_s
+        store_count, start_s, end_s = campaign.store_count, campaign.offer_start_s, campaign.offer_end_s
         max_active_count = np.max(np.count_nonzero((start_s <= start_s[:, None]) & (start_s[:, None] < end_s), axis=1))
         self._width = width = simd.choose_width(max_active_count)
         self._run_decisions = compile_decision_loop(width if width <= simd.MAX_WIDTH else 0)
         self.state = StoreArrays(
             tables=simd.allocate_aligned(store_count, layout.OFFER_ROW_COUNT, width),
             vectors=np.tile(layout.create_store_vector(0.0), (store_count, 1)),
-            priors=np.zeros((1, PRIOR_ROW_COUNT, width)),
-            prior_row_count=np.zeros(1, np.int64),
+            priors=np.zeros((1, layout.PRIOR_ROW_COUNT, width)),
+            scalars=np.zeros((1, layout.PRIOR_ENTRY_COUNT)),
             prior_slot=np.zeros(store_count, np.int64),
+            applied_priors=simd.allocate_aligned(store_count, 2, width),
             has_new_prior=np.ones(store_count, bool),
-            has_new_offers=np.ones(store_count, bool),
             shown=np.zeros((store_count, width), np.int64),
             redeemed=np.zeros((store_count, width), np.int64),
         )
         self.offers = np.zeros(0, np.int64)
         """The active offers, in the order of the tables' columns."""
-        self.columns = np.full(offer_count, NO_COLUMN)
-        self._campaign_priors = np.zeros((1, PRIOR_ROW_COUNT, offer_count))
-        self._delayed: deque[tuple[float, Outcomes]] = deque()
-        self.set_prior(np.arange(store_count), create_default_prior(campaign.offer_value, 0.0))
+        self.columns = np.full(campaign.offer_count, NO_COLUMN)
+        self._models: dict[int, SegmentModel | None] = {0: None}
+        self._free_slots: list[int] = []
+        self._default_prior = create_default_prior(np.zeros(0), np.zeros(0), 0.0)
+        self._queue = RedemptionQueue()
+        self._delay_histograms = np.zeros((store_count, delay.BIN_COUNT))
+        self._first_decision_s, self._next_delay_fit_s = np.inf, 0.0
 
-    def set_prior(self, stores: IntArray, prior: Prior) -> None:
-        """Give `prior`, which covers all of the campaign's offers, to `stores`."""
-        slot_count = len(self.state.priors)
-        self.state.prior_slot[stores] = slot_count
-        slot = int(np.argmin(np.bincount(self.state.prior_slot, minlength=slot_count + 2)))
-        if slot >= slot_count:
-            slot = slot_count
-            priors = simd.allocate_aligned(2 * slot_count, PRIOR_ROW_COUNT, self._width)
-            priors[:slot_count] = self.state.priors
-            self.state = self.state._replace(priors=priors, prior_row_count=np.tile(self.state.prior_row_count, 2))
-            self._campaign_priors = np.tile(self._campaign_priors, (2, 1, 1))
-        packed = layout.pack_prior(prior)
-        self._campaign_priors[slot, : len(packed)] = packed
-        self.state.priors[slot, : len(packed), : len(self.offers)] = packed[:, self.offers]
-        self.state.prior_row_count[slot] = len(packed)
+    def set_model(self, stores: IntArray, model: SegmentModel) -> None:
+        """Give `stores` the prior in `model`, whose offer numbers are the campaign's offer indexes."""
+        if not self._free_slots:
+            self._reclaim_slots()
+        slot = self._free_slots.pop()
+        self._models[slot] = model
+        self._pack_prior(slot)
         self.state.prior_slot[stores] = slot
         self.state.has_new_prior[stores] = True
 
-    def set_traffic_priors(self, stores: IntArray, prior: Prior, checkouts_per_day: FloatArray) -> None:
-        """Give `stores` the `prior` at their `checkouts_per_day`. Stores of about equal traffic share one."""
-        if prior.traffic_slope is None:
-            self.set_prior(stores, prior)
-            return
-        level = np.rint(np.log1p(checkouts_per_day) / LOG_TRAFFIC_STEP)
-        for value in np.unique(level):
-            self.set_prior(stores[level == value], prior.adjust_to_traffic(np.expm1(value * LOG_TRAFFIC_STEP)))
-
-    def shift_evidence(self, log_shift: FloatArray, segment: IntArray) -> None:
-        """Tell each store that its log rates have changed by `log_shift[segment[store]]`, which covers all offers."""
-        tables, log_shift = self.state.tables, log_shift.take(self.offers, axis=1)
-        run_store_ranges(lambda first, end: shift_tables(tables[first:end], log_shift, segment[first:end]), len(tables))
-
     def run_shared_decisions(
-        self, step: Step, stores: IntArray, offers: IntArray, counts: IntArray
+        self, step: Step, stores: IntArray, offers: IntArray, counts: IntArray, rate_factors: FloatArray | float = 1.0
     ) -> tuple[IntArray, IntArray]:
         """Make `counts[i]` shared decisions for `offers[i]` at `stores[i]`, out of `step.decision_count`.
 
-        Return the counts of eligible first-time customers and of their redemptions, before any outcome delay.
+        Return the counts of eligible customers and of their redemptions, whenever those will be reported.
         The other customers stay in `step.decision_count`, to be served privately.
         """
-        self._assign_columns(step.active)
-        first_time_counts = self._rng.binomial(counts, 1.0 - self._settings.repeat_probability)
-        shown, redeemed = step.serve_offers(stores, offers, first_time_counts)
-        served = self._select_active(Outcomes(stores, offers, shown, redeemed))
-        cells = served.stores, self.columns[served.offers]
-        np.add.at(self.state.vectors[:, layout.NEW_DECISION_COUNT], stores, shown)
+        self._assign_columns(step.active, step.start_s)
+        shown, redeemed = step.serve_offers(stores, offers, counts, rate_factors)
+        is_active, state = self.columns[offers] != NO_COLUMN, self.state
+        cells = stores[is_active], self.columns[offers[is_active]]
+        np.add.at(state.vectors[:, layout.NEW_CHECKOUT_COUNT], stores, shown)
+        np.add.at(state.tables[:, layout.NEW_COUNT], cells, shown[is_active])
         if self._records_outcomes:
-            np.add.at(self.state.shown, cells, served.shown)
-            np.add.at(self.state.redeemed, cells, served.redeemed)
-        np.add.at(self.state.tables[:, layout.PENDING], cells, served.shown)
-        if not self._is_delayed(step):
-            self._resolve_outcomes(served)
+            np.add.at(state.shown, cells, shown[is_active])
+            np.add.at(state.redeemed, cells, redeemed[is_active])
+        if not self._is_delayed:
+            np.add.at(state.tables[:, layout.NEW_REDEEMED], cells, redeemed[is_active])
         return shown, redeemed
 
-    def run_private_decisions(self, step: Step) -> list[Outcomes]:
-        """Serve the rest of the step.
-
-        With `records_outcomes`, return the outcomes on active offers, shared ones too, that the stores know by its end.
-        """
-        self._assign_columns(step.active)
-        state, customers, is_delayed = self.state, step.customers, self._is_delayed(step)
-        arrays = StepArrays(
-            start_s=step.start_s,
-            end_s=step.end_s,
-            is_delayed=is_delayed,
-            records_outcomes=self._records_outcomes,
-            batch_growth=self._batch_growth,
-            offers=self.offers,
-            learning_end_s=self._select_columns(self._campaign.offer_end_s[None] - self._settings.outcome_delay_s),
-            class_values=self._select_columns(customers.can_serve * self._campaign.offer_value),
-            decision_count=step.decision_count,
-            rates=customers.rates,
-            best_value=customers.best_value,
-            streams=customers.streams,
-            regret=customers.regret,
-        )
+    def run_private_decisions(self, step: Step) -> Outcomes | None:
+        """Serve the rest of the step. With `records_outcomes`, return all of its decisions, shared ones too."""
+        self._assign_columns(step.active, step.start_s)
+        state, customers, campaign = self.state, step.customers, self._campaign
         if step.decision_count.any():
+            if self._is_delayed:
+                self._report_redemptions(step.start_s)
+            arrays = StepArrays(
+                start_s=step.start_s,
+                end_s=step.end_s,
+                is_delayed=self._is_delayed,
+                records_outcomes=self._records_outcomes,
+                batch_growth=self._batch_growth,
+                offers=self.offers,
+                offer_rows=self._select_columns(np.array([campaign.offer_value, campaign.offer_end_s])),
+                class_values=self._select_columns(customers.can_serve * campaign.offer_value),
+                decision_count=step.decision_count,
+                rates=customers.rates,
+                best_value=customers.best_value,
+                streams=customers.streams,
+                regret=customers.regret,
+            )
             run_store_ranges(
-                lambda first, end: self._run_decisions(state, arrays, first, end, self.tuning), len(state.tables)
+                lambda first, end: self._run_decisions(state, arrays, first, end, constants.STORE), len(state.tables)
             )
         step.decision_count[:] = 0
         if not self._records_outcomes:
-            return []
-
+            return None
         cells = stores, columns = np.divmod(np.flatnonzero(state.shown != 0), self._width)
         outcomes = Outcomes(stores, self.offers[columns], state.shown[cells], state.redeemed[cells])
         state.shown[cells] = state.redeemed[cells] = 0
-        arrived = []
-        if is_delayed:
-            self._delayed.append((step.start_s + self._settings.outcome_delay_s, outcomes))
-        while self._delayed and self._delayed[0][0] <= step.end_s:
-            arrived.append(self._select_active(self._delayed.popleft()[1]))
-            self._resolve_outcomes(arrived[-1])
-        return arrived if is_delayed else [*arrived, outcomes]
+        if self._is_delayed:
+            stores, offers = (np.repeat(each, outcomes.redeemed) for each in outcomes[:2])
+            decision_s = self._rng.uniform(step.start_s, step.end_s, len(stores))
+            report_s = decision_s + draw_delays_s(len(stores), self._settings, self._rng)
+            self._queue.add_redemptions(Redemptions(stores, offers, decision_s, report_s))
+        return outcomes
 
-    def _assign_columns(self, active: BoolArray) -> None:
+    def _report_redemptions(self, now_s: float) -> None:
+        tables, vectors = self.state.tables, self.state.vectors
+        if redemptions := self._queue.take_redemptions(now_s):
+            is_active = self.columns[redemptions.offers] != NO_COLUMN
+            stores, offers, decision_s, report_s = (field[is_active] for field in redemptions)
+            np.add.at(self._delay_histograms, (stores, delay.get_delay_bins(report_s - decision_s)), 1.0)
+            layout.add_redemptions(tables, vectors, stores, self.columns[offers], decision_s)
+        self._first_decision_s = min(self._first_decision_s, now_s)
+        if now_s >= self._next_delay_fit_s:
+            self._next_delay_fit_s = now_s + DELAY_FIT_GROWTH * (now_s - self._first_decision_s)
+            window_class = int(delay.get_window_classes(np.array(self._settings.outcome_window_s)))
+            columns, histograms = np.arange(len(self.offers)), self._delay_histograms
+            run_store_ranges(
+                lambda first, end: fit_delays(
+                    tables[first:end], vectors[first:end], columns, histograms[first:end], window_class, now_s
+                ),
+                len(tables),
+            )
+
+    def _reclaim_slots(self) -> None:
+        """Free the slots that no store uses, and double their number if fewer than half are free."""
+        state, slot_count = self.state, len(self.state.priors)
+        self._models = {slot: self._models[slot] for slot in np.flatnonzero(np.bincount(state.prior_slot)).tolist()}
+        if 2 * len(self._models) > slot_count:
+            priors = simd.allocate_aligned(2 * slot_count, layout.PRIOR_ROW_COUNT, self._width)
+            priors[:slot_count] = state.priors
+            self.state = state._replace(priors=priors, scalars=np.tile(state.scalars, (2, 1)))
+        self._free_slots = [slot for slot in range(len(self.state.priors)) if slot not in self._models]
+
+    def _pack_prior(self, slot: int) -> None:
+        if len(self.offers):
+            model = self._models[slot]
+            prior = self._default_prior if model is None else model.get_prior(self.offers, self._default_prior)
+            table, self.state.scalars[slot] = layout.pack_prior(prior, self._campaign.offer_value[self.offers])
+            self.state.priors[slot, :, : len(self.offers)] = table
+
+    def _assign_columns(self, active: BoolArray, now_s: float) -> None:
         """Give each active offer a column. An offer is active only once, so the evidence on the others is dropped."""
         offers, state = np.flatnonzero(active), self.state
         if np.array_equal(offers, self.offers):
             return
         move_columns(state.tables, self.columns[offers], layout.create_offer_table(1)[:, 0])
-        state.priors[..., : len(offers)] = self._campaign_priors[..., offers]
-        state.has_new_offers[:] = True
         self.offers, self.columns = offers, np.where(active, np.cumsum(active) - 1, NO_COLUMN)
+        self._default_prior = create_default_prior(
+            self._campaign.offer_value[offers], np.full(len(offers), np.nan), now_s
+        )
+        for slot in self._models:
+            self._pack_prior(slot)
+        state.applied_priors[:], state.has_new_prior[:] = 0.0, True
+        self._next_delay_fit_s = now_s
 
     def _select_columns(self, rows: FloatArray) -> FloatArray:
-        selected = np.zeros((len(rows), self._width))
+        selected = np.ones((len(rows), self._width))
         selected[:, : len(self.offers)] = rows[:, self.offers]
         return selected
-
-    def _select_active(self, outcomes: Outcomes) -> Outcomes:
-        is_active = self.columns[outcomes.offers] != NO_COLUMN
-        return Outcomes(*(field[is_active] for field in outcomes))
-
-    def _is_delayed(self, step: Step) -> bool:
-        """A delay below a quarter of the step is closer to none than to the end of the step."""
-        return self._settings.outcome_delay_s > 0.25 * (step.end_s - step.start_s)
-
-    def _resolve_outcomes(self, outcomes: Outcomes) -> None:
-        cells, tables = (outcomes.stores, self.columns[outcomes.offers]), self.state.tables
-        np.subtract.at(tables[:, layout.PENDING], cells, outcomes.shown)
-        np.add.at(tables[:, layout.NEW_EXPOSURE], cells, outcomes.shown)
-        np.add.at(tables[:, layout.NEW_REDEEMED], cells, outcomes.redeemed)

@@ -196,7 +196,8 @@ for _functions, _emit in {
         _define_elementwise(_function, 2, _emit)
 _define_elementwise(operator.neg, 1, lambda builder, lanes: builder.fneg(lanes, flags=_FAST))
 _define_elementwise(operator.invert, 1, lambda builder, lanes: builder.fsub(lanes.type(1.0), lanes))
-_define_elementwise(np.abs, 1, lambda builder, lanes: _call_llvm(builder, "fabs", lanes))
+for _function in (abs, np.abs):
+    _define_elementwise(_function, 1, lambda builder, lanes: _call_llvm(builder, "fabs", lanes))
 _define_elementwise(np.sqrt, 1, lambda builder, lanes: _call_llvm(builder, "sqrt", lanes))
 _define_elementwise(np.exp, 1, _emit_exp)
 _define_elementwise(np.log, 1, _emit_log)
@@ -210,6 +211,8 @@ def _overload_power(base: Any, exponent: Any) -> Any:
             return base * base
         return np.sqrt(base) if exponent == 0.5 else np.exp(exponent * np.log(base))
 
+    if isinstance(exponent, Row):
+        return lambda base, exponent: np.exp(exponent * np.log(base))
     return compute_power if isinstance(base, Row) else None
 
 

@@ -9,18 +9,21 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning import index, posterior, store_drift, store_fit
-from fedbandit.learning import store_state as layout
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
-from fedbandit.learning.index import Tuning, compute_index
-from fedbandit.learning.posterior import is_refresh_due, refresh_posterior
+from fedbandit.learning.constants import StoreConstants
+from fedbandit.learning.store import history, index, posterior
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.index import compute_index
+from fedbandit.learning.store.posterior import is_refresh_due, refresh_posterior
+from fedbandit.learning.view import delay
 from fedbandit.simulation import compilation, outcomes, simd
 from fedbandit.simulation.compilation import borrow_arrays, compile_kernel, register_callee
 from fedbandit.simulation.outcomes import draw_redemptions
 from fedbandit.simulation.simd import view_table
 
-_LEARNING_MODULES = (index, posterior, store_drift, store_fit)
+_LEARNING_MODULES = (index, history, posterior)
 
+register_callee(delay.compute_reported_share)
 for _module in _LEARNING_MODULES:
     for _, _function in inspect.getmembers(_module, inspect.isfunction):
         if _function.__module__ == _module.__name__:
@@ -28,7 +31,7 @@ for _module in _LEARNING_MODULES:
 
 
 class StoreArrays(NamedTuple):
-    """The learning state of all stores. `priors[prior_slot[store]]` is a store's packed prior.
+    """The learning state of all stores. A store's packed prior is at `prior_slot[store]` of `priors` and `scalars`.
 
     The last axis of `tables`, `priors`, `shown` and `redeemed` has one column per active offer, and then padding.
     """
@@ -36,21 +39,23 @@ class StoreArrays(NamedTuple):
     tables: FloatArray
     vectors: FloatArray
     priors: FloatArray
-    prior_row_count: IntArray
+    scalars: FloatArray
     prior_slot: IntArray
+    applied_priors: FloatArray
+    """Each store's prior rate and variance at its last refresh."""
     has_new_prior: BoolArray
-    has_new_offers: BoolArray
     shown: IntArray
     redeemed: IntArray
 
 
 class StepArrays(NamedTuple):
-    """One step's checkouts. Outcomes are applied at once unless `is_delayed`.
+    """One step's checkouts.
 
     Attributes:
+        is_delayed: Whether redemptions are left for the caller to report.
         records_outcomes: Whether to add the decisions to `shown` and `redeemed`.
         offers: The offer in each column.
-        learning_end_s: One row with the columns of a table.
+        offer_rows: Two rows with the columns of a table: each offer's value, and its end.
         class_values: One such row per class of customers: the offer's value, or 0 if the class is not eligible.
     """
 
@@ -60,7 +65,7 @@ class StepArrays(NamedTuple):
     records_outcomes: bool
     batch_growth: float
     offers: IntArray
-    learning_end_s: FloatArray
+    offer_rows: FloatArray
     class_values: FloatArray
     decision_count: IntArray
     rates: FloatArray
@@ -70,14 +75,21 @@ class StepArrays(NamedTuple):
 
 
 @register_callee
-def _compute_table_index(table: FloatArray, tuning: Tuning) -> FloatArray:
+def _compute_table_index(table: FloatArray, constants: StoreConstants) -> FloatArray:
     """`table` is a whole offer table, or one of its columns."""
     indexes: FloatArray = compute_index(
-        table[layout.SUCCESSES] + table[layout.NEW_REDEEMED],
-        table[layout.TRIALS] + table[layout.NEW_EXPOSURE],
-        table[layout.PENDING],
-        table[layout.HORIZON],
-        tuning,
+        table[0],
+        table[1],
+        table[2],
+        table[3],
+        table[4],
+        table[5],
+        table[6],
+        table[7],
+        table[8],
+        table[9],
+        table[10],
+        constants,
     )
     return indexes
 
@@ -91,9 +103,9 @@ def _serve_customers(
     count: int,
     table: FloatArray,
     indexes: FloatArray,
-    tuning: Tuning,
+    constants: StoreConstants,
 ) -> None:
-    """Serve `count` customers privately, in batches that each add at most `batch_growth` to a posterior's size.
+    """Serve `count` customers privately, in batches that each change an offer's index little.
 
     The only row of `indexes` holds each offer's index times its value to `customer_class`.
     """
@@ -102,8 +114,10 @@ def _serve_customers(
         if indexes[0, column] == 0.0:
             return
         offer, value, counters = step.offers[column], step.class_values[customer_class, column], table[:, column]
-        size = counters[layout.TRIALS] + counters[layout.NEW_EXPOSURE] + counters[layout.PENDING]
-        batch_size = min(count, max(1, int(step.batch_growth * size)))
+        size = step.batch_growth * (counters[layout.TRIALS] + counters[layout.NEW_COUNT] + counters[layout.PENDING])
+        # The odds of a rise or a fall change by a factor of e in about one expected redemption.
+        size = min(size, 25 * step.batch_growth * (1.0 + counters[layout.NEW_REDEEMED]) / counters[layout.RISE_RATE])
+        batch_size = min(count, max(1, int(size)))
         rate = step.rates[store, offer]
         redeemed = draw_redemptions(step.streams[store, offer], batch_size, rate)
         count -= batch_size
@@ -111,37 +125,19 @@ def _serve_customers(
         if step.records_outcomes:
             state.shown[store, column] += batch_size
             state.redeemed[store, column] += redeemed
-        if step.is_delayed:
-            counters[layout.PENDING] += batch_size
-        else:
-            counters[layout.NEW_EXPOSURE] += batch_size
+        counters[layout.NEW_COUNT] += batch_size
+        if not step.is_delayed:
             counters[layout.NEW_REDEEMED] += redeemed
         if count > 0:
-            indexes[0, column] = value * _compute_table_index(counters, tuning)
+            indexes[0, column] = value * _compute_table_index(counters, constants)
 
 
 @register_callee
-def _has_prior_changed(table: FloatArray, prior: FloatArray, batch_growth: float) -> bool:
+def _has_prior_changed(applied: FloatArray, prior: FloatArray, batch_growth: float) -> bool:
     """Return whether a new prior differs enough from the last one to be applied before the next regular refresh."""
-    variance = prior[layout.PRIOR_MEAN_VARIANCE]
-    change = (prior[layout.PRIOR_LOG_MEAN] - table[layout.VIEW_LOG_MEAN]) ** 2
-    change += 0.1 * np.abs(variance - table[layout.VIEW_VARIANCE])
-    return bool((change >= batch_growth * (variance + prior[layout.PRIOR_STORE_VARIANCE])).any())
-
-
-@compile_kernel
-def shift_tables(tables: FloatArray, log_shift: FloatArray, segment: IntArray) -> None:
-    """Rescale all evidence from before the last refresh as if the log rates had been `log_shift` higher."""
-    factor, columns = np.exp(log_shift), range(log_shift.shape[1])
-    for store in range(len(tables)):
-        for row in (layout.LOG_RATE, layout.VIEW_LOG_MEAN):
-            for column in columns:
-                tables[store, row, column] += log_shift[segment[store], column]
-        for column in columns:
-            tables[store, layout.RATE, column] *= factor[segment[store], column]
-        for row in (layout.EXPOSURE, layout.BLOCK_EXPOSURE, layout.LAST_BLOCK_EXPOSURE):
-            for column in columns:
-                tables[store, row, column] /= factor[segment[store], column]
+    variance = prior[layout.PRIOR_VARIANCE]
+    change = (applied[0] / prior[layout.PRIOR_RATE] - 1.0) ** 2 + 0.1 * np.abs(variance - applied[1])
+    return bool((change >= 4 * batch_growth * variance).any())
 
 
 @compile_kernel
@@ -157,42 +153,56 @@ def move_columns(tables: FloatArray, source_columns: IntArray, initial_column: F
 
 
 @functools.cache
-def compile_decision_loop(width: int) -> Callable[[StoreArrays, StepArrays, int, int, Tuning], None]:
+def compile_decision_loop(width: int) -> Callable[[StoreArrays, StepArrays, int, int, StoreConstants], None]:
     """Return the kernel that serves a range of stores. `width` is as for `view_table`."""
     # numba's cache key covers closure variables but not callees in other files.
-    sources = map(inspect.getsource, (*_LEARNING_MODULES, layout, compilation, outcomes, simd))
+    sources = map(inspect.getsource, (*_LEARNING_MODULES, layout, delay, compilation, outcomes, simd))
     source_hash = hashlib.sha256("".join(sources).encode()).hexdigest()
 
     @compile_kernel
-    def run_decisions(state: StoreArrays, step: StepArrays, first_store: int, end_store: int, tuning: Tuning) -> None:
+    def run_decisions(
+        state: StoreArrays, step: StepArrays, first_store: int, end_store: int, constants: StoreConstants
+    ) -> None:
         assert len(source_hash) > 0
         state, step = borrow_arrays(state), borrow_arrays(step)
         offer_count, class_count = len(step.offers), len(step.class_values)
         class_values = view_table(step.class_values, offer_count, width)
-        learning_end_s = view_table(step.learning_end_s, offer_count, width)[0]
-        indexes = view_table(step.learning_end_s, offer_count, width).copy()
+        offer_rows = view_table(step.offer_rows, offer_count, width)
+        buffer = np.zeros((1 + posterior.SCRATCH_ROW_COUNT, step.offer_rows.shape[1]))
+        indexes, scratch = view_table(buffer[:1], offer_count, width), view_table(buffer[1:], offer_count, width)
         for store in range(first_store, end_store):
             total, vector, slot = step.decision_count[store], state.vectors[store], state.prior_slot[store]
             table = view_table(state.tables[store], offer_count, width)
-            prior = view_table(state.priors[slot, : state.prior_row_count[slot]], offer_count, width)
+            prior, scalars = view_table(state.priors[slot], offer_count, width), state.scalars[slot]
+            applied = view_table(state.applied_priors[store], offer_count, width)
             served = 0
             while served < total:
                 now_s = step.start_s + (step.end_s - step.start_s) * served / total
-                if (
-                    state.has_new_offers[store]
-                    or is_refresh_due(vector, now_s)
-                    or (state.has_new_prior[store] and _has_prior_changed(table, prior, step.batch_growth))
+                if is_refresh_due(vector, now_s) or (
+                    state.has_new_prior[store] and _has_prior_changed(applied, prior, step.batch_growth)
                 ):
-                    refresh_posterior(table, vector, prior, learning_end_s, now_s, tuning)
-                state.has_new_prior[store] = state.has_new_offers[store] = False
-                count = min(total - served, posterior.count_decisions_until_refresh(vector))
-                rotation = int(vector[layout.DECISION_COUNT] + vector[layout.NEW_DECISION_COUNT])
+                    refresh_posterior(
+                        table,
+                        vector,
+                        prior,
+                        scalars,
+                        offer_rows[0],
+                        offer_rows[1],
+                        scratch,
+                        now_s,
+                        step.is_delayed,
+                        constants,
+                    )
+                    applied[0], applied[1] = prior[layout.PRIOR_RATE], prior[layout.PRIOR_VARIANCE]
+                state.has_new_prior[store] = False
+                count = min(total - served, posterior.count_checkouts_until_refresh(vector))
+                rotation = int(vector[layout.CHECKOUT_COUNT] + vector[layout.NEW_CHECKOUT_COUNT])
                 for position in range(min(class_count, count)):
                     share = (count + class_count - 1 - position) // class_count
                     customer_class = (position + rotation) % class_count
-                    indexes[0] = class_values[customer_class] * _compute_table_index(table, tuning)
-                    _serve_customers(state, step, store, customer_class, share, table, indexes, tuning)
-                vector[layout.NEW_DECISION_COUNT] += count
+                    indexes[0] = class_values[customer_class] * _compute_table_index(table, constants)
+                    _serve_customers(state, step, store, customer_class, share, table, indexes, constants)
+                vector[layout.NEW_CHECKOUT_COUNT] += count
                 served += count
 
     return run_decisions

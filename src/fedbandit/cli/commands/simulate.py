@@ -9,6 +9,7 @@ from typing import Any
 import click
 
 from fedbandit.protocol.errors import InputError
+from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE
 from fedbandit.simulation.engine import Settings, run_learner, summarize_regret
 from fedbandit.simulation.learners import list_learner_names, load_learner_factory
 from fedbandit.simulation.workload import load_workload
@@ -43,10 +44,18 @@ class LearnerListCommand(click.Command):
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local")
 @click.option("--outcome-delay", "outcome_delay_s", metavar="SECONDS", type=click.FloatRange(min=0), default=0.0)
 @click.option(
-    "--repeat-probability",
-    type=click.FloatRange(0, 1),
+    "--redemption-delay",
+    "redemption_delay_s",
+    metavar="SECONDS",
+    type=click.FloatRange(min=0),
     default=0.0,
-    help="Probability that a shared decision meets a customer who is already in the increment.",
+    help="The median of a lognormal delay before each redemption is reported.",
+)
+@click.option(
+    "--keyed-share",
+    type=click.FloatRange(0, 1),
+    default=DEFAULT_KEYED_SHARE,
+    help="The share of checkouts that have a customer key.",
 )
 @click.option(
     "--eligibility",

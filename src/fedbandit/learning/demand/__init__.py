@@ -1,0 +1,1 @@
+"""The value of evidence, and the shared decisions that the chain asks for."""

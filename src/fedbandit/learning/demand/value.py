@@ -1,0 +1,86 @@
+"""The one rule for evidence: ask for it while the regret that it saves exceeds the regret of its shared decisions.
+
+It saves regret in two ways. An error of variance V in an offer's mean costs each checkout V times the density of stores
+for which the offer is on the margin of being the best. An undetected jump costs each checkout a share of the best
+revenue. Information is measured in expected redemptions of a Poisson count.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.estimation.fit import Fit
+from fedbandit.protocol.clock import DAY_S
+
+_LOGISTIC_SCALE = 0.55  # At which a logistic distribution has the variance 1.
+
+
+class Market(NamedTuple):
+    """By segment: the checkouts per second, and a typical store's best revenue. By segment and offer: the rest."""
+
+    checkouts_per_s: FloatArray
+    best_revenue: FloatArray
+    revenue: FloatArray
+    margin_density: FloatArray
+
+
+class Need(NamedTuple):
+    """By offer: the information that is missing now, and the information per second that watches for jumps."""
+
+    deficit: FloatArray
+    monitoring_rate: FloatArray
+
+
+def describe_market(fit: Fit, log_rate: FloatArray, is_active: FloatArray, checkouts_per_s: FloatArray) -> Market:
+    """Find the revenue that exactly one offer is expected to exceed in a store, and each offer's density there."""
+    log_revenue = log_rate + np.log(fit.offers.values)
+    variance = fit.structure.spread + fit.paths.offer_variance + fit.paths.segment_variance
+    scale = _LOGISTIC_SCALE * np.sqrt(variance + constants.CELL_VARIANCE)
+    threshold = np.where(is_active, log_revenue, -50.0).max(axis=1, keepdims=True)
+    best_mean = threshold.copy()
+    for _ in range(8):
+        share = is_active * (0.5 + 0.5 * np.tanh((log_revenue - threshold) / scale / 2))
+        density = share * (1 - share) / scale
+        total = share.sum(axis=1, keepdims=True) + 1e-9
+        step = np.log(total) * total / (density.sum(axis=1, keepdims=True) + 1e-9)
+        threshold = np.maximum(threshold + np.clip(step, -0.3, 0.3), best_mean - 0.3)
+    best_revenue = np.exp((best_mean + np.maximum(threshold, best_mean)) / 2)
+    return Market(checkouts_per_s[:, None], best_revenue, np.exp(log_revenue), density)
+
+
+def compute_need(
+    fit: Fit,
+    market: Market,
+    information_per_decision: FloatArray,
+    remaining_s: FloatArray,
+    self_learning_s: float,
+    response_s: float,
+) -> Need:
+    paths, dynamics = fit.paths, fit.paths.dynamics
+    shares = market.checkouts_per_s / market.checkouts_per_s.sum()
+    regret = np.maximum(market.best_revenue - market.revenue, 0) + constants.MIN_COST_SHARE * market.best_revenue
+    cost = (shares * regret).sum(axis=0) / information_per_decision
+    loss_rate = constants.PRECISION_VALUE * market.checkouts_per_s * market.best_revenue * market.margin_density
+    horizon_s = remaining_s / np.sqrt(1 + remaining_s / self_learning_s)
+
+    def compute_deficit(loss_rate: FloatArray, variance: FloatArray, drift_per_day: float) -> FloatArray:
+        """Return the information that brings `variance` to where a unit more saves as much as it costs."""
+        value = loss_rate / cost * np.minimum(horizon_s, variance * DAY_S / drift_per_day)
+        information = 1 / np.maximum(variance, 1e-9)
+        return np.asarray(np.clip(np.sqrt(value) - information, 0, constants.INFORMATION_GROWTH * information))
+
+    deficit = compute_deficit(loss_rate.sum(axis=0), paths.offer_variance, dynamics.drift_per_day)
+    if len(shares) > 1:
+        by_segment = compute_deficit(loss_rate, paths.segment_variance, dynamics.segment_drift_per_day)
+        limit = constants.INFORMATION_GROWTH / paths.offer_variance
+        deficit = np.maximum(deficit, np.minimum(by_segment.sum(axis=0), limit))
+
+    probability = paths.steps.jump_probability
+    suspicion = (probability * (1 - np.minimum(probability.sum(axis=0), 1)))[-12:].sum(axis=0)
+    hazard_per_s = dynamics.jump_hazard_per_day / DAY_S + constants.SUSPICION_VALUE * suspicion**2 / response_s
+    jump_loss_rate = constants.MONITORING_VALUE * (market.checkouts_per_s * market.best_revenue).sum()
+    monitoring_rate = np.sqrt(jump_loss_rate * hazard_per_s / cost)
+    # A check pays only if enough time is left to use its result.
+    return Need(deficit, monitoring_rate * np.clip(monitoring_rate * remaining_s / 10 - 1, 0, 1))

@@ -1,0 +1,1 @@
+"""The chain's fit of the model to noised evidence."""

@@ -1,0 +1,344 @@
+"""The chain's fit of the whole model. Each call continues from the previous fit, and a new leader starts without one.
+
+A row is a noised count whose variance also holds the noise and the spread between stores. Weighted by its mean over
+that variance it behaves like a Poisson count, and that one robust likelihood serves every part of the model.
+"""
+
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray, sum_by_index
+from fedbandit.learning.estimation import cycles as cycle_fit
+from fedbandit.learning.estimation import reporting
+from fedbandit.learning.estimation.cycles import Cycles
+from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
+from fedbandit.learning.estimation.paths import (
+    Counts,
+    OfferPrior,
+    Paths,
+    choose_epoch_starts_s,
+    create_paths,
+    fit_level,
+    fit_paths,
+    move_to_epochs,
+)
+from fedbandit.learning.estimation.smoother import Steps, linearize_counts
+from fedbandit.learning.estimation.structure import Cells, Structure, create_structure, fit_structure
+from fedbandit.learning.estimation.trust import compute_trust, number_groups
+from fedbandit.learning.view import delay
+from fedbandit.learning.view.demand import MAX_RUN_LENGTH
+from fedbandit.learning.view.prior import center_log_values, get_initial_log_rates
+from fedbandit.privacy.budget import compute_noise_variance
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+
+COLD_PASS_COUNT = 6
+UPCOMING_S = DAY_S
+"""Offers that start within this time are in the model already, for the stores that are offline then."""
+
+
+class Offers(NamedTuple):
+    """The offers in the model, in ascending order of their numbers."""
+
+    numbers: IntArray
+    values: FloatArray
+    end_s: FloatArray
+    is_paused: FloatArray
+    window_classes: IntArray
+    prior: OfferPrior
+
+
+class Rows(NamedTuple):
+    """The usable rows of an evidence table, as columns. `stores` is `COHORT_STORE_INDEX` in a pooled row."""
+
+    stores: IndexArray
+    slot_ids: IntArray
+    segments: IndexArray
+    offers: IndexArray
+    times_s: FloatArray
+    age_bins: IndexArray
+    decisions: FloatArray
+    counts: FloatArray
+    count_variance: FloatArray
+    sums: FloatArray
+    sum_variance: FloatArray
+    store_counts: FloatArray
+    checkouts_per_day: FloatArray
+    keyless_shares: FloatArray
+    trust: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class Fit:
+    offers: Offers
+    paths: Paths
+    structure: Structure
+    cycles: Cycles
+    eligible_shares: FloatArray
+    reported_shares: FloatArray
+    """By offer and bin of age."""
+    refit_time_s: float = -np.inf
+    refit_row_count: int = 0
+
+
+def select_offers(catalogue: Catalogue, now_s: float) -> Offers:
+    offers = sorted(
+        (each for each in catalogue.offers if each.start_s < now_s + UPCOMING_S and (each.end_s or np.inf) > now_s),
+        key=lambda offer: offer.number,
+    )
+    values = np.array([offer.value for offer in offers])
+    prior_rates = np.array([getattr(offer, "prior_rate", None) for offer in offers], float)
+    starts_s = np.array([max(offer.start_s, catalogue.campaign_start_s) for offer in offers])
+    return Offers(
+        np.array([offer.number for offer in offers], np.int64),
+        values,
+        np.array([offer.end_s or np.inf for offer in offers]),
+        np.array([offer.is_paused for offer in offers], float),
+        delay.get_window_classes(np.array([offer.outcome_window_s for offer in offers])),
+        OfferPrior(get_initial_log_rates(values, prior_rates), center_log_values(values), starts_s),
+    )
+
+
+def prepare_rows(table: EvidenceTable, offers: Offers, chain: ChainDescription) -> Rows:
+    """Drop the rows of other offers, and those that no honest store could send."""
+    indexes = np.searchsorted(offers.numbers[:-1], table["offer_number"])
+    is_usable = (offers.numbers[indexes] == table["offer_number"]) & (table["decision_count"] > 0)
+    is_usable &= table["decision_count"] <= 2 * MAX_RUN_LENGTH * table["effective_store_count"]
+    table, indexes = table[is_usable], indexes[is_usable]
+    return Rows(
+        stores=table["store_index"].copy(),
+        slot_ids=table["slot_id"].copy(),
+        segments=table["segment_index"].copy(),
+        offers=indexes,
+        times_s=np.minimum(table["time_s"], chain.now_s),
+        age_bins=delay.get_delay_bins(table["wait_s"]),
+        decisions=table["decision_count"].copy(),
+        counts=table["noised_count"].copy(),
+        count_variance=table["noise_variance_factor"] * compute_noise_variance(table["count_cost"]),
+        sums=table["noised_sum"].copy(),
+        sum_variance=table["noise_variance_factor"] * compute_noise_variance(table["sum_cost"]),
+        store_counts=table["effective_store_count"].astype(float),
+        checkouts_per_day=table["checkouts_per_day"].astype(float),
+        keyless_shares=table["keyless_share"].astype(float),
+        trust=compute_trust(table, indexes, chain),
+    )
+
+
+def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
+    fit = _start_fit(offers, len(chain.segment_store_counts), chain.now_s, previous)
+    is_trusted = rows.trust > 1e-3
+    if not is_trusted.any():
+        return fit
+    rows = Rows(*(column[is_trusted] for column in rows))
+    epoch_start_s = choose_epoch_starts_s(rows.times_s.min(), chain.now_s)
+    fit = replace(fit, paths=move_to_epochs(fit.paths, epoch_start_s, chain.now_s))
+    row_count, epochs = len(rows.trust), fit.paths.find_epochs(rows.times_s)
+    growth = abs(row_count - fit.refit_row_count) / (fit.refit_row_count + 1)
+    is_refit_due = growth > constants.REFIT_GROWTH or (
+        growth > 0 and chain.now_s - fit.refit_time_s > constants.REFIT_INTERVAL_S
+    )
+    for _ in range(COLD_PASS_COUNT if growth > 2 else 1):
+        weighted = _weigh_rows(rows, epochs, fit)
+        if is_refit_due:
+            fit = replace(
+                _refit_slow_parts(rows, weighted, fit, chain.now_s), refit_time_s=chain.now_s, refit_row_count=row_count
+            )
+            weighted = _weigh_rows(rows, epochs, fit)
+        fit = replace(fit, paths=_fit_means(rows, epochs, weighted, fit, chain.now_s, is_refit_due))
+    return fit
+
+
+def _start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | None) -> Fit:
+    """Return `previous` for `offers`. A new offer starts at its prior, moved by the level of the others."""
+    count = len(offers.numbers)
+    if previous is not None and previous.paths.segment.shape[1] != segment_count:
+        previous = None
+    if previous is not None and np.array_equal(previous.offers.numbers, offers.numbers):
+        return replace(previous, offers=offers)
+    shares = np.array(
+        [
+            reporting.get_reported_shares(delay.normalize_log_weights(delay.compute_log_prior(each)))
+            for each in offers.window_classes
+        ]
+    )
+    fit = Fit(
+        offers,
+        create_paths(offers.prior, segment_count, now_s),
+        create_structure(count),
+        cycle_fit.create_cycles(count),
+        np.ones(count),
+        shares,
+    )
+    if previous is None:
+        return fit
+    _, new, old = np.intersect1d(offers.numbers, previous.offers.numbers, return_indices=True)
+
+    def carry_over(values: FloatArray, default: FloatArray | float) -> FloatArray:
+        result = np.zeros((*values.shape[:-1], count)) + default
+        result[..., new] = values[..., old]
+        return result
+
+    paths, structure = previous.paths, previous.structure
+    level = (paths.offer[0] - previous.offers.prior.log_rate).mean()
+    return Fit(
+        offers,
+        replace(
+            paths,
+            offer=carry_over(paths.offer, offers.prior.log_rate + level),
+            segment=carry_over(paths.segment, 0.0),
+            offer_variance=carry_over(paths.offer_variance, paths.dynamics.offer_variance),
+            segment_variance=carry_over(paths.segment_variance, 0.0),
+            steps=Steps(*(carry_over(each, 0.0) for each in paths.steps)),
+        ),
+        Structure(
+            structure.level_variance,
+            carry_over(structure.loadings, 0.0),
+            carry_over(structure.store_variance, float(structure.spread.mean())),
+            carry_over(structure.zero_probability, constants.ZERO_PROBABILITY),
+            carry_over(structure.outlier_probability, constants.OUTLIER_PROBABILITY),
+        ),
+        Cycles(
+            previous.cycles.profile,
+            carry_over(previous.cycles.loadings, previous.cycles.loadings.mean(axis=1, keepdims=True)),
+        ),
+        carry_over(previous.eligible_shares, float(previous.eligible_shares.mean())),
+        carry_over(previous.reported_shares.T, shares.T).T,
+        refit_row_count=previous.refit_row_count,
+    )
+
+
+class _WeightedRows(NamedTuple):
+    log_rate: FloatArray
+    """The segment's mean, without the cycle."""
+    cycle_factor: FloatArray
+    expected: FloatArray
+    """At the segment's mean."""
+    dispersion: FloatArray
+    store_level: FloatArray
+    """As a ratio, from the store's other rows."""
+    level_weight: FloatArray
+    """Lowers the weight for the common level, because a store's own level is in all of its rows."""
+    observed: FloatArray
+    """Within `RESIDUAL_LIMIT` of the fit."""
+    weight: FloatArray
+
+
+def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit) -> _WeightedRows:
+    paths, structure, offers = fit.paths, fit.structure, rows.offers
+    log_rate = paths.log_rate[epochs, rows.segments, offers]
+    cycle_factor = np.exp(fit.cycles.get_log_factors(rows.times_s, offers))
+    rate = np.exp(log_rate) * cycle_factor * (fit.eligible_shares[:, None] * fit.reported_shares)[offers, rows.age_bins]
+    expected, dispersion = rate * rows.decisions + 1e-9, np.maximum(1 - rate, constants.STORE.min_dispersion)
+    spread = (structure.spread + structure.zero_probability / (1 - structure.zero_probability))[
+        offers
+    ] / rows.store_counts
+    sampling_variance = dispersion * expected + rows.sum_variance
+    error_variance = (paths.offer_variance + structure.level_variance + paths.level_variance)[offers]
+    limit = constants.RESIDUAL_LIMIT * np.sqrt(sampling_variance + (spread + error_variance) * expected**2)
+    observed = np.clip(rows.sums, expected - limit, expected + 1.3 * limit)
+
+    weight = rows.trust * expected / (sampling_variance + spread * expected**2)
+    stores, is_single = np.maximum(rows.stores, 0), rows.stores != COHORT_STORE_INDEX
+    information, score = weight * expected * is_single, weight * (observed - expected) * is_single
+    store_information = np.bincount(stores, information)[stores] * is_single
+    level_variance = 1 / (1 / structure.level_variance + store_information - information)
+    store_level = np.maximum(1 + (np.bincount(stores, score)[stores] * is_single - score) * level_variance, 0.2)
+    weight = rows.trust * expected / (sampling_variance + (spread + level_variance / rows.store_counts) * expected**2)
+    level_weight = 1 / (1 + structure.level_variance * np.minimum(store_information - information, 10 * information))
+    return _WeightedRows(log_rate, cycle_factor, expected, dispersion, store_level, level_weight, observed, weight)
+
+
+def _fit_means(
+    rows: Rows, epochs: IndexArray, weighted: _WeightedRows, fit: Fit, now_s: float, is_refit: bool
+) -> Paths:
+    paths, shape = fit.paths, fit.paths.segment.shape
+    observed, expected = weighted.weight * weighted.observed, weighted.weight * weighted.expected
+    level_counts = Counts(
+        *(sum_by_index(epochs, weighted.level_weight * each, shape[0]) for each in (observed, expected))
+    )
+    paths = fit_level(paths, level_counts._replace(exposure=level_counts.exposure * np.exp(-paths.level)), now_s)
+    cells = (epochs * shape[1] + rows.segments) * shape[2] + rows.offers
+    exposure = sum_by_index(cells, expected * weighted.store_level, *shape) * np.exp(-fit.paths.log_rate)
+    return fit_paths(paths, Counts(sum_by_index(cells, observed, *shape), exposure), fit.offers.prior, now_s, is_refit)
+
+
+def _refit_slow_parts(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -> Fit:
+    offer_count = len(fit.offers.numbers)
+    shares = reporting.fit_eligible_shares(
+        rows.offers, rows.decisions, rows.counts, rows.count_variance, rows.trust, offer_count
+    )
+    return replace(
+        fit,
+        eligible_shares=shares,
+        reported_shares=_refit_delays(rows, weighted, fit),
+        cycles=_refit_cycles(rows, weighted, fit, now_s),
+        structure=_refit_structure(rows, weighted, fit),
+    )
+
+
+def _refit_delays(rows: Rows, weighted: _WeightedRows, fit: Fit) -> FloatArray:
+    shares, offers = fit.reported_shares.copy(), fit.offers
+    # The common level is left free, because it cannot be told from the share reported at one wait.
+    relative = fit.paths.offer[0] - offers.prior.log_rate
+    weight = rows.trust / (1 + fit.structure.spread[rows.offers] * weighted.expected)
+    expected = (
+        weighted.expected
+        / shares[rows.offers, rows.age_bins]
+        * np.exp(-fit.paths.level[fit.paths.find_epochs(rows.times_s)])
+    )
+    for window_class in np.unique(offers.window_classes):
+        is_member = offers.window_classes == window_class
+        member_weight = weight * is_member[rows.offers]
+        posterior = reporting.fit_delay(
+            rows.age_bins,
+            member_weight * weighted.observed,
+            member_weight * expected * np.exp(-relative[is_member].mean()),
+            member_weight**2 * rows.sum_variance,
+            window_class,
+        )
+        shares[is_member] = reporting.get_reported_shares(posterior)
+    return shares
+
+
+def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -> Cycles:
+    paths, offer_count = fit.paths, len(fit.offers.numbers)
+    first_day = int(max(rows.times_s.min() // DAY_S, now_s // DAY_S - cycle_fit.DAY_COUNT + 1))
+    shape = (int(now_s // DAY_S) - first_day + 1, 24, offer_count)
+    hours = (rows.times_s // HOUR_S).astype(np.intp) - 24 * first_day
+    cells, weight = np.maximum(hours, 0) * offer_count + rows.offers, weighted.weight * (hours >= 0)
+    # The fit so far is the point of linearization. Only the segments' effects and isolated jumps are taken as known.
+    epochs = paths.find_epochs(rows.times_s)
+    is_isolated = paths.steps.jump_probability * (paths.steps.jump_probability.mean(axis=1, keepdims=True) < 0.1)
+    jumps = np.vstack([np.zeros(offer_count), (np.diff(paths.offer, axis=0) * is_isolated).cumsum(axis=0)])
+    walk = (paths.level[:, None] + paths.offer - paths.offer[-1] - jumps + jumps[-1])[epochs, rows.offers]
+    expected = weight * weighted.expected * weighted.store_level
+    information = sum_by_index(cells, expected, *shape)
+    point = sum_by_index(cells, expected * (walk + np.log(weighted.cycle_factor)), *shape) / (information + 1e-12)
+    precision, score = linearize_counts(
+        sum_by_index(cells, weight * weighted.observed, *shape), information * np.exp(-point), point
+    )
+    precision, score = information, score + (information - precision) * point
+    step_variance = np.full((shape[0] - 1, offer_count), paths.dynamics.drift_per_day + constants.CELL_VARIANCE / 10)
+    return cycle_fit.fit_cycles(precision, score, first_day, step_variance)
+
+
+def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure:
+    is_used = (rows.stores != COHORT_STORE_INDEX) & (rows.trust > 0.3) & (weighted.expected > 0.05)
+    if not is_used.any():
+        return fit.structure
+    stores, offers = np.unique(rows.stores[is_used], return_inverse=True)[1], rows.offers[is_used]
+    cells, members = number_groups(stores, offers)
+    log_revenue = fit.paths.log_rate + np.log(fit.offers.values)
+    best_ratio = np.exp(log_revenue.max(axis=2, keepdims=True) - log_revenue)[
+        fit.paths.find_epochs(rows.times_s), rows.segments, rows.offers
+    ]
+    core_expected = weighted.expected / (1 - fit.structure.zero_probability[rows.offers])
+    observed, expected, noise_variance = (
+        np.bincount(cells, each[is_used]) for each in (rows.sums, core_expected, rows.sum_variance)
+    )
+    dispersion, trust, best_ratio = (each[is_used][members] for each in (weighted.dispersion, rows.trust, best_ratio))
+    data = Cells(stores[members], offers[members], observed, expected, noise_variance, dispersion, trust, best_ratio)
+    return fit_structure(fit.structure, data, np.zeros(len(fit.offers.numbers)))

@@ -1,0 +1,217 @@
+"""The mean log rate by epoch, segment and offer: a common level, each offer's walk, and each segment's around it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.estimation import smoother
+from fedbandit.learning.estimation.smoother import Steps, filter_backward, linearize_counts, smooth_forward
+from fedbandit.learning.view.prior import MAX_EPOCH_COUNT
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+
+MIN_EPOCH_S = HOUR_S / 8
+_VARIANCE_GRID = np.exp(np.linspace(-1.8, 1.8, 5))
+
+
+class Counts(NamedTuple):
+    """Weighted sums that behave like Poisson counts: `observed` has the mean `exposure` times the rate."""
+
+    observed: FloatArray
+    exposure: FloatArray
+
+
+class OfferPrior(NamedTuple):
+    """Before any evidence, by offer: the log rate, the centred log value, and when the offer starts."""
+
+    log_rate: FloatArray
+    log_value: FloatArray
+    start_s: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class Dynamics:
+    segment_variance: float
+    drift_per_day: float
+    segment_drift_per_day: float
+    offer_variance: float
+    jump_hazard_per_day: float
+
+
+@dataclass(frozen=True, slots=True)
+class Paths:
+    """The axes are epoch, segment and offer, in that order. Variances are those of the last epoch's errors."""
+
+    epoch_start_s: FloatArray
+    level: FloatArray
+    offer: FloatArray
+    segment: FloatArray
+    offer_variance: FloatArray
+    segment_variance: FloatArray
+    level_variance: float
+    steps: Steps
+    dynamics: Dynamics
+
+    @property
+    def log_rate(self) -> FloatArray:
+        return self.level[:, None, None] + self.offer[:, None] + self.segment
+
+    def find_epochs(self, times_s: FloatArray) -> IndexArray:
+        return np.searchsorted(self.epoch_start_s[1:], times_s, "right")
+
+
+def choose_epoch_starts_s(first_s: float, now_s: float) -> FloatArray:
+    """Return the last two multiples of each power of two times `MIN_EPOCH_S`. Epochs thus only merge as time passes."""
+    lengths_s = MIN_EPOCH_S * 2.0 ** np.arange(MAX_EPOCH_COUNT // 2)[:, None]
+    starts_s = np.unique((now_s // lengths_s - [0, 1]) * lengths_s)
+    return np.append(np.floor(first_s), starts_s[starts_s > first_s][1 - MAX_EPOCH_COUNT :])
+
+
+def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:
+    offer_count = len(prior.log_rate)
+    return Paths(
+        epoch_start_s=np.array([now_s]),
+        level=np.zeros(1),
+        offer=prior.log_rate[None],
+        segment=np.zeros((1, segment_count, offer_count)),
+        offer_variance=np.full(offer_count, constants.OFFER_VARIANCE),
+        segment_variance=np.zeros((segment_count, offer_count)),
+        level_variance=constants.UNKNOWN_LEVEL_VARIANCE,
+        steps=Steps(*np.zeros((3, 0, offer_count))),
+        dynamics=Dynamics(
+            constants.SEGMENT_VARIANCE,
+            constants.DRIFT_VARIANCE_PER_DAY,
+            constants.STORE_DRIFT_VARIANCE_PER_DAY,
+            constants.OFFER_VARIANCE,
+            constants.JUMP_HAZARD_PER_DAY,
+        ),
+    )
+
+
+def move_to_epochs(paths: Paths, epoch_start_s: FloatArray, now_s: float) -> Paths:
+    """Return `paths` on other epochs, as the starting point of a fit."""
+    sources = paths.find_epochs((epoch_start_s + np.append(epoch_start_s[1:], now_s)) / 2)
+    totals = (np.concatenate([np.zeros((1, each.shape[1])), each.cumsum(axis=0)]) for each in paths.steps)
+    return replace(
+        paths,
+        epoch_start_s=epoch_start_s,
+        level=paths.level[sources],
+        offer=paths.offer[sources],
+        segment=paths.segment[sources],
+        steps=Steps(*(np.maximum(np.diff(each[sources], axis=0), 0.0) for each in totals)),
+    )
+
+
+def fit_level(paths: Paths, counts: Counts, now_s: float) -> Paths:
+    """Fit the change that is common to all offers. The exposure in `counts` includes the other parts' rates."""
+    days = _get_step_days(paths, now_s)
+    step_variance = constants.LEVEL_DRIFT_VARIANCE_PER_DAY * days + paths.steps.shock_variance.mean(axis=1)
+    later = filter_backward(*linearize_counts(*counts, paths.level), step_variance)
+    level, error = smooth_forward(later, step_variance, 0.0, constants.UNKNOWN_LEVEL_VARIANCE)
+    return replace(paths, level=level - level[0], offer=paths.offer + level[0], level_variance=float(error))
+
+
+def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, refits_dynamics: bool) -> Paths:
+    """Make one pass over the offers' walks and the segments', and with `refits_dynamics` over their variances."""
+    dynamics, days = paths.dynamics, _get_step_days(paths, now_s)[:, None]
+    exposure = counts.exposure * np.exp(paths.level)[:, None, None]
+    pooled = Counts(counts.observed.sum(axis=1), (exposure * np.exp(paths.segment)).sum(axis=1))
+    has_started = paths.epoch_start_s[1:, None] > prior.start_s
+    offer_days = days * has_started
+    offer, steps = paths.offer, paths.steps
+    for _ in range(2):
+        precision, score = linearize_counts(*pooled, offer)
+        later = filter_backward(precision, score, dynamics.drift_per_day * offer_days + sum(steps[:2]))
+        mean, offer_variance = _fit_offer_prior(later[0][0], later[1][0], prior, dynamics.offer_variance)
+        drift, odds = dynamics.drift_per_day * offer_days, dynamics.jump_hazard_per_day * offer_days
+        steps = smoother.infer_steps(
+            precision, score, drift, odds, constants.SHOCK_HAZARD_PER_DAY * days, steps, mean, offer_variance
+        )
+        step_variance = drift + sum(steps[:2])
+        offer, error = smooth_forward(
+            filter_backward(precision, score, step_variance), step_variance, mean, offer_variance
+        )
+        offer = np.clip(offer, -12.0, 1.0)
+    dynamics = replace(dynamics, offer_variance=offer_variance)
+    if refits_dynamics:
+        centred, tails = score - precision * mean, steps.shock_variance + steps.jump_variance
+        drift_per_day = _refit_variance(
+            lambda value: smoother.compute_walk_evidence(
+                precision, centred, value * offer_days + tails, offer_variance
+            ),
+            dynamics.drift_per_day,
+            constants.DRIFT_VARIANCE_PER_DAY,
+        )
+        hazard = (1 + (steps.jump_probability**2).sum()) / (1 / constants.JUMP_HAZARD_PER_DAY + offer_days.sum())
+        dynamics = replace(dynamics, drift_per_day=drift_per_day, jump_hazard_per_day=float(hazard))
+    paths = replace(paths, offer=offer, offer_variance=error, steps=steps, dynamics=dynamics)
+    if exposure.shape[1] == 1:
+        return paths
+    return _fit_segments(paths, Counts(counts.observed, exposure * np.exp(offer)[:, None]), offer_days, refits_dynamics)
+
+
+def _fit_segments(paths: Paths, counts: Counts, offer_days: FloatArray, refits_dynamics: bool) -> Paths:
+    """Where an offer's walk jumps, the segments may have moved by different amounts."""
+    dynamics, days = paths.dynamics, offer_days[:, None]
+    totals = [each.sum(axis=(0, 2), keepdims=True) + 1 / constants.SEGMENT_VARIANCE for each in counts]
+    level = np.log(np.maximum(totals[0] / totals[1], 1e-3))
+    precision, score = linearize_counts(counts.observed, counts.exposure * np.exp(level), paths.segment - level)
+    tails = (constants.STORE.path_step_share * np.diff(paths.offer, axis=0) ** 2)[:, None]
+    if refits_dynamics:
+        drift_per_day = _refit_variance(
+            lambda value: smoother.compute_walk_evidence(
+                precision, score, value * days + tails, dynamics.segment_variance
+            ),
+            dynamics.segment_drift_per_day,
+            constants.STORE_DRIFT_VARIANCE_PER_DAY + dynamics.drift_per_day * constants.STORE_DRIFT_SHARE,
+        )
+        dynamics = replace(dynamics, segment_drift_per_day=drift_per_day)
+    step_variance = dynamics.segment_drift_per_day * days + tails
+    later = filter_backward(precision, score, step_variance)
+    if refits_dynamics:
+        variance = _refit_variance(
+            lambda value: float(smoother.compute_log_evidence(later[0][0], later[1][0], value).sum()),
+            dynamics.segment_variance,
+            constants.SEGMENT_VARIANCE,
+        )
+        dynamics = replace(dynamics, segment_variance=variance)
+    segment, error = smooth_forward(later, step_variance, 0.0, dynamics.segment_variance)
+    return replace(paths, segment=np.clip(segment + level, -6.0, 6.0), segment_variance=error, dynamics=dynamics)
+
+
+def _fit_offer_prior(
+    precision: FloatArray, score: FloatArray, prior: OfferPrior, variance: float
+) -> tuple[FloatArray, float]:
+    """Regress the offers' first log rates on their log values. Return the fit and the variance around it."""
+    design = np.array(
+        [np.sqrt(constants.UNKNOWN_LEVEL_VARIANCE) + 0 * prior.log_value, constants.VALUE_SLOPE_SD * prior.log_value]
+    )
+    retention = 1 / (1 + precision * variance)
+    normal_matrix = np.eye(2) + (design * retention * precision) @ design.T
+    mean = (
+        prior.log_rate
+        + np.linalg.solve(normal_matrix, design @ (retention * (score - precision * prior.log_rate))) @ design
+    )
+    candidates = constants.OFFER_VARIANCE * np.exp(np.linspace(-5, 3, 17))
+    log_evidence = smoother.compute_log_evidence(precision, score - precision * mean, candidates[:, None]).sum(axis=1)
+    return mean, smoother.average_variance(log_evidence, candidates, constants.OFFER_VARIANCE)
+
+
+def _refit_variance(compute_evidence: Callable[[float], float], variance: float, prior_variance: float) -> float:
+    """Evaluate a coarse grid around `variance`, and average over a parabola through the best three points."""
+    log_candidates = np.log(variance * _VARIANCE_GRID)
+    log_evidence = np.array([compute_evidence(value) for value in np.exp(log_candidates)])
+    best = int(np.clip(log_evidence.argmax(), 1, len(log_evidence) - 2))
+    fine = np.linspace(log_candidates[0], log_candidates[-1], 25)
+    parabola = np.polyval(np.polyfit(log_candidates[best - 1 : best + 2], log_evidence[best - 1 : best + 2], 2), fine)
+    curve = np.where(
+        np.abs(fine - log_candidates[best]) <= 0.9, parabola, np.interp(fine, log_candidates, log_evidence)
+    )
+    return min(smoother.average_variance(curve, np.exp(fine), prior_variance), 1.0)
+
+
+def _get_step_days(paths: Paths, now_s: float) -> FloatArray:
+    return np.diff(paths.epoch_start_s + np.append(paths.epoch_start_s[1:], now_s)) / 2 / DAY_S

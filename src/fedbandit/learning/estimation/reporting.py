@@ -1,0 +1,65 @@
+"""Which share of a row's decisions could show a redemption: eligible customers, whose redemption arrived in time."""
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.view import delay
+
+_AGE_S = delay.BIN_END_S * 2 ** (-0.5 / delay.BINS_PER_OCTAVE)
+_GRID_SHARE = delay.compute_reported_share(_AGE_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE)
+_LEVEL_GRID = np.linspace(-4, 3, 29)
+_AGE_VARIANCE = 0.01
+"""What else can differ between rows of different waits, such as their stores' traffic."""
+
+
+def fit_eligible_shares(
+    offers: IndexArray,
+    decisions: FloatArray,
+    counts: FloatArray,
+    noise_variance: FloatArray,
+    trust: FloatArray,
+    offer_count: int,
+) -> FloatArray:
+    """Return the share of each offer's shared decisions that had an eligible customer."""
+    sd = np.sqrt(noise_variance) / decisions
+    ratio = np.clip(counts / decisions, -constants.RESIDUAL_LIMIT * sd, 1 + constants.RESIDUAL_LIMIT * sd)
+    weight = trust / (sd**2 + constants.STORE_VARIANCE)
+    precision, score = sum_by_index(offers, weight, offer_count), sum_by_index(offers, weight * ratio, offer_count)
+    variances = np.geomspace(1e-6, 0.1, 11)[:, None]
+    retention = 1 / (1 + precision * variances)
+    means = ((retention * score).sum(axis=1, keepdims=True) + 10) / (
+        (retention * precision).sum(axis=1, keepdims=True) + 10
+    )
+    residual = score - precision * means
+    log_evidence = (retention * (residual**2 * variances + means * (score + residual)) + np.log(retention)).sum(
+        axis=1
+    ) / 2
+    return np.asarray(
+        np.clip(delay.normalize_log_weights(log_evidence) @ (means + retention * variances * residual), 0.01, 1.05)
+    )
+
+
+def fit_delay(
+    age_bins: IndexArray, observed: FloatArray, expected: FloatArray, noise_variance: FloatArray, window_class: int
+) -> FloatArray:
+    """Return the posterior over the grid of `view.delay`. `expected` is at the default level with everything reported."""
+    totals = [sum_by_index(age_bins, each, delay.BIN_COUNT) for each in (observed, expected, noise_variance)]
+    bins = np.flatnonzero(totals[1] > 0)
+    observed, expected, noise_variance = (each[bins, None, None] for each in totals)
+    means = expected * _GRID_SHARE[bins, :, None] * np.exp(_LEVEL_GRID)
+    typical = (means + np.maximum(observed, 0)) / 2
+    deviance = ((observed - means) ** 2 / (typical + noise_variance + 3 * _AGE_VARIANCE * typical**2 + 1e-9)).sum(
+        axis=0
+    )
+    log_joint = -0.5 * (deviance + _LEVEL_GRID**2 / constants.UNKNOWN_LEVEL_VARIANCE)
+    return delay.normalize_log_weights(np.logaddexp.reduce(log_joint, axis=1) + delay.compute_log_prior(window_class))
+
+
+def get_reported_shares(posterior: FloatArray) -> FloatArray:
+    """Return, by bin of age, the expected share of redemptions that has been reported."""
+    return np.maximum(_GRID_SHARE @ posterior, 1e-4)
+
+
+def get_wait_s(shares: FloatArray) -> float:
+    return float(np.exp(np.interp(constants.WAIT_QUANTILE, shares, np.log(_AGE_S))))

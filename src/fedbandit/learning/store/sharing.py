@@ -1,0 +1,152 @@
+"""The sharing policy: which checkouts become shared decisions, and when an increment is sealed.
+
+It does no I/O and holds the state of any number of stores: the client runs it for one, and the simulator for all.
+
+Invariant: it is told only public information: views, times, counts of checkouts and of shared decisions, and budgets.
+"""
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.view import demand as lottery
+from fedbandit.learning.view.demand import MAX_RUN_COUNT, Demand, KeyArray
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+
+NO_OFFER = -1
+# These limits hold whatever the view says.
+SHARED_DECISION_BURST = 3000.0
+MAX_SHARED_FRACTION = 0.1
+MAX_PLAN_DECISION_COUNT = 50_000
+MAX_VIEW_AGE_S = 2 * HOUR_S
+MAX_KEYLESS_SPAN_S = 12 * HOUR_S
+RATE_MEMORY_S = HOUR_S
+MIN_DEADLINE_S = 30.0
+
+
+class SharingPolicy:
+    """A plan is the runs of one increment. `stores` holds distinct indexes, and other arguments follow it.
+
+    Attributes:
+        offers: By store and run, the offer's number, or `NO_OFFER`.
+        run_lengths: By store and run, the shared decisions that the plan asks for. Runs are served in turn.
+        seal_s: The time from which a complete plan may be sealed, or infinity.
+    """
+
+    def __init__(self, store_keys: KeyArray) -> None:
+        self._store_keys = store_keys
+        count = len(store_keys)
+        self.offers = np.full((count, MAX_RUN_COUNT), NO_OFFER)
+        self.run_lengths = np.zeros((count, MAX_RUN_COUNT), np.int64)
+        self.remaining_count = np.zeros(count, np.int64)
+        self.slot_id = np.zeros(count, np.int64)
+        self.measured_offers = np.full((count, MAX_RUN_COUNT), NO_OFFER)
+        """The offers of the store's plans in `slot_id`."""
+        self.deadline_s, self.wait_s = np.zeros((2, count))
+        self.seal_s = np.full(count, np.inf)
+        self.allowance = np.full(count, SHARED_DECISION_BURST)
+        self.traffic = np.zeros((4, count))
+        """Exponentially weighted: checkouts, seconds, checkouts with a key, and checkouts with an unspent key."""
+
+    @property
+    def has_plan(self) -> BoolArray:
+        return np.asarray(self.offers[:, 0] != NO_OFFER)
+
+    def add_checkouts(
+        self,
+        stores: IntArray,
+        counts: FloatArray,
+        keyed_counts: FloatArray,
+        unspent_counts: FloatArray,
+        duration_s: float,
+    ) -> None:
+        """Call it for stores with a checkout in the last `duration_s`, so that rates refer to opening hours."""
+        retention = np.exp(-duration_s / RATE_MEMORY_S)
+        added = np.array([counts, np.full(len(stores), duration_s), keyed_counts, unspent_counts])
+        self.traffic[:, stores] = retention * self.traffic[:, stores] + added
+        self.allowance[stores] = np.minimum(
+            self.allowance[stores] + MAX_SHARED_FRACTION * counts, SHARED_DECISION_BURST
+        )
+
+    def start_plans(
+        self, stores: IntArray, demand: Demand, offer_numbers: IntArray, has_keyless_budget: BoolArray, now_s: float
+    ) -> IntArray:
+        """Start a plan at each of `stores` that is on the panel, and return those. None of `stores` may have a plan.
+
+        The arrays of `demand` follow `offer_numbers`, which are the offers that the stores can serve now.
+        """
+        slot_ids = lottery.get_slot_ids(self._store_keys[stores], now_s, demand.slot_exponent)
+        checkouts, duration_s, _, unspent = self.traffic[:, stores]
+        unspent_share = (unspent + 0.5) / (checkouts + 1.0)
+        is_final = unspent_share < constants.MIN_UNSPENT_SHARE
+        probability = np.where(is_final, demand.final_probability * has_keyless_budget, demand.panel_probability)
+        is_drawn = lottery.draw_panel_numbers(self._store_keys[stores], slot_ids) < probability
+        is_drawn &= (self.allowance[stores] > 0) & (demand.weight > 0).any()
+        if not is_drawn.any():
+            return stores[is_drawn]
+        usable_share = unspent_share + has_keyless_budget * (1 - self.traffic[2, stores] / np.maximum(checkouts, 1))
+        rate = (np.minimum(usable_share, 1) * (checkouts + 1) / (duration_s + 1))[is_drawn]
+        stores, slot_ids, is_final = stores[is_drawn], slot_ids[is_drawn], is_final[is_drawn]
+        self.measured_offers[stores[slot_ids != self.slot_id[stores]]] = NO_OFFER
+        self.slot_id[stores] = slot_ids
+
+        measured, keys = self.measured_offers[stores], self._store_keys[stores]
+        draws = lottery.draw_offer_numbers(keys[:, None], slot_ids[:, None], offer_numbers)
+        measured_count = (measured != NO_OFFER).sum(axis=1)
+        is_open = (demand.weight > 0) & (measured[:, : measured_count.max(), None] != offer_numbers).all(axis=1)
+        order = np.argsort(np.where(is_open, draws / np.maximum(demand.weight, 1e-9), np.inf))[:, :MAX_RUN_COUNT]
+        lengths = np.ceil(demand.run_length[order]).astype(np.int64)
+        duration_s = np.where(is_final, constants.FINAL_PLAN_STRETCH, 1.0) * demand.plan_duration_s
+        capacity = np.minimum(
+            rate * np.where(is_final, np.minimum(duration_s, MAX_KEYLESS_SPAN_S), duration_s), MAX_PLAN_DECISION_COUNT
+        )
+        position = np.arange(order.shape[1])
+        is_planned = (position == 0) | (lengths.cumsum(axis=1) - lengths / 2 <= capacity[:, None])
+        is_planned &= np.take_along_axis(is_open, order, 1) & (
+            position < demand.slot_run_count - measured_count[:, None]
+        )
+
+        rows, runs = np.nonzero(is_planned)
+        self.offers[stores[rows], runs] = offer_numbers[order[rows, runs]]
+        self.run_lengths[stores[rows], runs] = lengths[rows, runs]
+        self.measured_offers[stores[rows], measured_count[rows] + runs] = offer_numbers[order[rows, runs]]
+        self.remaining_count[stores] = total = self.run_lengths[stores].sum(axis=1)
+        self.deadline_s[stores] = now_s + np.clip(
+            constants.PLAN_OVERRUN * total / rate, MIN_DEADLINE_S, np.maximum(DAY_S, duration_s)
+        )
+        # Waits vary between stores, so that the chain can learn the delays. Early decisions have waited already.
+        spread = constants.WAIT_SPREAD ** (2 * lottery.draw_wait_numbers(keys, slot_ids) - 1)
+        wait_s = (demand.wait_s[order] * is_planned).max(axis=1) * spread
+        self.wait_s[stores] = np.minimum(wait_s / (1 + total / rate / (2 * wait_s)), lottery.MAX_WAIT_S)
+        return stores[is_planned[:, 0]]
+
+    def count_served(self, stores: IntArray) -> IntArray:
+        """Return the shared decisions so far by store and run. All runs advance in proportion to their lengths."""
+        ends = self.run_lengths[stores].cumsum(axis=1)
+        total = np.maximum(ends[:, -1:], 1)
+        return np.diff(ends * (total - self.remaining_count[stores, None]) // total, axis=1, prepend=0)
+
+    def add_shared_decisions(self, stores: IntArray, counts: IntArray, time_s: FloatArray) -> None:
+        """Record `counts` more shared decisions, the last of them at `time_s`."""
+        self.remaining_count[stores] -= counts
+        self.allowance[stores] -= counts
+        is_complete = (self.remaining_count[stores] <= 0) | (time_s >= self.deadline_s[stores])
+        self.seal_s[stores] = np.where(is_complete, time_s, self.deadline_s[stores]) + self.wait_s[stores]
+
+    def is_serving(self, now_s: float) -> BoolArray:
+        """Return, by store, whether its next checkout that can contribute is a shared decision."""
+        return (self.remaining_count > 0) & (now_s < self.deadline_s)
+
+    def is_due(self, now_s: float) -> BoolArray:
+        """Return, by store, whether its plan is over. It is sealed if it has a shared decision, and otherwise dropped."""
+        return self.has_plan & (now_s >= np.where(np.isfinite(self.seal_s), self.seal_s, self.deadline_s))
+
+    def end_plans(self, stores: IntArray) -> None:
+        self.offers[stores], self.run_lengths[stores] = NO_OFFER, 0
+        self.remaining_count[stores], self.seal_s[stores] = 0, np.inf
+
+
+def split_cost(cost: int) -> tuple[int, int]:
+    """Return the parts of an increment's `cost` that noise its counts and its sums."""
+    count_cost = max(1, int(constants.COUNT_COST_SHARE * cost))
+    return count_cost, cost - count_cost

@@ -1,0 +1,129 @@
+"""Array layout of one store's learning state.
+
+The state is plain float64 arrays, so that the client (CPython) and the simulator (numba) run the same functions.
+Evidence is kept as counts in a few buckets of time, finer towards the present, and the posterior is computed anew from
+them and the latest view. A wrong view therefore leaves almost no trace once it is corrected.
+"""
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT, MAX_EPOCH_COUNT, MAX_FACTOR_COUNT, Prior
+from fedbandit.protocol.clock import DAY_S
+
+BUCKET_COUNT = 9
+"""The oldest comes first. The last is empty except during a refresh."""
+
+# Rows of the offer table, which has one column per offer. The first eight are all that a decision reads.
+NEW_COUNT = 0  # Decisions since the last refresh.
+NEW_REDEEMED = 1  # Their redemptions.
+SUCCESSES = 2  # With TRIALS, the Beta approximation of the posterior at the last refresh.
+TRIALS = 3
+PENDING = 4  # The expected number of earlier decisions whose redemption would not have been reported yet.
+HORIZON = 5  # Decisions that can still use what is learned about the offer.
+MATURITY = 6  # The share of a new decision's redemptions that is reported before the next refresh.
+RISE_ODDS = 7  # With RISE_RATE, the hypothesis that the offer has become the store's best, weighted by its value.
+RISE_RATE = 8
+RISE_LOG_RATIO = 9
+FALL_ODDS = 10  # The hypothesis that the rate has fallen to about 0, weighted by its cost.
+INDEX_ROW_COUNT = 11
+RATE = 11  # The posterior mean of the rate, without the cycle.
+DELAY_LOG_MEDIAN = 12
+DELAY_SHAPE = 13
+RETURN_HAZARD_PER_DAY = 14  # That an offer which has fallen returns.
+# One row per bucket each.
+EXPOSURE = 15  # Decisions, times their weight and the factor that converts their rate to that at the bucket's time.
+REDEEMED = EXPOSURE + BUCKET_COUNT  # Redemptions, times their weight.
+WEIGHT = REDEEMED + BUCKET_COUNT  # The mean weight. Merging buckets lowers it, for the change between them.
+OFFSET_S = WEIGHT + BUCKET_COUNT  # The decisions' mean time since the start of the bucket.
+OFFER_ROW_COUNT = OFFSET_S + BUCKET_COUNT
+
+# Entries of the store vector. None depends on an outcome or on eligibility.
+REFRESH_TIME_S = 0
+NEW_CHECKOUT_COUNT = 1
+CHECKOUT_COUNT = 2  # With OBSERVED_S, an exponentially weighted checkout rate.
+OBSERVED_S = 3
+BUCKET_START_S = 4
+BUCKET_TIME_S = BUCKET_START_S + BUCKET_COUNT  # The mean time of the bucket's checkouts.
+BUCKET_CHECKOUT_COUNT = BUCKET_TIME_S + BUCKET_COUNT
+STORE_ENTRY_COUNT = BUCKET_CHECKOUT_COUNT + BUCKET_COUNT
+
+# Rows of a packed prior's table.
+PRIOR_RATE = 0
+PRIOR_VARIANCE = 1  # Of the store-offer effect and of the path's error.
+PRIOR_PENDING_VARIANCE = 2
+PRIOR_ZERO_PROBABILITY = 3
+PRIOR_OUTLIER_PROBABILITY = 4
+PRIOR_CYCLE_LOADINGS = 5
+PRIOR_LOADINGS = PRIOR_CYCLE_LOADINGS + MAX_CYCLE_COUNT  # The store's level, the view's contrasts, then the factors.
+PRIOR_PATH = PRIOR_LOADINGS + 2 + MAX_FACTOR_COUNT  # By epoch, the rate over that of the last epoch.
+PRIOR_ROW_COUNT = PRIOR_PATH + MAX_EPOCH_COUNT
+
+# Entries of a packed prior's vector.
+PRIOR_TIME_S = 0
+PRIOR_DRIFT_PER_S = 1
+PRIOR_RISE_HAZARD_PER_S = 2
+PRIOR_LOADING_COUNT = 3
+PRIOR_CYCLE_COUNT = 4
+PRIOR_EPOCH_COUNT = 5
+PRIOR_EPOCH_START_S = 6
+PRIOR_CYCLE_PROFILE = PRIOR_EPOCH_START_S + MAX_EPOCH_COUNT
+PRIOR_ENTRY_COUNT = PRIOR_CYCLE_PROFILE + MAX_CYCLE_COUNT * HOURS_PER_WEEK
+
+MIN_RATE = 1e-5
+MAX_RATE = 0.999
+
+
+def create_offer_table(offer_count: int) -> FloatArray:
+    """Return the offer table of a store without evidence, whose redemptions are reported at once."""
+    table = np.zeros((OFFER_ROW_COUNT, offer_count))
+    table[RATE] = constants.DEFAULT_RATE
+    table[DELAY_LOG_MEDIAN], table[DELAY_SHAPE] = -10.0, 1.0
+    table[WEIGHT : WEIGHT + BUCKET_COUNT] = 1.0
+    return table
+
+
+def create_store_vector(now_s: float) -> FloatArray:
+    """Return the store vector of a store that starts at `now_s`."""
+    vector = np.zeros(STORE_ENTRY_COUNT)
+    vector[REFRESH_TIME_S] = vector[BUCKET_START_S:BUCKET_CHECKOUT_COUNT] = now_s
+    return vector
+
+
+def pack_prior(prior: Prior, values: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return `prior` as a table and a vector."""
+    table, vector = np.zeros((PRIOR_ROW_COUNT, len(values))), np.zeros(PRIOR_ENTRY_COUNT)
+    factor_count, cycle_count, epoch_count = len(prior.loadings), len(prior.cycle_profile), len(prior.epoch_start_s)
+    table[PRIOR_RATE] = np.clip(np.exp(prior.log_path[-1]), MIN_RATE, MAX_RATE)
+    table[PRIOR_VARIANCE] = prior.store_variance + prior.mean_variance
+    table[PRIOR_PENDING_VARIANCE] = np.minimum(prior.pending_variance, prior.mean_variance)
+    table[PRIOR_ZERO_PROBABILITY] = prior.zero_probability
+    table[PRIOR_OUTLIER_PROBABILITY] = prior.outlier_probability
+    table[PRIOR_CYCLE_LOADINGS:][:cycle_count] = prior.cycle_loadings
+    table[PRIOR_LOADINGS] = np.sqrt(prior.level_variance + constants.LEVEL_VARIANCE_FLOOR)
+    log_revenue = np.log(table[PRIOR_RATE] * values)
+    contrast = log_revenue - log_revenue.sum() / max(len(values), 1)
+    table[PRIOR_LOADINGS + 1] = constants.CONTRAST_SD * np.clip(contrast, -2.0, 2.0)
+    table[PRIOR_LOADINGS + 2 :][:factor_count] = prior.loadings
+    table[PRIOR_PATH:][:epoch_count] = np.exp(prior.log_path - prior.log_path[-1])
+    vector[:PRIOR_EPOCH_START_S] = (
+        prior.time_s,
+        prior.drift_variance_per_day / DAY_S,
+        prior.rise_hazard_per_day / DAY_S,
+        2 + factor_count,
+        cycle_count,
+        epoch_count,
+    )
+    vector[PRIOR_EPOCH_START_S:][:epoch_count] = prior.epoch_start_s
+    vector[PRIOR_CYCLE_PROFILE:][: prior.cycle_profile.size] = prior.cycle_profile.ravel()
+    return table, vector
+
+
+def add_redemptions(
+    tables: FloatArray, vectors: FloatArray, stores: IntArray, columns: IntArray, decision_s: FloatArray
+) -> None:
+    """Count each redemption in the bucket of its decision. The first axis of `tables` and `vectors` runs over stores."""
+    buckets = (vectors[stores, BUCKET_START_S + 1 : BUCKET_TIME_S] <= decision_s[:, None]).sum(axis=1)
+    rows = np.where(buckets == BUCKET_COUNT - 1, NEW_REDEEMED, REDEEMED + buckets)
+    np.add.at(tables, (stores, rows, columns), tables[stores, WEIGHT + buckets, columns])

@@ -1,0 +1,1 @@
+"""The model in a view, and its codec."""

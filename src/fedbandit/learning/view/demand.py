@@ -1,0 +1,93 @@
+"""The chain's request for evidence, and the public lottery that assigns it to stores.
+
+A store's time is divided into slots. It is on the panel in a slot if its panel draw is below the demand's
+probability, and it then measures offers in the order of its offer draws over their weights. The draws are hashes of
+public values, so the estimator can check that a row was assigned and not chosen by a faulty store.
+"""
+
+import hashlib
+from dataclasses import dataclass, replace
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
+
+KeyArray = NDArray[np.uint64]
+
+MAX_RUN_COUNT = 64
+MAX_RUN_LENGTH = 20_000
+MAX_WAIT_S = 35 * 86_400.0
+MAX_SLOT_EXPONENT = 22
+_PHASE_SALT, _PANEL_SALT, _WAIT_SALT, _FIRST_OFFER_SALT = range(4)
+
+
+@dataclass(frozen=True, slots=True)
+class Demand:
+    """A run is a store's shared decisions of one offer in one increment. Arrays run over the offers.
+
+    Attributes:
+        panel_probability: That a store measures offers in a slot.
+        final_probability: The same for a store that has the budget for only one more increment.
+        slot_exponent: A slot lasts 2 ** slot_exponent seconds.
+        slot_run_count: The most runs of one store in one slot.
+        plan_duration_s: An increment holds the runs that the store's traffic completes in this time, and at least one.
+        weight: Proportional to how often each offer is measured.
+        run_length: The decisions in a run.
+        wait_s: The typical time that redemptions get to arrive before the seal.
+    """
+
+    panel_probability: float
+    final_probability: float
+    slot_exponent: int
+    slot_run_count: int
+    plan_duration_s: float
+    weight: FloatArray
+    run_length: FloatArray
+    wait_s: FloatArray
+
+    def select_offers(self, offer_indexes: IndexArray) -> Self:
+        return replace(self, **{name: getattr(self, name)[offer_indexes] for name in OFFER_FIELDS})
+
+
+OFFER_FIELDS = ("weight", "run_length", "wait_s")
+
+
+def compute_store_key(store_id: str) -> int:
+    return int.from_bytes(hashlib.blake2b(store_id.encode(), digest_size=8).digest())
+
+
+def get_slot_ids(store_keys: KeyArray, time_s: float, slot_exponent: int) -> IntArray:
+    """Return odd multiples of the slot's length, so that an ID gives both length and time. Stores differ in phase."""
+    phase = _draw_uniform(store_keys, np.zeros(1, np.int64), _PHASE_SALT)
+    return (2 * (max(time_s, 0.0) / 2**slot_exponent + phase).astype(np.int64) + 1) << slot_exponent
+
+
+def get_slot_spans_s(slot_ids: IntArray) -> tuple[FloatArray, FloatArray]:
+    """Return the earliest and the latest time at which any store is in each slot."""
+    length_s = slot_ids & -slot_ids
+    return (slot_ids - 3 * length_s) / 2, (slot_ids + length_s) / 2
+
+
+def draw_panel_numbers(store_keys: KeyArray, slot_ids: IntArray) -> FloatArray:
+    return _draw_uniform(store_keys, slot_ids, _PANEL_SALT)
+
+
+def draw_wait_numbers(store_keys: KeyArray, slot_ids: IntArray) -> FloatArray:
+    return _draw_uniform(store_keys, slot_ids, _WAIT_SALT)
+
+
+def draw_offer_numbers(store_keys: KeyArray, slot_ids: IntArray, offer_numbers: IntArray) -> FloatArray:
+    return _draw_uniform(store_keys, slot_ids, offer_numbers + _FIRST_OFFER_SALT)
+
+
+def _draw_uniform(store_keys: KeyArray, slot_ids: IntArray, salt: IntArray | int) -> FloatArray:
+    """Hash to (0, 1) with two rounds of SplitMix64's finalizer (Steele, Lea and Flood, 2014). Arguments broadcast."""
+    bits = store_keys
+    for word in (slot_ids, np.atleast_1d(salt)):
+        bits = bits + (word.astype(np.uint64) + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
+        bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+        bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+        bits = bits ^ (bits >> np.uint64(31))
+    return ((bits >> np.uint64(12)).astype(float) + 0.5) * 2.0**-52

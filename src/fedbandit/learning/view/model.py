@@ -1,0 +1,203 @@
+"""One segment's model as a view carries it.
+
+Version 6 is a MessagePack array of scalars and zlib-compressed columns of integers. Every decoded value lies in
+a fixed range, so no view can make a posterior non-finite.
+"""
+
+import math
+import zlib
+from dataclasses import dataclass, replace
+from typing import Annotated, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import Meta
+
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.view import demand as demands
+from fedbandit.learning.view import prior as priors
+from fedbandit.learning.view.demand import Demand
+from fedbandit.learning.view.prior import HOURS_PER_WEEK, Prior
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.limits import MAX_OFFER_COUNT, Seconds
+
+FORMAT_VERSION: Literal[6] = 6
+MIN_DOWNLOAD_INTERVAL_S = 5.0
+MAX_DOWNLOAD_INTERVAL_S = 600.0
+MAX_VARIANCE = 4.0
+
+
+@dataclass(frozen=True, slots=True)
+class SegmentModel:
+    offer_numbers: IntArray
+    """Ascending. The arrays of `prior` and `demand` follow them."""
+    prior: Prior
+    demand: Demand
+    download_interval_s: float
+
+    def get_prior(self, offer_numbers: IntArray, default: Prior) -> Prior:
+        """Return the prior of `offer_numbers`. `default` supplies that of the offers which the model lacks."""
+        if not len(self.offer_numbers):
+            return default
+        indexes, is_known = self._find_offers(offer_numbers)
+        prior = self.prior.select_offers(indexes)
+        if is_known.all():
+            return prior
+        level = np.mean(prior.log_path[-1] - default.log_path[-1], where=is_known) if is_known.any() else 0.0
+        unknown = replace(default, log_path=default.log_path + level, loadings=np.zeros(1), cycle_loadings=np.zeros(1))
+        fields = {
+            name: np.where(is_known, getattr(prior, name), getattr(unknown, name)) for name in priors.OFFER_FIELDS
+        }
+        return replace(prior, **fields)  # type: ignore[arg-type]
+
+    def get_demand(self, offer_numbers: IntArray) -> Demand:
+        """Return the demand for `offer_numbers`. An offer that the model lacks has the weight 0."""
+        if not len(self.offer_numbers):
+            zeros = np.zeros(len(offer_numbers))
+            return replace(self.demand, weight=zeros, run_length=zeros + 1, wait_s=zeros)
+        indexes, is_known = self._find_offers(offer_numbers)
+        demand = self.demand.select_offers(indexes)
+        return replace(demand, weight=demand.weight * is_known)
+
+    def _find_offers(self, offer_numbers: IntArray) -> tuple[IntArray, BoolArray]:
+        indexes = np.minimum(np.searchsorted(self.offer_numbers, offer_numbers), len(self.offer_numbers) - 1)
+        return indexes, self.offer_numbers[indexes] == offer_numbers
+
+
+class _Scale(NamedTuple):
+    """Integers from 0 at `lower`, in steps of `step`. On a logarithmic scale, the integer 0 can stand for 0."""
+
+    lower: float
+    upper: float
+    step: float
+    is_logarithmic: bool = True
+    has_zero: bool = False
+
+    def quantize(self, values: FloatArray) -> IntArray:
+        clamped = np.fmin(np.fmax(values, self.lower), self.upper)
+        offset = np.log(clamped / self.lower) if self.is_logarithmic else clamped - self.lower
+        return np.rint(offset / self.step).astype(np.int64)
+
+    def restore(self, codes: IntArray) -> FloatArray:
+        span = math.log(self.upper / self.lower) if self.is_logarithmic else self.upper - self.lower
+        offset = np.clip(codes * self.step, 0.0, span)
+        values = self.lower * np.exp(offset) if self.is_logarithmic else self.lower + offset
+        return np.where(codes > 0, values, 0.0) if self.has_zero else values
+
+
+_VARIANCE = _Scale(1e-4, MAX_VARIANCE, 0.15)
+_PROBABILITY = _Scale(1e-7, 0.9, 0.25)
+_EFFECT = _Scale(-4.0, 4.0, 0.02, is_logarithmic=False)
+_SCALES = {
+    "log_path": _Scale(-11.0, 0.5, 0.01, is_logarithmic=False),
+    "mean_variance": _VARIANCE,
+    "pending_variance": _VARIANCE._replace(has_zero=True),
+    "store_variance": _VARIANCE,
+    "zero_probability": _PROBABILITY,
+    "outlier_probability": _PROBABILITY,
+    "loadings": _EFFECT,
+    "cycle_loadings": _EFFECT,
+    "cycle_profile": _EFFECT,
+    "weight": _Scale(1e-4, 1.0, 0.15, has_zero=True),
+    "run_length": _Scale(1.0, demands.MAX_RUN_LENGTH, 0.1),
+    "wait_s": _Scale(0.1, demands.MAX_WAIT_S, 0.1),
+}
+_Fraction = Annotated[float, Meta(ge=0, le=1)]
+
+
+class _WireModel(msgspec.Struct, frozen=True, array_like=True):
+    format_version: Literal[6]
+    time_s: Seconds
+    epoch_start_s: Annotated[list[int], Meta(min_length=1, max_length=priors.MAX_EPOCH_COUNT)]
+    level_variance: Annotated[float, Meta(ge=0, le=MAX_VARIANCE)]
+    drift_variance_per_day: _Fraction
+    rise_hazard_per_day: _Fraction
+    panel_probability: _Fraction
+    final_probability: _Fraction
+    slot_exponent: Annotated[int, Meta(ge=0, le=demands.MAX_SLOT_EXPONENT)]
+    slot_run_count: Annotated[int, Meta(ge=1, le=demands.MAX_RUN_COUNT)]
+    plan_duration_s: Annotated[float, Meta(ge=0, le=demands.MAX_WAIT_S)]
+    download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
+    offer_count: Annotated[int, Meta(ge=0, le=MAX_OFFER_COUNT)]
+    factor_count: Annotated[int, Meta(ge=0, le=priors.MAX_FACTOR_COUNT)]
+    cycle_count: Annotated[int, Meta(ge=0, le=priors.MAX_CYCLE_COUNT)]
+    columns: bytes
+    """The offer numbers' differences, then each array of `_SCALES`, as 32-bit integers in byte planes."""
+
+
+def encode_model(model: SegmentModel) -> bytes:
+    prior, demand = model.prior, model.demand
+    codes = {
+        name: scale.quantize(getattr(demand if hasattr(demand, name) else prior, name))
+        for name, scale in _SCALES.items()
+    }
+    codes["log_path"] = np.diff(codes["log_path"], axis=0, prepend=0)
+    integers = np.concatenate([np.diff(model.offer_numbers, prepend=0), *(each.ravel() for each in codes.values())])
+    zigzag = ((integers << 1) ^ (integers >> 63)).astype("<u4")
+    return encode_message(
+        _WireModel(
+            FORMAT_VERSION,
+            float(prior.time_s),
+            [int(time_s) for time_s in prior.epoch_start_s],
+            *(
+                min(float(value), upper)
+                for value, upper in (
+                    (prior.level_variance, MAX_VARIANCE),
+                    (prior.drift_variance_per_day, 1.0),
+                    (prior.rise_hazard_per_day, 1.0),
+                )
+            ),
+            float(demand.panel_probability),
+            float(demand.final_probability),
+            demand.slot_exponent,
+            demand.slot_run_count,
+            float(demand.plan_duration_s),
+            float(model.download_interval_s),
+            len(model.offer_numbers),
+            len(prior.loadings),
+            len(prior.cycle_profile),
+            zlib.compress(zigzag.view(np.uint8).reshape(-1, 4).T.tobytes()),
+        )
+    )
+
+
+def decode_model(data: bytes) -> SegmentModel:
+    """Raise `ProtocolError` if `data` is malformed or of another version."""
+    wire = decode_message(data, _WireModel)
+    count, epoch_start_s = wire.offer_count, np.array(wire.epoch_start_s, float)
+    shapes: dict[str, tuple[int, ...]] = dict.fromkeys(["offer_numbers", *_SCALES], (count,))
+    shapes["log_path"], shapes["loadings"] = (len(epoch_start_s), count), (wire.factor_count, count)
+    shapes["cycle_loadings"], shapes["cycle_profile"] = (wire.cycle_count, count), (wire.cycle_count, HOURS_PER_WEEK)
+    ends = np.cumsum([math.prod(shape) for shape in shapes.values()])
+    byte_count = 4 * int(ends[-1])
+    try:
+        planes = zlib.decompressobj().decompress(wire.columns, byte_count + 1)
+    except zlib.error as error:
+        raise ProtocolError(f"invalid model: {error}") from error
+    if len(planes) != byte_count:
+        raise ProtocolError(f"invalid model: its columns do not have the {byte_count} bytes of {count} offers")
+    zigzag = np.frombuffer(planes, np.uint8).reshape(4, -1).T.copy().view("<u4").ravel().astype(np.int64)
+    parts = np.split((zigzag >> 1) ^ -(zigzag & 1), ends[:-1])
+    codes = {name: part.reshape(shape) for (name, shape), part in zip(shapes.items(), parts, strict=True)}
+    offer_numbers, codes["log_path"] = codes["offer_numbers"].cumsum(), codes["log_path"].cumsum(axis=0)
+    if (np.diff(offer_numbers, prepend=-1) <= 0).any() or (np.diff(epoch_start_s) < 0).any():
+        raise ProtocolError("invalid model: offer_numbers or epoch_start_s is not ascending")
+    arrays = {name: scale.restore(codes[name]) for name, scale in _SCALES.items()}
+    demand = Demand(
+        wire.panel_probability,
+        wire.final_probability,
+        wire.slot_exponent,
+        wire.slot_run_count,
+        wire.plan_duration_s,
+        *(arrays.pop(name) for name in demands.OFFER_FIELDS),
+    )
+    prior = Prior(
+        time_s=wire.time_s,
+        epoch_start_s=epoch_start_s,
+        level_variance=wire.level_variance,
+        drift_variance_per_day=wire.drift_variance_per_day,
+        rise_hazard_per_day=wire.rise_hazard_per_day,
+        **arrays,
+    )
+    return SegmentModel(offer_numbers, prior, demand, wire.download_interval_s)
