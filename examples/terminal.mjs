@@ -42,7 +42,7 @@ async function selectOffer(customerKey) {
   const ageS = (performance.now() - ranking.requestedMs) / 1000;
   const offer = ranking.offers.find((each) => each.ends_in_s === null || ageS < each.ends_in_s);
   if (!offer) return { decision_id: null, offer_id: null };
-  if (offlineCount % 100 === 0) offlinePrefix = `t${randomBytes(8).toString("hex")}`;
+  if (offlineCount % 100 === 0) offlinePrefix = `t${ranking.store_tag}${randomBytes(5).toString("hex")}`;
   const decision_id = `${offlinePrefix}-${offlineCount++ % 100}:${offer.offer_id}`;
   queuedReports.push({ decision_id });
   return { decision_id, offer_id: offer.offer_id };

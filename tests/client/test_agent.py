@@ -2,22 +2,28 @@
 
 import http.client
 import json
+import math
 import shutil
 import signal
 import socket
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import msgspec
 import numpy as np
 import pytest
+from click.testing import CliRunner
+from prometheus_client.parser import text_string_to_metric_families
 
 from fedbandit import TerminalClient
+from fedbandit.cli.main import main
 from fedbandit.client.agent.connection_table import MAX_CONNECTION_COUNT
 from fedbandit.client.agent.server import AgentServer
+from fedbandit.client.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.kept_outcomes import read_kept_outcomes
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.server.deployment import find_free_ports
 from tests.client.harness import OFFER_IDS, create_config
@@ -277,3 +283,45 @@ def test_terminal_reports_a_checkout_whatever_is_eligible(agent, unknown_id):
         wait_until(lambda: terminal.get_status().is_connected)
         assert terminal.select_offer(["bread", unknown_id]).offer_id == "bread"
     assert agent.call_api("/v2/status")[1]["decision_count"] == decision_count + 1
+
+
+def test_receipts_and_coupon_codes_work_with_and_without_the_agent(create_agent, tmp_path):
+    agent = create_agent().start_process()
+    foreign_code = Coupon(compute_store_tag("other") + "0" * 10, False, 0).code
+    decisions = agent.call_api("/v2/receipts", {"count": 2})[1]["decisions"]
+    assert [agent.record_outcome(each["coupon_code"]) for each in decisions] == ["recorded"] * 2
+    assert agent.call_api("/v2/receipts", {"count": 11})[0] == 400
+    with TerminalClient(agent.url, timeout_s=PROCESS_TIMEOUT_S) as terminal:
+        wait_until(lambda: terminal.get_status().is_connected)
+        receipts = [terminal.select_offers(3)]
+        agent.stop_process(signal.SIGTERM)
+        receipts.append(terminal.select_offers(3))
+        results = [terminal.record_outcome(each, True) for each in (foreign_code, "typo", receipts[1][0].coupon_code)]
+        assert results == ["foreign", "unknown", None]
+        agent.start_process()
+        wait_until(lambda: not terminal.get_status().queued_report_count)
+    assert [sorted(each.offer_id for each in receipt) for receipt in receipts] == [list(OFFER_IDS)] * 2
+    codes = [each.coupon_code for receipt in receipts for each in receipt]
+    (tmp_path / "settled.csv").write_text("\n".join(["coupon_code", foreign_code, *codes]))
+    result = CliRunner().invoke(main, ["coupons", "import", str(tmp_path / "settled.csv"), "--agent", agent.url])
+    assert "5 recorded, 1 already recorded, 0 unknown or expired, 1 of other stores" in result.stdout
+    agent.stop_process(signal.SIGTERM)
+    assert [each.coupon_code for each in read_kept_outcomes(agent.directory / "state")] == [foreign_code]
+    agent.start_process()
+
+
+def test_health_needs_no_token_and_metrics_do(create_agent):
+    agent = create_agent().start_process("--token-file=token")
+    headers = {"Authorization": f"Bearer {(agent.directory / 'token').read_text().strip()}"}
+    assert (agent.call_api("/healthz")[0], agent.call_api("/metrics")[0]) == (200, 401)
+    agent.call_api("/v2/decisions", b"", **headers)
+    with closing(http.client.HTTPConnection("127.0.0.1", agent.port, timeout=PROCESS_TIMEOUT_S)) as connection:
+        connection.request("HEAD", "/healthz")
+        assert connection.getresponse().read() == b""
+        connection.request("GET", "/metrics", headers=headers)
+        families = text_string_to_metric_families(connection.getresponse().read().decode())
+    values = {sample.name: sample.value for family in families for sample in family.samples}
+    assert (values["fedbandit_store_checkouts_total"], values["fedbandit_store_view_age_seconds"]) == (1, math.inf)
+    wait_until((agent.directory / "state" / "store.sqlite3").exists)
+    (agent.directory / "state" / "store.sqlite3").unlink()
+    wait_until(lambda: agent.call_api("/v2/decisions", b"", **headers) and agent.call_api("/healthz")[0] == 503)

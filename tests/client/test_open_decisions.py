@@ -46,7 +46,7 @@ class Process:
         self.offer_codes.set_offers(offer_ids)
         self.max_window_s = max(WINDOWS_S[offer_id] for offer_id in offer_ids)
         self.learner = CountingLearner(saved.decode_section(Section.LEARNER, dict[str, int]))
-        self.decisions = OpenDecisions(self.learner, self.offer_codes, saved)
+        self.decisions = OpenDecisions(self.learner, self.offer_codes, saved, "0123456789")
 
     def add_checkout(self, offer_id, now_s):
         return self.decisions.add_checkout(offer_id, now_s, WINDOWS_S.get(offer_id, 0.0), self.max_window_s)

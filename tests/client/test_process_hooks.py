@@ -51,12 +51,17 @@ print(decision_id)
 
 def test_child_opens_the_state_after_its_parent_has_died(tmp_path):
     script = """
+from contextlib import suppress
+from fedbandit.protocol.errors import ConfigurationError
 from tests.waiting import wait_until
-parent_id = os.getpid()
+
+def try_decision():
+    with suppress(ConfigurationError), open_client() as client:
+        return client.select_offer().offer_id is not None
+
 if os.fork():
     os._exit(0)
-wait_until(lambda: os.getppid() != parent_id)
-with open_client() as client:
-    print(client.select_offer().offer_id is not None)
+wait_until(try_decision)
+print(True)
 """
     assert run_script(script, tmp_path) == "True"

@@ -85,7 +85,7 @@ def test_reports_are_saved_while_the_network_thread_waits(tmp_path, closed_url, 
 def test_close_raises_if_reports_cannot_be_saved(tmp_path, closed_url):
     terminal = TerminalClient(closed_url, state_path=tmp_path / "state")
     with fail_writes(), pytest.raises(StorageError, match="1 reports are lost"):
-        terminal.record_outcome("decision", True)
+        terminal.record_outcome("decision-1", True)
         terminal.close()
 
 

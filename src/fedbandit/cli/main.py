@@ -8,6 +8,7 @@ import click
 
 from fedbandit.cli import commands
 from fedbandit.protocol.errors import FedbanditError
+from fedbandit.protocol.version import VERSION
 
 
 class LazyGroup(click.Group):
@@ -31,6 +32,6 @@ class LazyGroup(click.Group):
 
 
 @click.group(cls=LazyGroup)
-@click.version_option(package_name="fedbandit")
+@click.version_option(VERSION, prog_name="fedbandit")
 def main() -> None:
     """Federated, differentially private coupon selection for a chain of stores."""

@@ -1,11 +1,13 @@
 """Checks that `StoreClient` and `TerminalClient` make before a call changes anything."""
 
 from collections.abc import Collection
+from numbers import Integral
 
 import msgspec
 
 from fedbandit.protocol.errors import FedbanditError, InputError
 
+MAX_RECEIPT_OFFER_COUNT = 10
 JSON_ENCODER = msgspec.json.Encoder(enc_hook=str)
 """For checked arguments, which can be of a subclass of `str` that msgspec rejects, such as `numpy.str_`."""
 
@@ -34,6 +36,12 @@ def check_checkout(
     except TypeError:
         pass
     raise InputError(f"eligible_offer_ids must be a collection of strings or None, not {eligible_offer_ids!r:.100}")
+
+
+def check_offer_count(count: int) -> int:
+    if isinstance(count, bool) or not isinstance(count, Integral) or not 1 <= count <= MAX_RECEIPT_OFFER_COUNT:
+        raise InputError(f"count must be an integer from 1 to {MAX_RECEIPT_OFFER_COUNT}, not {count!r:.100}")
+    return int(count)
 
 
 def check_outcome(decision_id: str | None, redeemed: bool) -> None:

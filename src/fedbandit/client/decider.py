@@ -11,7 +11,9 @@ from collections.abc import Collection
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.blocklist import Blocklist
+from fedbandit.client.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.decision_log import DecisionLog
+from fedbandit.client.kept_outcomes import KeptOutcomes
 from fedbandit.client.offer_codes import OfferCodes
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import OpenDecisions
@@ -31,6 +33,7 @@ MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
 LEARNER_SAVE_INTERVAL_REAL_S = 60.0
 WINDOW_SCAN_INTERVAL_REAL_S = 10.0
+_UNKNOWN = OutcomeResult.UNKNOWN  # Looking up an enum's member takes 2% of a decision.
 
 
 class Decider:
@@ -39,6 +42,7 @@ class Decider:
     def __init__(
         self,
         *,
+        store_id: str,
         catalogue: Catalogue,
         view: DecodedView | None,
         planner: StorePlanner,
@@ -70,7 +74,10 @@ class Decider:
         self.view = view
         self._offer_codes = OfferCodes(saved)
         self._apply_offers()
-        self._open = OpenDecisions(self._learner, self._offer_codes, saved)
+        self._store_tag = compute_store_tag(store_id)
+        self._open = OpenDecisions(self._learner, self._offer_codes, saved, self._store_tag)
+        self._kept = KeptOutcomes(saved)
+        self.max_receipt_offer_count = 1
         self._shared = SharedDecisions(saved, is_unreleased=is_original)
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
             planner.cancel_plan()
@@ -91,51 +98,50 @@ class Decider:
         self, eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
     ) -> Decision:
         with self._lock:
-            if self._is_closed:
-                raise ClosedError
-            now_s = self._timeline.get_elapsed_s()
-            campaign_s = now_s + self._timeline.campaign_offset_s
-            if not self._active_since_s <= campaign_s < self._active_until_s:
-                self._update_active_offers(campaign_s)
-            self.traffic.checkout_count += 1
-            self.traffic.keyed_checkout_count += customer_key is not None
-            shared = None if is_private else self._draw_shared_decision(customer_key, now_s, campaign_s)
-            is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
-            offer_id = shared.offer_id if shared and is_shared else self._learner.select_offer(eligible_offer_ids)
-            window_s = 0.0 if offer_id is None else self._windows_s[offer_id]
-            decision_id = self._open.add_checkout(offer_id, now_s, window_s, self._max_window_s)
-            if shared is not None:
-                shared.decision_id = decision_id if is_shared else None
-                self._shared.add_decision(shared, now_s)
-                self.traffic.keyless_shared_decision_count += customer_key is None
-                self.traffic.shared_decision_count += 1
-            if self._decision_log is not None:
-                self._decision_log.add_decision(campaign_s, decision_id, offer_id, is_shared)
-            view = self.view
-            if view is None:
-                return Decision(decision_id, offer_id, None, None)
-            return Decision(decision_id, offer_id, view.version, now_s - view.confirmed_s + self._timeline.missing_s)
+            return self._decide_checkout(eligible_offer_ids, customer_key, is_private)
 
-    def record_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
+    def select_offers(
+        self, count: int, eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
+    ) -> list[Decision]:
+        """Only the first decision can be shared. Its companions then follow the view's prior instead of the learner.
+
+        A coupon competes with the others on its receipt. If the learner chose those, one customer's outcome could
+        change many shared outcomes.
+        """
+        with self._lock:
+            first = self._decide_checkout(eligible_offer_ids, customer_key, is_private)
+            self.max_receipt_offer_count = max(self.max_receipt_offer_count, count)
+            is_shared = first.decision_id in self._shared.awaiting_indexes
+            candidates = {each: None for each in self._public_ranking if each in self._windows_s}
+            if eligible_offer_ids is not None:
+                candidates = {each: None for each in candidates if each in eligible_offer_ids}
+            now_s, offer_id, decisions = self._timeline.get_elapsed_s(), first.offer_id, [first]
+            for _ in range(count - 1):  # Also without candidates, so that no block's size depends on eligibility.
+                candidates.pop(offer_id or "", None)
+                offer_id = next(iter(candidates), None) if is_shared else self._learner.select_offer(candidates)
+                decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
+            return [decision for decision in decisions if decision.offer_id is not None]
+
+    def record_outcome(self, reference: str, redeemed: bool) -> OutcomeResult:
+        """`reference` is a decision ID or a coupon code, of any store."""
         with self._lock:
             if self._is_closed:
                 raise ClosedError
-            # Eviction depends on the terminals' offline decisions, so a shared outcome does not rely on it.
-            if decision_id in self._shared.awaiting_indexes:
-                self._shared.record_outcome(decision_id, redeemed)
-            result = self._open.record_outcome(decision_id, redeemed)
-            if redeemed and result is OutcomeResult.RECORDED:
-                self.late_redemption_count += self._open.is_window_closed(decision_id, self._timeline.get_elapsed_s())
-            if self._decision_log is not None and result is OutcomeResult.RECORDED:
-                self._decision_log.add_outcome(self._timeline.get_campaign_s(), decision_id, redeemed)
-            return result
+            result = self._record_own_outcome(reference, redeemed)
+            return self._record_coupon_outcome(reference, redeemed) if result is _UNKNOWN else result
 
     def import_decision(self, decision: OfflineDecision) -> str:
         with self._lock:
             if self._is_closed:
                 raise ClosedError
-            window_s = self._windows_s.get(decision.offer_id, 0.0)
-            return self._open.import_decision(decision, self._timeline.get_elapsed_s(), window_s, self._max_window_s)
+            coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")
+            if coupon is not None and coupon.store_tag != self._store_tag:
+                return coupon.decision_id
+            now_s, window_s = self._timeline.get_elapsed_s(), self._windows_s.get(decision.offer_id, 0.0)
+            decision_id = self._open.import_decision(decision, now_s, window_s, self._max_window_s)
+            if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
+                self._record_own_outcome(decision_id, outcome.redeemed)
+            return decision_id
 
     def get_ranking(self) -> list[RankedOffer]:
         with self._lock:
@@ -230,6 +236,7 @@ class Decider:
                 self._timeline.save_state(unsaved)
                 self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * scale
             self._offer_codes.save_state(unsaved)
+            self._kept.save_state(unsaved)
             self._open.save_state(now_s, unsaved)
             self._shared.save_state(unsaved)
             self.traffic.update_rate(now_s)
@@ -242,6 +249,61 @@ class Decider:
             if (plan := self._planner.dump()) != self._saved_plan:
                 unsaved.put_section(Section.PLAN, plan)
                 self._saved_plan = plan
+
+    def _decide_checkout(
+        self, eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
+    ) -> Decision:
+        if self._is_closed:
+            raise ClosedError
+        now_s = self._timeline.get_elapsed_s()
+        campaign_s = now_s + self._timeline.campaign_offset_s
+        if not self._active_since_s <= campaign_s < self._active_until_s:
+            self._update_active_offers(campaign_s)
+        self.traffic.checkout_count += 1
+        self.traffic.keyed_checkout_count += customer_key is not None
+        shared = None if is_private else self._draw_shared_decision(customer_key, now_s, campaign_s)
+        is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
+        offer_id = shared.offer_id if shared and is_shared else self._learner.select_offer(eligible_offer_ids)
+        decision = self._add_decision(offer_id, now_s, is_shared)
+        if shared is not None:
+            shared.decision_id = decision.decision_id if is_shared else None
+            self._shared.add_decision(shared, now_s)
+            self.traffic.keyless_shared_decision_count += customer_key is None
+            self.traffic.shared_decision_count += 1
+        return decision
+
+    def _add_decision(self, offer_id: str | None, now_s: float, is_shared: bool) -> Decision:
+        window_s = 0.0 if offer_id is None else self._windows_s[offer_id]
+        decision_id = self._open.add_checkout(offer_id, now_s, window_s, self._max_window_s)
+        if self._decision_log is not None:
+            self._decision_log.add_decision(now_s + self._timeline.campaign_offset_s, decision_id, offer_id, is_shared)
+        view = self.view
+        if view is None:
+            return Decision(decision_id, offer_id, None, None)
+        return Decision(decision_id, offer_id, view.version, now_s - view.confirmed_s + self._timeline.missing_s)
+
+    def _record_own_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
+        # Eviction depends on the terminals' offline decisions, so a shared outcome does not rely on it.
+        if decision_id in self._shared.awaiting_indexes:
+            self._shared.record_outcome(decision_id, redeemed)
+        result = self._open.record_outcome(decision_id, redeemed)
+        if redeemed and result is OutcomeResult.RECORDED:
+            self.late_redemption_count += self._open.is_window_closed(decision_id, self._timeline.get_elapsed_s())
+        if self._decision_log is not None and result is OutcomeResult.RECORDED:
+            self._decision_log.add_outcome(self._timeline.get_campaign_s(), decision_id, redeemed)
+        return result
+
+    def _record_coupon_outcome(self, reference: str, redeemed: bool) -> OutcomeResult:
+        if (coupon := Coupon.parse_reference(reference)) is None:
+            return OutcomeResult.UNKNOWN
+        if coupon.store_tag != self._store_tag:
+            self._kept.add_outcome(coupon.code, redeemed, self._timeline.get_elapsed_s())
+            return OutcomeResult.FOREIGN
+        result = self._record_own_outcome(coupon.decision_id, redeemed)
+        if result is not OutcomeResult.UNKNOWN or not coupon.is_offline:
+            return result
+        is_new = self._kept.add_outcome(coupon.code, redeemed, self._timeline.get_elapsed_s())  # For `import_decision`.
+        return OutcomeResult.RECORDED if is_new else OutcomeResult.DUPLICATE
 
     def _draw_shared_decision(self, customer_key: str | None, now_s: float, campaign_s: float) -> SharedDecision | None:
         accountant, planner = self._accountant, self._planner
@@ -269,6 +331,9 @@ class Decider:
         numbers, checkouts_per_day = [offer.number for offer in catalogue.offers], self.traffic.checkouts_per_day
         prior = None if model is None else model.get_prior(numbers).adjust_to_traffic(checkouts_per_day)
         self._offers = {offer.offer_id: offer for offer in catalogue.offers}
+        rates = [1.0] * len(numbers) if prior is None else prior.mean_rate.tolist()
+        values = {offer.offer_id: offer.value * rate for offer, rate in zip(catalogue.offers, rates, strict=True)}
+        self._public_ranking = sorted(values, key=values.__getitem__, reverse=True)
         learner_offers = [_convert_offer(offer) for offer in catalogue.offers]
         self._learner.set_offers(learner_offers, campaign_s, prior, catalogue.campaign_end_s or math.inf)
         self._offer_codes.set_offers(list(self._offers))

@@ -109,6 +109,7 @@ class Engine:
         view = load_view(saved)
         dependencies.blocklist.reload_file()
         self.decider = Decider(
+            store_id=config.store_id,
             catalogue=config.catalogue,
             view=view,
             planner=dependencies.create_planner(saved.decode_section(Section.PLAN, bytes)),
@@ -270,8 +271,10 @@ class Engine:
         catalogue = self._config.catalogue if view is None else view.catalogue
         # The actual number of blocks includes those of offline decisions, and so depends on eligibility.
         traffic = self.decider.traffic
-        entry_limit = max(MAX_ENTRY_COUNT, traffic.checkouts_per_day * self.decider.max_window_s / DAY_S)
-        block_count = min(min(traffic.checkout_count, entry_limit) // BLOCK_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT)
+        entries_per_checkout = self.decider.max_receipt_offer_count
+        open_entry_count = entries_per_checkout * traffic.checkouts_per_day * self.decider.max_window_s / DAY_S
+        entry_count = min(entries_per_checkout * traffic.checkout_count, max(MAX_ENTRY_COUNT, open_entry_count))
+        block_count = min(entry_count // BLOCK_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT)
         return (
             STEP_PADDING_REAL_S
             + STEP_PADDING_PER_OFFER_REAL_S * len(catalogue.offers)

@@ -8,10 +8,11 @@ import secrets
 from collections.abc import Iterator
 from typing import NamedTuple, Self
 
+from fedbandit.client.coupon_codes import draw_block_tags
 from fedbandit.protocol.limits import MAX_ID_LENGTH
 
 DECISIONS_PER_PREFIX = 100
-_ID_PATTERN = re.compile(rf"(t[0-9a-f]{{16}})-([1-9]?[0-9]):(.{{1,{MAX_ID_LENGTH}}})")
+_ID_PATTERN = re.compile(rf"(t[0-9a-f]{{16}}|t[0-9a-f]{{20}})-([1-9]?[0-9]):(.{{1,{MAX_ID_LENGTH}}})")
 
 
 class OfflineDecision(NamedTuple):
@@ -25,8 +26,11 @@ class OfflineDecision(NamedTuple):
         return None if match is None else cls(match[1], int(match[2]), match[3])
 
 
-def generate_id_stems() -> Iterator[str]:
-    """Yield unique strings that become decision IDs when an offer ID is appended."""
+def generate_id_stems(store_tag: str | None = None) -> Iterator[str]:
+    """Yield unique strings that become decision IDs when an offer ID is appended.
+
+    Without `store_tag`, the IDs have no coupon code.
+    """
     while True:
-        prefix = f"t{secrets.token_hex(8)}"
+        prefix = "t" + (secrets.token_hex(8) if store_tag is None else draw_block_tags(store_tag))
         yield from (f"{prefix}-{number}:" for number in range(DECISIONS_PER_PREFIX))

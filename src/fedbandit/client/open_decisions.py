@@ -15,12 +15,12 @@ many recent decisions have no outcome, each outcome is therefore held until its 
 import heapq
 import itertools
 import math
-import secrets
 import struct
 
 import msgspec
 import numpy as np
 
+from fedbandit.client.coupon_codes import MAX_BLOCK_ENTRY_COUNT, draw_block_tags
 from fedbandit.client.offer_codes import NO_OFFER_CODE, OfferCodes
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.records import Records, Section, Table
@@ -59,7 +59,7 @@ class _Block(msgspec.Struct, array_like=True, gc=False):
 
     row_id: int
     prefix: str
-    """Random, so that IDs stay unique after a crash or a restore of the state directory."""
+    """Partly random, so that IDs stay unique after a crash or a restore of the state directory."""
     start_s: float
     end_s: float = -math.inf
     """The time by which every window ends, whichever offers were served."""
@@ -85,8 +85,9 @@ class _LearnerSave(msgspec.Struct, array_like=True):
 class OpenDecisions:
     """Not thread-safe. Times are elapsed times. `offer_codes` must list the learner's offers, in its order."""
 
-    def __init__(self, learner: StoreLearner, offer_codes: OfferCodes, saved: Records) -> None:
+    def __init__(self, learner: StoreLearner, offer_codes: OfferCodes, saved: Records, store_tag: str) -> None:
         self._learner = learner
+        self._store_tag = store_tag
         self._offer_codes = offer_codes
         self._blocks = {block.prefix: block for block in saved.decode_rows(Table.DECISION_BLOCKS, _Block)}
         self._last_row_id = max((block.row_id for block in self._blocks.values()), default=0)
@@ -110,8 +111,10 @@ class OpenDecisions:
     def add_checkout(self, offer_id: str | None, now_s: float, window_s: float, max_window_s: float) -> str | None:
         """Return the new decision's ID, or None without `offer_id`. No offer's window exceeds `max_window_s`."""
         block = self._current
-        if block is None:
-            block = self._current = self._create_block(secrets.token_hex(8), now_s)
+        if block is None or len(block.states) == MAX_BLOCK_ENTRY_COUNT:
+            while (prefix := draw_block_tags(self._store_tag)) in self._blocks:
+                pass
+            block = self._current = self._create_block(prefix, now_s)
         if block.prefix not in self._unsaved:
             self._mark_changed(block)
         if now_s + max_window_s > block.end_s:

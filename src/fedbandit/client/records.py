@@ -15,6 +15,7 @@ class Table(enum.StrEnum):
     DECISION_BLOCKS = "decision_blocks"
     SHARED_DECISIONS = "shared_decisions"
     RELEASES = "releases"
+    KEPT_OUTCOMES = "kept_outcomes"
     KEY_CHARGES = "key_charges"
 
 

@@ -4,6 +4,7 @@ import enum
 
 import msgspec
 
+from fedbandit.client.coupon_codes import format_coupon_code
 from fedbandit.protocol.view import ViewVersion
 
 
@@ -15,13 +16,20 @@ class Decision(msgspec.Struct, frozen=True, gc=False):
     view_version: ViewVersion | None
     view_age_s: float | None
 
+    @property
+    def coupon_code(self) -> str | None:
+        """20 digits and capital letters for a barcode. `record_outcome` takes it in any store of the chain."""
+        return format_coupon_code(self.decision_id)
+
 
 class OutcomeResult(enum.StrEnum):
     RECORDED = "recorded"
     DUPLICATE = "duplicate"
     """The decision already has an outcome, which stays."""
+    FOREIGN = "foreign"
+    """Another store made the decision. This store keeps the outcome for `fedbandit coupons export`."""
     UNKNOWN = "unknown"
-    """The ID was never issued, was evicted, or was issued in the last second before a crash."""
+    """The ID is mistyped, was never issued, was evicted, or was issued in the last second before a crash."""
 
 
 class RankedOffer(msgspec.Struct, frozen=True):

@@ -13,7 +13,7 @@ from typing import Any, Self
 import numpy as np
 
 from fedbandit.client import blocklist
-from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
+from fedbandit.client.arguments import ClosedError, check_checkout, check_offer_count, check_outcome
 from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.decider import Decider
@@ -127,8 +127,27 @@ class StoreClient:
         eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
         return self._decider.select_offer(eligible_offer_ids, customer_key, is_private)
 
+    def select_offers(
+        self,
+        count: int,
+        eligible_offer_ids: Collection[str] | None = None,
+        customer_key: str | None = None,
+        *,
+        is_private: bool = False,
+    ) -> list[Decision]:
+        """Decide one checkout with `count` distinct offers, or with all eligible ones if there are fewer.
+
+        Print them in the order returned. `count` must depend on no outcome and no eligibility.
+        """
+        self._process.check_owner()
+        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
+        return self._decider.select_offers(check_offer_count(count), eligible_offer_ids, customer_key, is_private)
+
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
-        """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second."""
+        """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second.
+
+        `decision_id` may also be a `Decision.coupon_code`, of this store or of another.
+        """
         self._process.check_owner()
         check_outcome(decision_id, redeemed)
         if decision_id is None:

@@ -6,15 +6,18 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from fedbandit.client.results import OutcomeResult, RankedOffer
+from fedbandit.client.results import Decision, OutcomeResult, RankedOffer
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
 from fedbandit.protocol.view import ViewVersion
 
 DECISIONS_PATH = "/v2/decisions"
+RECEIPTS_PATH = "/v2/receipts"
 OUTCOMES_PATH = "/v2/outcomes"
 REPORTS_PATH = "/v2/reports"
 RANKING_PATH = "/v2/ranking"
 STATUS_PATH = "/v2/status"
+HEALTH_PATH = "/healthz"
+METRICS_PATH = "/metrics"
 
 DEFAULT_HOST = "127.0.0.1"
 DEFAULT_PORT = 8750
@@ -42,8 +45,18 @@ class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_private: bool = False
 
 
+class ReceiptCheckout(Checkout, frozen=True, kw_only=True):
+    count: int
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    """Like a single decision in a reply, each also has the key `coupon_code`."""
+
+    decisions: list[Decision]
+
+
 class Outcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`decision_id` is None for a decision without an offer, as in `StoreClient.record_outcome`."""
+    """`decision_id` may be a coupon code, or None for a decision without an offer."""
 
     decision_id: DecisionId | None
     redeemed: bool
@@ -70,6 +83,8 @@ class Ranking(msgspec.Struct, frozen=True):
     view_age_s: float | None
     blocklist_path: str | None = None
     """On the agent's machine."""
+    store_tag: Annotated[str, Meta(pattern=r"\A[0-9a-f]{10}\Z")] | None = None
+    """Starts the ID of an offline decision, which then has a coupon code."""
 
 
 class ErrorReply(msgspec.Struct, frozen=True):

@@ -17,9 +17,10 @@ from typing import Any
 import msgspec
 
 from fedbandit.client import blocklist
-from fedbandit.client.agent import api
+from fedbandit.client.agent import api, metrics
 from fedbandit.client.agent.connection_table import ConnectionTable
 from fedbandit.client.arguments import ClosedError
+from fedbandit.client.coupon_codes import compute_store_tag
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.results import Decision, OutcomeResult
 from fedbandit.client.store_client import StoreClient
@@ -51,9 +52,22 @@ def load_token(path: Path) -> str:
     return token
 
 
-def _select_offer(client: StoreClient, body: bytes) -> Decision:
+def _select_offer(client: StoreClient, body: bytes) -> dict[str, object]:
     checkout = msgspec.json.decode(body or b"{}", type=api.Checkout)
-    return client.select_offer(checkout.eligible_offer_ids, checkout.customer_key, is_private=checkout.is_private)
+    decision = client.select_offer(checkout.eligible_offer_ids, checkout.customer_key, is_private=checkout.is_private)
+    return _describe_decision(decision)
+
+
+def _select_offers(client: StoreClient, body: bytes) -> dict[str, object]:
+    checkout = msgspec.json.decode(body, type=api.ReceiptCheckout)
+    decisions = client.select_offers(
+        checkout.count, checkout.eligible_offer_ids, checkout.customer_key, is_private=checkout.is_private
+    )
+    return {"decisions": list(map(_describe_decision, decisions))}
+
+
+def _describe_decision(decision: Decision) -> dict[str, object]:
+    return msgspec.structs.asdict(decision) | {"coupon_code": decision.coupon_code}
 
 
 def _record_outcome(client: StoreClient, body: bytes) -> api.OutcomeReply:
@@ -76,18 +90,27 @@ def _resolve_id(client: StoreClient, decision_id: str) -> str:
 
 
 def _get_ranking(client: StoreClient, body: bytes) -> api.Ranking:
-    status = client.get_status()
-    return api.Ranking(
-        client.get_ranking(), status.view_version, status.view_age_s, str(client.state_directory / blocklist.FILE_NAME)
-    )
+    status, blocklist_path = client.get_status(), str(client.state_directory / blocklist.FILE_NAME)
+    store_tag = compute_store_tag(status.store_id)
+    return api.Ranking(client.get_ranking(), status.view_version, status.view_age_s, blocklist_path, store_tag)
+
+
+def _check_health(client: StoreClient, body: bytes) -> dict[str, str]:
+    """An unreachable coordinator is no fault of the agent. The reply needs no token, so it names no cause."""
+    if client.get_status().storage_error is not None:
+        raise _RequestError(HTTPStatus.SERVICE_UNAVAILABLE, f"the state cannot be saved; see {api.STATUS_PATH}")
+    return {"status": "ok"}
 
 
 _ROUTES: dict[str, tuple[str, Callable[[StoreClient, bytes], object]]] = {
     api.DECISIONS_PATH: ("POST", _select_offer),
+    api.RECEIPTS_PATH: ("POST", _select_offers),
     api.OUTCOMES_PATH: ("POST", _record_outcome),
     api.REPORTS_PATH: ("POST", _record_reports),
     api.RANKING_PATH: ("GET", _get_ranking),
     api.STATUS_PATH: ("GET", lambda client, body: client.get_status()),
+    api.HEALTH_PATH: ("GET", _check_health),
+    api.METRICS_PATH: ("GET", lambda client, body: metrics.format_metrics(client.get_status())),
 }
 
 
@@ -149,11 +172,14 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         try:
-            self._check_access()
+            is_public = self.path == api.HEALTH_PATH
+            if not is_public:
+                self._check_access()
             route = self._find_route()
             body = self._read_body()
-            self.server.connections.record_request(self.connection)
-            self._send_json(HTTPStatus.OK, route(self.server.client, body))
+            if not is_public:
+                self.server.connections.record_request(self.connection)
+            self._send_reply(HTTPStatus.OK, route(self.server.client, body))
         except _RequestError as error:
             self.send_error(error.status, str(error))
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
@@ -161,12 +187,12 @@ class _Handler(BaseHTTPRequestHandler):
         except ClosedError:
             self.send_error(HTTPStatus.SERVICE_UNAVAILABLE, "the agent is stopping")
 
-    do_POST = do_GET
+    do_POST = do_HEAD = do_GET
 
     def send_error(self, code: int, message: str | None = None, explain: str | None = None) -> None:
         """Close the connection too, because the request's body may be unread."""
         self.close_connection = True
-        self._send_json(HTTPStatus(code), api.ErrorReply(message or HTTPStatus(code).phrase))
+        self._send_reply(HTTPStatus(code), api.ErrorReply(message or HTTPStatus(code).phrase))
 
     def log_message(self, format: str, *args: Any) -> None:
         """Log nothing: the timing of a store's requests is customer data."""
@@ -185,7 +211,7 @@ class _Handler(BaseHTTPRequestHandler):
         if self.path not in _ROUTES:
             raise _RequestError(HTTPStatus.NOT_FOUND, f"the path must be one of {', '.join(_ROUTES)}")
         method, route = _ROUTES[self.path]
-        if self.command != method:
+        if self.command.replace("HEAD", "GET") != method:
             raise _RequestError(HTTPStatus.METHOD_NOT_ALLOWED, f"{self.path} takes {method}")
         return route
 
@@ -217,16 +243,19 @@ class _Handler(BaseHTTPRequestHandler):
             raise _RequestError(HTTPStatus.BAD_REQUEST, f"the body is shorter than its stated length {length}")
         return body
 
-    def _send_json(self, status: HTTPStatus, message: object) -> None:
-        """Send the head and the body in one write, and so in one packet."""
-        body = msgspec.json.encode(message) + b"\n"
+    def _send_reply(self, status: HTTPStatus, message: object) -> None:
+        """Send the head and the body in one write, and so in one packet. A `message` of bytes holds metrics."""
+        if isinstance(message, bytes):
+            content_type, body = metrics.CONTENT_TYPE, message
+        else:
+            content_type, body = api.CONTENT_TYPE, msgspec.json.encode(message) + b"\n"
         lines = [
             f"HTTP/1.1 {status.value} {status.phrase}",
-            f"Content-Type: {api.CONTENT_TYPE}",
+            f"Content-Type: {content_type}",
             f"Content-Length: {len(body)}",
         ]
         if status is HTTPStatus.UNAUTHORIZED:
             lines.append("WWW-Authenticate: Bearer")
         if self.close_connection:
             lines.append("Connection: close")
-        self.wfile.write("\r\n".join([*lines, "", ""]).encode() + body)
+        self.wfile.write("\r\n".join([*lines, "", ""]).encode() + (b"" if self.command == "HEAD" else body))

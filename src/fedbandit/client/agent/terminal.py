@@ -6,7 +6,9 @@ Invariants:
 - The storage thread never waits for the network.
 """
 
+import functools
 import http.client
+import itertools
 import logging
 import os
 import threading
@@ -14,7 +16,7 @@ import time
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
 import msgspec
 
@@ -22,14 +24,17 @@ from fedbandit.client.agent import api
 from fedbandit.client.agent.connection import DEFAULT_URL, AgentEndpoint, AgentError
 from fedbandit.client.agent.report_queue import ReportQueue
 from fedbandit.client.agent.terminal_state import EMPTY_RANKING, SavedRanking, TerminalStateFile
-from fedbandit.client.arguments import ClosedError, check_checkout, check_outcome
+from fedbandit.client.arguments import ClosedError, check_checkout, check_offer_count, check_outcome
 from fedbandit.client.blocklist import Blocklist
+from fedbandit.client.coupon_codes import Coupon
 from fedbandit.client.offline_decisions import generate_id_stems
 from fedbandit.client.process_hooks import ProcessHooks
-from fedbandit.client.results import Decision
+from fedbandit.client.results import Decision, OutcomeResult
 from fedbandit.protocol.clock import read_uptime_s
 from fedbandit.protocol.errors import ConfigurationError, InputError, StorageError
 from fedbandit.protocol.limits import MAX_ID_LENGTH
+
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -81,7 +86,7 @@ class TerminalClient:
         self._blocklist = None if blocklist_path is None else Blocklist(Path(blocklist_path))
         self._blocked_ids: frozenset[str] = frozenset()
         self._id_lock = threading.Lock()
-        self._id_stems = generate_id_stems()
+        self._get_id_stems = functools.cache(generate_id_stems)
         self._last_error: str | None = None
         self._is_closed = False
         self._wake_event, self._network_end_event = threading.Event(), threading.Event()
@@ -104,33 +109,44 @@ class TerminalClient:
     ) -> Decision:
         self._check_open()
         eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
-        offer_ids = None
-        if eligible_offer_ids is not None:  # A refused request would make the checkout count depend on eligibility.
-            offer_ids = [each for each in eligible_offer_ids if _is_valid_id(each, MAX_ID_LENGTH)]
-        if self._decision_connection is not None and self._lock.acquire(timeout=self._timeout_s):
-            try:
-                if (connection := self._decision_connection) is not None:
-                    self._last_use_s = read_uptime_s()
-                    checkout = api.Checkout(offer_ids, customer_key, bool(is_private))
-                    return self._endpoint.send_request(connection, api.DECISIONS_PATH, checkout, Decision)
-            except AgentError as error:
-                self._last_error = str(error)
-                self._replace_connection(None)
-            finally:
-                self._lock.release()
-        return self._select_from_ranking(eligible_offer_ids)
+        checkout = api.Checkout(_list_valid_ids(eligible_offer_ids), customer_key, bool(is_private))
+        decision = self._request_decision(api.DECISIONS_PATH, checkout, Decision)
+        return decision or self._select_from_ranking(1, eligible_offer_ids)[0]
 
-    def record_outcome(self, decision_id: str | None, redeemed: bool) -> None:
-        """Queue the outcome for the background thread, which sends it as soon as the agent can be reached."""
+    def select_offers(
+        self,
+        count: int,
+        eligible_offer_ids: Collection[str] | None = None,
+        customer_key: str | None = None,
+        *,
+        is_private: bool = False,
+    ) -> list[Decision]:
+        self._check_open()
+        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
+        offer_ids, count = _list_valid_ids(eligible_offer_ids), check_offer_count(count)
+        checkout = api.ReceiptCheckout(offer_ids, customer_key, bool(is_private), count=count)
+        receipt = self._request_decision(api.RECEIPTS_PATH, checkout, api.Receipt)
+        decisions = self._select_from_ranking(count, eligible_offer_ids) if receipt is None else receipt.decisions
+        return [decision for decision in decisions if decision.offer_id is not None]
+
+    def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult | None:
+        """Queue the outcome, which is sent as soon as the agent can be reached. `decision_id` may be a coupon code.
+
+        Returns `FOREIGN` for another store's coupon, `UNKNOWN` for a mistyped code or None, and otherwise None.
+        """
         self._check_open()
         check_outcome(decision_id, redeemed)
         if decision_id is None:
-            return
+            return OutcomeResult.UNKNOWN
         if not _is_valid_id(decision_id, api.MAX_DECISION_ID_LENGTH):
             raise InputError(f"decision_id must be the ID of a decision, not {decision_id!r:.200}")
+        coupon, store_tag = Coupon.parse_reference(decision_id), self._ranking[0].store_tag
+        if coupon is None and "-" not in decision_id:
+            return OutcomeResult.UNKNOWN
         self._queue.add_report(api.Report(str(decision_id), bool(redeemed)))
         if self._decision_connection is not None:
             self._wake_event.set()
+        return None if coupon is None or store_tag in (None, coupon.store_tag) else OutcomeResult.FOREIGN
 
     def get_status(self) -> TerminalStatus:
         self._process.check_owner()
@@ -168,18 +184,38 @@ class TerminalClient:
         if self._is_closed:
             raise ClosedError
 
-    def _select_from_ranking(self, eligible_offer_ids: Collection[str] | None) -> Decision:
+    def _request_decision(self, path: str, checkout: api.Checkout, reply_type: type[T]) -> T | None:
+        if self._decision_connection is not None and self._lock.acquire(timeout=self._timeout_s):
+            try:
+                if (connection := self._decision_connection) is not None:
+                    self._last_use_s = read_uptime_s()
+                    return self._endpoint.send_request(connection, path, checkout, reply_type)
+            except AgentError as error:
+                self._last_error = str(error)
+                self._replace_connection(None)
+            finally:
+                self._lock.release()
+        return None
+
+    def _select_from_ranking(self, count: int, eligible_offer_ids: Collection[str] | None) -> list[Decision]:
+        """Return up to `count` decisions, or one without an offer."""
         ranking, requested_s = self._ranking
         age_s = read_uptime_s() - requested_s
         view_age_s = None if ranking.view_age_s is None else ranking.view_age_s + age_s
-        for offer in ranking.offers:
-            is_active = (offer.ends_in_s is None or age_s < offer.ends_in_s) and offer.offer_id not in self._blocked_ids
-            if is_active and (eligible_offer_ids is None or offer.offer_id in eligible_offer_ids):
-                with self._id_lock:
-                    decision_id = next(self._id_stems) + offer.offer_id
-                self._queue.add_report(api.Report(decision_id))
-                return Decision(decision_id, offer.offer_id, ranking.view_version, view_age_s)
-        return Decision(None, None, ranking.view_version, view_age_s)
+        offer_ids = (
+            offer.offer_id
+            for offer in ranking.offers
+            if (offer.ends_in_s is None or age_s < offer.ends_in_s)
+            and offer.offer_id not in self._blocked_ids
+            and (eligible_offer_ids is None or offer.offer_id in eligible_offer_ids)
+        )
+        decisions = []
+        for offer_id in itertools.islice(offer_ids, count):
+            with self._id_lock:
+                decision_id = next(self._get_id_stems(ranking.store_tag)) + offer_id
+            self._queue.add_report(api.Report(decision_id))
+            decisions.append(Decision(decision_id, offer_id, ranking.view_version, view_age_s))
+        return decisions or [Decision(None, None, ranking.view_version, view_age_s)]
 
     def _run_network(self) -> None:
         try:
@@ -262,6 +298,11 @@ def _restore_ranking(saved: SavedRanking) -> tuple[api.Ranking, float]:
     if age_s < 0:
         ranking = msgspec.structs.replace(ranking, offers=[each for each in ranking.offers if each.ends_in_s is None])
     return ranking, read_uptime_s() - max(0.0, age_s)
+
+
+def _list_valid_ids(offer_ids: Collection[str] | None) -> list[str] | None:
+    """A refused request would make the checkout count depend on eligibility."""
+    return None if offer_ids is None else [each for each in offer_ids if _is_valid_id(each, MAX_ID_LENGTH)]
 
 
 def _is_valid_id(identifier: object, max_length: int) -> bool:

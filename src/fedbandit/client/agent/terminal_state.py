@@ -34,7 +34,8 @@ class SavedRanking(msgspec.Struct, frozen=True):
         """Ignore the durations in the ranking, which change at every refresh. A changed end date needs a new view."""
         return (
             abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < RANKING_SAVE_INTERVAL_S
-            and (self.format_version, self.ranking.view_version) == (other.format_version, other.ranking.view_version)
+            and (self.format_version, self.ranking.store_tag) == (other.format_version, other.ranking.store_tag)
+            and self.ranking.view_version == other.ranking.view_version
             and [offer.offer_id for offer in self.ranking.offers] == [offer.offer_id for offer in other.ranking.offers]
         )
 

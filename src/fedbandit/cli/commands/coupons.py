@@ -1,0 +1,121 @@
+"""fedbandit coupons"""
+
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+
+import click
+
+from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
+from fedbandit.client import settlement
+from fedbandit.client.agent import api
+from fedbandit.client.agent.connection import AgentEndpoint
+from fedbandit.client.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.kept_outcomes import read_kept_outcomes
+from fedbandit.client.results import OutcomeResult
+from fedbandit.client.store_client import StoreClient, load_store_config
+from fedbandit.protocol.files import write_private_file
+from fedbandit.spreadsheets.readers import CsvOptions, read_stores
+
+AGENT_TIMEOUT_S = 30.0
+
+_config_argument = click.argument(
+    "config_path", metavar="[STORE_TOML]", type=click.Path(dir_okay=False, path_type=Path), default="store.toml"
+)
+
+
+@click.group()
+def command() -> None:
+    """Bring the outcomes of coupons to the stores that printed them. The coordinator takes no part."""
+
+
+@command.command("export")
+@_config_argument
+def export_coupons(config_path: Path) -> None:
+    """Print the outcomes that this store took for other stores' coupons, as CSV. The store may be running."""
+    config, state_directory = load_store_config(config_path)
+    store_tag, kept = compute_store_tag(config.store_id), read_kept_outcomes(state_directory)
+    outcomes = (each for each in kept if Coupon.parse_code(each.coupon_code).store_tag != store_tag)
+    click.echo(settlement.format_settlement((each.coupon_code, each.redeemed) for each in outcomes), nl=False)
+
+
+@command.command("split")
+@click.argument("csv_paths", metavar="FILE.csv...", type=INPUT_FILE, nargs=-1, required=True)
+@click.option("--stores", "stores_path", type=INPUT_FILE, required=True, help="The chain's stores.csv.")
+@click.option(
+    "--output",
+    "output_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    required=True,
+    help="A new or empty directory, which gets one store-STORE_ID.csv for each printing store.",
+)
+@encoding_option
+def split_coupons(csv_paths: tuple[Path, ...], stores_path: Path, output_directory: Path, encoding: str) -> None:
+    """Split exports or settlement files by printing store.
+
+    Columns: coupon_code, and optionally redeemed. Without it, every row is a redemption.
+    """
+    if output_directory.exists() and any(output_directory.iterdir()):
+        raise click.UsageError(f"--output {output_directory} is not empty, and its files may not be imported yet")
+    coupons = (coupon for path in csv_paths for coupon in settlement.read_settlement(path, encoding))
+    files = settlement.split_settlement(coupons, read_stores(stores_path, CsvOptions(encoding)))
+    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for name, outcomes in files.items():
+        write_private_file(output_directory / name, settlement.format_settlement(outcomes.items()).encode())
+    click.echo(f"Wrote {sum(map(len, files.values())):,} coupons to {len(files):,} files in {output_directory}.")
+    if unknown := files.get(settlement.UNKNOWN_STORES_FILE_NAME):
+        name = settlement.UNKNOWN_STORES_FILE_NAME
+        click.echo(f"No store of {stores_path} printed the {len(unknown):,} coupons in {name}.", err=True)
+
+
+@command.command("import")
+@click.argument("csv_path", metavar="FILE.csv", type=INPUT_FILE)
+@_config_argument
+@click.option("--agent", "agent_url", metavar="URL", help="Import through the running agent instead of STORE_TOML.")
+@click.option("--token-file", "token_path", type=INPUT_FILE, help="The agent's bearer token.")
+@click.option("--ca-file", "ca_path", type=click.Path(exists=True, dir_okay=False), help="The agent's certificate.")
+@encoding_option
+def import_coupons(
+    csv_path: Path,
+    config_path: Path,
+    agent_url: str | None,
+    token_path: Path | None,
+    ca_path: str | None,
+    encoding: str,
+) -> None:
+    """Record the outcomes of this store's coupons, and skip those of other stores. Repeating it changes nothing."""
+    coupons = settlement.read_settlement(csv_path, encoding)
+    if agent_url is None:
+        config, state_directory = load_store_config(config_path)
+        outcomes, skipped_count = _select_outcomes(coupons, config.store_id)
+        with StoreClient(config, state_directory, start_thread=False) as client:
+            _check_storage(client.get_status().storage_error)
+            results = [client.record_outcome(each.decision_id, bool(each.redeemed)) for each in outcomes]
+    else:
+        token = None if token_path is None else token_path.read_text(encoding="utf-8-sig")
+        endpoint = AgentEndpoint(agent_url, token, ca_path)
+        with closing(endpoint.open_connection(AGENT_TIMEOUT_S)) as connection:
+            status = endpoint.send_request(connection, api.STATUS_PATH, None, dict)
+            _check_storage(status["storage_error"])
+            (outcomes, skipped_count), results = _select_outcomes(coupons, status["store_id"]), []
+            for start in range(0, len(outcomes), api.MAX_REPORT_COUNT):
+                reports = api.Reports(outcomes[start : start + api.MAX_REPORT_COUNT])
+                results += endpoint.send_request(connection, api.REPORTS_PATH, reports, dict)["results"]
+    counts = Counter(results)
+    click.echo(
+        f"Coupons: {counts[OutcomeResult.RECORDED]:,} recorded, {counts[OutcomeResult.DUPLICATE]:,} already recorded, "
+        f"{counts[OutcomeResult.UNKNOWN]:,} unknown or expired, {skipped_count:,} of other stores."
+    )
+
+
+def _select_outcomes(coupons: Sequence[settlement.SettledCoupon], store_id: str) -> tuple[list[api.Report], int]:
+    """Return the store's own outcomes, and the number of the others. Redemptions come first, so that they count."""
+    store_tag = compute_store_tag(store_id)
+    own = sorted((each for each in coupons if each.store_tag == store_tag), key=lambda each: not each.redeemed)
+    return [api.Report(each.coupon_code, each.redeemed) for each in own], len(coupons) - len(own)
+
+
+def _check_storage(storage_error: str | None) -> None:
+    if storage_error is not None:
+        raise click.ClickException(f"nothing was imported, because the store cannot save it: {storage_error}")

@@ -1,0 +1,92 @@
+"""Coupon codes: decision IDs in 20 characters of Crockford's base 32, for a barcode.
+
+    8 characters: the store's tag   8: the block's random tag   3: offline flag and index   1: check digit
+
+Invariant: a code and a decision ID determine each other, except for the offer that an offline decision's ID names.
+"""
+
+import hashlib
+import re
+import secrets
+from contextlib import suppress
+from typing import NamedTuple, Self
+
+CODE_LENGTH = 20
+MAX_BLOCK_ENTRY_COUNT = 2**14
+TAG_LENGTH = 10
+"""In hex digits."""
+_ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
+_DIGITS = {character: digit for digit, character in enumerate(_ALPHABET)} | {"O": 0, "I": 1, "L": 1}
+_FIELD_POLYNOMIAL = 0b100101
+"""x^5 + x^2 + 1, which is primitive over GF(2)."""
+_ID_PATTERN = re.compile(rf"(t?)([0-9a-f]{{{2 * TAG_LENGTH}}})-(0|[1-9][0-9]{{0,4}})(:.+)?")
+
+
+class Coupon(NamedTuple):
+    tags: str
+    """The store's tag and the block's, in hex."""
+    is_offline: bool
+    entry_index: int
+
+    @classmethod
+    def parse_reference(cls, reference: str) -> Self | None:
+        """Parse a coupon code or a decision ID. Return None for a mistyped code, or an ID that has no code."""
+        with suppress(ValueError):
+            return cls.parse_code(reference)
+        match = _ID_PATTERN.fullmatch(reference)
+        if match is None or int(match[3]) >= MAX_BLOCK_ENTRY_COUNT:
+            return None
+        return cls(match[2], bool(match[1]), int(match[3]))
+
+    @classmethod
+    def parse_code(cls, code: str) -> Self:
+        """Ignore case and white space, and read O as 0, and I and L as 1. Raise `ValueError` for an invalid code."""
+        characters = "".join(code.split()).upper()
+        if len(characters) != CODE_LENGTH or not _DIGITS.keys() >= set(characters):
+            raise ValueError(f"is not {CODE_LENGTH} digits and letters other than U")
+        digits = [_DIGITS[character] for character in characters]
+        if _compute_check_digit(digits[:-1]) != digits[-1]:
+            raise ValueError("does not match its check digit, so a character is wrong")
+        number = 0
+        for digit in digits[:-1]:
+            number = number << 5 | digit
+        number, entry_index = divmod(number, MAX_BLOCK_ENTRY_COUNT)
+        return cls(f"{number >> 1:0{2 * TAG_LENGTH}x}", bool(number & 1), entry_index)
+
+    @property
+    def store_tag(self) -> str:
+        return self.tags[:TAG_LENGTH]
+
+    @property
+    def decision_id(self) -> str:
+        """Without the offer of an offline decision."""
+        return f"{'t' * self.is_offline}{self.tags}-{self.entry_index}"
+
+    @property
+    def code(self) -> str:
+        number = (int(self.tags, 16) << 1 | self.is_offline) * MAX_BLOCK_ENTRY_COUNT + self.entry_index
+        digits = [number >> shift & 31 for shift in range(5 * (CODE_LENGTH - 2), -1, -5)]
+        return "".join([_ALPHABET[digit] for digit in (*digits, _compute_check_digit(digits))])
+
+
+def compute_store_tag(store_id: str) -> str:
+    return hashlib.blake2b(store_id.encode(), digest_size=TAG_LENGTH // 2).hexdigest()
+
+
+def draw_block_tags(store_tag: str) -> str:
+    return store_tag + secrets.token_hex(TAG_LENGTH // 2)
+
+
+def format_coupon_code(decision_id: str | None) -> str | None:
+    coupon = None if decision_id is None else Coupon.parse_reference(decision_id)
+    return None if coupon is None else coupon.code
+
+
+def _compute_check_digit(digits: list[int]) -> int:
+    """A checksum over GF(32) with distinct weights. It detects any one wrong digit, and any swap of two."""
+    checksum = 0
+    for digit in digits:
+        checksum = (checksum ^ digit) << 1
+        if checksum & 32:
+            checksum ^= _FIELD_POLYNOMIAL
+    return checksum
