@@ -42,14 +42,11 @@ class Chain:
     phase_start_s: list[float] = field(default_factory=lambda: [0.0])
     outages: list[tuple[int, float, float]] = field(default_factory=list)
     coordinator_outages: list[tuple[float, float]] = field(default_factory=list)
+    store_count: int = field(init=False)
+    offer_count: int = field(init=False)
 
-    @property
-    def store_count(self) -> int:
-        return len(self.segment)
-
-    @property
-    def offer_count(self) -> int:
-        return len(self.offer_value)
+    def __post_init__(self) -> None:
+        self.store_count, self.offer_count = self.logit.shape
 
     @property
     def log_revenue(self) -> FloatArray:

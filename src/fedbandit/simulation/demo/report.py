@@ -44,7 +44,7 @@ def _render_charts(result: DemoResult) -> list[str]:
             _build_quantile_series(times_s, [sample.view_age_s for sample in samples], age_unit_s),
         ),
         render(
-            "Privacy budget spent (%)",
+            "Most budget spent on one customer (%)",
             [
                 Series("mean of stores", "primary", times_s, [100 * item.mean_budget_fraction for item in samples]),
                 Series("maximum", "secondary", times_s, [100 * item.max_budget_fraction for item in samples]),
