@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from benchmarks.storm.connection import encode_request
 from fedbandit.client.sealing import load_mask
-from fedbandit.learning.cohorts import STORE_NOISE_SHARE
+from fedbandit.privacy.budget import STORE_NOISE_SHARE
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values

@@ -14,7 +14,7 @@ from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.changes import SetExcluded
 from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
-from fedbandit.learning.cohorts import CohortRule
+from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.privacy.masking import create_mask
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.aggregation import BatchReply, BatchRequest

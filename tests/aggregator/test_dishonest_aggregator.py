@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
-from fedbandit.learning.cohorts import STORE_NOISE_SHARE, CohortRule
-from fedbandit.privacy.budget import compute_share_cost, convert_to_epsilon
+from fedbandit.learning.demand.cohorts import CohortRule
+from fedbandit.privacy.budget import STORE_NOISE_SHARE, compute_share_cost, convert_to_epsilon
 from fedbandit.protocol.aggregation import BatchReply
 from tests.aggregator.harness import MEMO_KEY, InMemoryAggregator, add_no_noise, close_batch, merge_pending
 from tests.aggregator.test_cohorts import get_totals, upload_masked

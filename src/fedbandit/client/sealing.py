@@ -4,9 +4,8 @@ import random
 from collections.abc import Callable
 
 from fedbandit.client.shared_decisions import Evidence
-from fedbandit.learning.cohorts import STORE_NOISE_SHARE
 from fedbandit.learning.store_planner import Seal
-from fedbandit.privacy.budget import compute_share_cost
+from fedbandit.privacy.budget import STORE_NOISE_SHARE, compute_share_cost
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.limits import MAX_TIME_S, SALT_BYTES

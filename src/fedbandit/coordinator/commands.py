@@ -7,7 +7,7 @@ replica, so input is validated before it is proposed.
 import msgspec
 
 from fedbandit.coordinator.changes import Change
-from fedbandit.learning.cohorts import CohortRule
+from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.protocol.view import Totals
 
 DEFAULT_COHORT_RULE = CohortRule(size=32, deadline_s=5.0)
@@ -54,6 +54,11 @@ class Merge(LoggedCommand, frozen=True, tag=2):
     @property
     def keyless_share(self) -> float:
         return 1.0 if self.keyless_count is None else self.keyless_count / max(1, sum(self.decision_counts))
+
+    @property
+    def mean_wait_ms(self) -> int:
+        """From the middle of the decisions' time span to the seal."""
+        return self.wait_ms + (self.evidence_end_ms - self.evidence_start_ms) // 2
 
 
 class Tick(LoggedCommand, frozen=True, tag=3):
@@ -113,10 +118,15 @@ class CohortRow(LoggedCommand, frozen=True):
     decision_count: int
     store_index: int
     sequence: int
+    """Unused since log format 3."""
     time_ms: int
     checkouts_per_day: int
     effective_store_count: float
     noise_variance_factor: float
+    slot_id: int = 0
+    wait_ms: int = 0
+    """From `time_ms` to the seal."""
+    keyless_share: float = 1.0
 
 
 class Cohort(LoggedCommand, frozen=True):

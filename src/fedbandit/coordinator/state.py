@@ -12,7 +12,7 @@ from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import DEFAULT_COHORT_RULE, EstimationBasis, Merge
 from fedbandit.coordinator.evidence import RunningTotals, add_totals
 from fedbandit.coordinator.logged_time import LoggedTime
-from fedbandit.learning.cohorts import CohortRule
+from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import Ledger

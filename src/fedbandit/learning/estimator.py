@@ -6,11 +6,13 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.panel import Request, plan_request
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain, prepare_rows, select_offers
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import Prior
+from fedbandit.privacy.budget import compute_cohort_noise_factor
 from fedbandit.protocol.clock import DAY_S
 
 
@@ -19,6 +21,7 @@ class Estimate:
     models: list[SegmentModel]
     fit: Fit
     request: Request
+    cohort_rules: list[CohortRule]
 
 
 def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit | None) -> Estimate | None:
@@ -28,10 +31,10 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
         return None
     rows = prepare_rows(table, offers, chain)
     fit = fit_chain(rows, offers, chain, previous)
-    request = plan_request(fit, rows, chain, 1.0)
+    request = plan_request(fit, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
     priors = build_priors(fit, request.resolved_share, chain.now_s)
     models = [SegmentModel(offers.numbers, prior, request.demand, request.download_interval_s) for prior in priors]
-    return Estimate(models, fit, request)
+    return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
 
 
 def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float) -> list[Prior]:

@@ -20,6 +20,11 @@ MIN_NOISE_VARIANCE = 1e-12
 MIN_INCREMENT_COST = 50_000_000
 MIN_INCREMENTS_PER_BUDGET = 10
 
+COHORT_NOISE_DRAW_COUNT = 2
+"""Under secure aggregation, the aggregator and the coordinator each add the full noise to every sum of a cohort."""
+STORE_NOISE_SHARE = 0.01
+"""The part of the full noise variance that each store adds before masking."""
+
 _CHERNOFF_FRACTION = 0.9
 
 FloatOrArray = TypeVar("FloatOrArray", float, NDArray[np.float64])
@@ -61,6 +66,11 @@ def compute_share_cost(cost: FloatOrArray, variance_share: float) -> FloatOrArra
     term = -np.expm1(-epsilon) / (2 * math.sqrt(variance_share))
     share_cost: FloatOrArray = cost + 2 * NANOEPSILON_PER_EPSILON * np.log(term + np.sqrt(term**2 + np.exp(-epsilon)))
     return share_cost
+
+
+def compute_cohort_noise_factor(increment_count: FloatOrArray) -> FloatOrArray:
+    """Return the noise variance of a cohort's sum over `increment_count` increments, as a multiple of one draw's."""
+    return COHORT_NOISE_DRAW_COUNT + STORE_NOISE_SHARE * increment_count
 
 
 def compute_noise_bound(cost: FloatOrArray, variance_factor: FloatOrArray) -> FloatOrArray:

@@ -13,8 +13,7 @@ from msgspec.structs import replace
 from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, interpret_reply
 from fedbandit.coordinator.commands import Cohort, MergeCohorts
-from fedbandit.learning.cohorts import COHORT_NOISE_DRAW_COUNT
-from fedbandit.privacy.budget import compute_noise_bound, compute_noise_variance
+from fedbandit.privacy.budget import COHORT_NOISE_DRAW_COUNT, compute_noise_bound, compute_noise_variance
 from fedbandit.privacy.masking import expand_mask, open_envelope, subtract_values
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply, BatchRequest, MaskTerms
 from fedbandit.protocol.codec import decode_message, encode_message

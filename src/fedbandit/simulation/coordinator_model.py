@@ -6,11 +6,18 @@ The noise of the stores and the aggregators is added here, as seeded discrete La
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.demand.cohorts import pool_cohort_rows
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable, create_evidence_table
 from fedbandit.learning.estimator import Estimate, estimate_models
 from fedbandit.learning.view.demand import compute_store_key
 from fedbandit.learning.view.model import encode_model
-from fedbandit.privacy.budget import convert_to_epsilon, convert_to_nanoepsilon
+from fedbandit.privacy.budget import (
+    COHORT_NOISE_DRAW_COUNT,
+    STORE_NOISE_SHARE,
+    compute_share_cost,
+    convert_to_epsilon,
+    convert_to_nanoepsilon,
+)
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.engine import Settings
@@ -42,25 +49,59 @@ class CoordinatorModel:
         self.store_keys = np.array(keys, np.uint64)
         self.budget_limit = convert_to_nanoepsilon(settings.epsilon)
         self._period_s = (settings.renew_every_days or np.inf) * DAY_S
+        self._is_aggregated = settings.privacy == "distributed"
         self._rng = rng
+        self._waiting = create_evidence_table()
+        self._received_s = np.zeros(0)
         self.table = create_evidence_table()
         self.estimate: Estimate | None = None
         self.view_number = 0
         self.view_bytes = 0
 
     def merge_rows(self, rows: EvidenceTable, now_s: float) -> None:
-        """Add the noise to the exact values in `rows`, and merge them."""
-        for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):
-            rows[value] += draw_noise(rows[cost], self._rng)
+        """Add the noise to the exact values in `rows`, and merge them, or the cohorts that are due."""
+        self._add_noise(rows, STORE_NOISE_SHARE if self._is_aggregated else 1.0)
+        if self._is_aggregated:
+            self._waiting = np.concatenate([self._waiting, rows])
+            self._received_s = np.append(self._received_s, np.full(len(rows), now_s))
+            rows = self._close_cohorts(now_s)
+            for _ in range(COHORT_NOISE_DRAW_COUNT):
+                self._add_noise(rows, 1.0)
         if len(rows):
             self.table = np.concatenate([self.table, rows])[-MAX_ROW_COUNT:]
 
     def update_models(self, now_s: float) -> None:
         budget_end_s = now_s - now_s % self._period_s + self._period_s
         chain = ChainDescription(
-            now_s, self._catalogue, self._segment_store_counts, self.store_keys, self.budget_limit, budget_end_s
+            now_s,
+            self._catalogue,
+            self._segment_store_counts,
+            self.store_keys,
+            self.budget_limit,
+            budget_end_s,
+            self._is_aggregated,
         )
         if estimate := estimate_models(self.table, chain, self.estimate and self.estimate.fit):
             self.estimate = estimate
             self.view_number += 1
             self.view_bytes = VIEW_OVERHEAD_BYTES + len(encode_model(estimate.models[0]))
+
+    def _add_noise(self, rows: EvidenceTable, variance_share: float) -> None:
+        for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):
+            rows[value] += draw_noise(compute_share_cost(rows[cost], variance_share), self._rng)
+
+    def _close_cohorts(self, now_s: float) -> EvidenceTable:
+        cohorts, is_closed = [create_evidence_table()], np.zeros(len(self._waiting), bool)
+        for segment, rule in enumerate(self.estimate.cohort_rules if self.estimate else ()):
+            indexes = np.flatnonzero(self._waiting["segment_index"] == segment)
+            # The rows of one increment are adjacent.
+            starts = np.flatnonzero(
+                np.diff(self._waiting["store_index"][indexes], prepend=-1)
+                | (np.diff(self._received_s[indexes], prepend=0) != 0)
+            )
+            for number, members in enumerate(np.split(indexes, starts[:: rule.size])[1:], 1):
+                if number * rule.size <= len(starts) or self._received_s[members[0]] + rule.deadline_s <= now_s:
+                    cohorts.append(pool_cohort_rows(self._waiting[members]))
+                    is_closed[members] = True
+        self._waiting, self._received_s = self._waiting[~is_closed], self._received_s[~is_closed]
+        return np.concatenate(cohorts)

@@ -6,6 +6,7 @@ decision about a cohort reads only noised sums.
 """
 
 import io
+import itertools
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -19,8 +20,8 @@ from msgspec.structs import replace
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.commands import Cohort, CohortRow, DropIncrements, MergeCohorts
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
-from fedbandit.learning.cohorts import pool_cohort_rows
-from fedbandit.learning.evidence import create_evidence_table
+from fedbandit.learning.demand.cohorts import pool_cohort_rows
+from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.privacy.budget import compute_noise_bound
 from fedbandit.privacy.masking import CohortLayout, subtract_values
 from fedbandit.privacy.noise import Sampler
@@ -113,30 +114,43 @@ def _sum_cohorts(batch: ClosedBatch, layout: CohortLayout, sampler: Sampler) -> 
 
 
 def _describe_rows(members: Sequence[tuple[Account, PendingIncrement]], layout: CohortLayout) -> tuple[CohortRow, ...]:
-    member_rows = [
-        (count, account.index, pending.merge.sequence, pending.evidence_ms / 1000, pending.merge.checkouts_per_day)
-        for account, pending in members
-        for count in pending.merge.decision_counts
-    ]
-    names = ("decision_count", "store_index", "sequence", "time_s", "checkouts_per_day")
-    columns = dict(zip(names, zip(*member_rows, strict=True), strict=True))
+    merges = [pending.merge for _, pending in members]
+    member_columns = {
+        "store_index": [account.index for account, _ in members],
+        "slot_id": [merge.slot_id for merge in merges],
+        "time_s": [pending.evidence_ms / 1000 for _, pending in members],
+        "wait_s": [merge.mean_wait_ms / 1000 for merge in merges],
+        "checkouts_per_day": [merge.checkouts_per_day for merge in merges],
+        "keyless_share": [merge.keyless_share for merge in merges],
+    }
+    row_counts = [len(merge.decision_counts) for merge in merges]
     # With the layout's row as the offer number, one call pools every cohort of the batch.
-    pooled = pool_cohort_rows(create_evidence_table(offer_number=layout.member_rows, **columns))
-    integer_columns = (
-        np.bincount(layout.member_rows),
-        pooled["decision_count"],
-        pooled["store_index"],
-        pooled["sequence"],
-        1000 * pooled["time_s"],
-        pooled["checkouts_per_day"],
+    pooled = pool_cohort_rows(
+        create_evidence_table(
+            offer_number=layout.member_rows,
+            decision_count=[count for merge in merges for count in merge.decision_counts],
+            **{name: np.repeat(column, row_counts) for name, column in member_columns.items()},
+        )
     )
+
+    def round_column(name: str, scale: int = 1) -> list[int]:
+        return list(map(round, (scale * pooled[name]).tolist()))
+
     return tuple(
         map(
             CohortRow,
             layout.offer_ids,
-            *(np.rint(column).astype(np.int64).tolist() for column in integer_columns),
+            np.bincount(layout.member_rows).tolist(),
+            round_column("decision_count"),
+            pooled["store_index"].tolist(),
+            itertools.repeat(0),
+            round_column("time_s", 1000),
+            round_column("checkouts_per_day"),
             pooled["effective_store_count"].tolist(),
             pooled["noise_variance_factor"].tolist(),
+            pooled["slot_id"].tolist(),
+            round_column("wait_s", 1000),
+            pooled["keyless_share"].tolist(),
         )
     )
 
