@@ -1,4 +1,5 @@
 import csv
+import functools
 import io
 import logging
 from datetime import UTC, datetime
@@ -219,3 +220,47 @@ def test_any_cell_gives_valid_offers_or_an_input_error(read_text, column_index, 
         assert "input.csv" in str(error)
     else:
         assert msgspec.json.decode(msgspec.json.encode(offers), type=list[Offer]) == offers
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ("id,name,value\na,n,95\u00a2", "subunit"),
+        ("id,name,value,outcome_window_s,end\na,n,1,80", "'1,80' may be one number or two cells"),
+        ("id,name,value,outcome_window_s,end\na,n,$1,800.50,,", "may be one number or two cells"),
+        ("id,name,value,outcome_window_s,segments\na,n,1.5,604,800,", "'604,800' may be one number"),
+        ("id,name,Value (%)\na,n,20", "lacks value"),
+        ("id,name,value\n4E+12,n,1", "rounded by the spreadsheet"),
+        ("id,name,value\n'0007,n,1", "marker for text"),
+        ('id,name,value\n="0007",n,1', "marker for text"),
+        ("id,name,value,outcome_window_s\na,n,1,181d", "limit of 180 days"),
+        ("id,name,value,max_view_age_s\na,n,1,59", "from 60 to"),
+        ("id,name,value,prior_rate\na,n,1,4.5", "not a rate"),
+        ("id,name,value,segments\na,n,1,city||rural", "is empty"),
+    ],
+)
+def test_cells_with_a_plausible_misreading_are_refused(read_text, content, message):
+    with pytest.raises(InputError, match=message):
+        read_text(content)
+
+
+@pytest.mark.parametrize("cell", ["31-Dec-99", "12/31/99"])
+def test_two_digit_year_is_in_this_century(read_text, cell):
+    assert read_text(f"{HEADER}a;n;1;;{cell}")[0].end_s == to_time_s(2100, 1, 1)
+
+
+@pytest.mark.parametrize("rate", ["0.045", "0,045", "4.5%", "4,5 %"])
+def test_segments_and_prior_rate(read_text, rate):
+    (offer,) = read_text(f"id;name;value;Segments;Prior rate;Max view age\na;n;1;rural, city;{rate};2h")
+    assert (offer.segments, offer.prior_rate, offer.max_view_age_s) == (("city", "rural"), 0.045, 7200)
+
+
+def test_absent_column_changes_nothing_and_an_empty_cell_clears(read_text):
+    listed = Offer("a", 3, "Tea", 1, 10, 20, 7200, True, max_view_age_s=60, segments=("city",), prior_rate=0.1)
+    read_update = functools.partial(read_text, reader=functools.partial(read_offers, listed=[listed]))
+    assert read_update("id,value\na,2.5") == [msgspec.structs.replace(listed, value=2.5)]
+    assert read_update("id,end,segments\na,,") == [msgspec.structs.replace(listed, end_s=None, segments=())]
+    with pytest.raises(InputError, match="end '1970-01-01T00:00:20Z' is not after start '2027-01-01'"):
+        read_update("id,start\na,2027-01-01")
+    with pytest.raises(InputError, match="needs the columns name and value"):
+        read_update("id,value\nb,2.5")

@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
@@ -27,16 +25,17 @@ def describe_offer(offer: Offer) -> dict[str, object]:
         "start": format_time(offer.start_s) if offer.start_s else None,
         "end": None if offer.end_s is None else format_time(offer.end_s),
         "outcome_window_s": offer.outcome_window_s,
+        "max_view_age_s": offer.max_view_age_s,
+        "segments": "|".join(offer.segments) or None,
+        "prior_rate": offer.prior_rate,
     }
 
 
 def plan_import(offers: Sequence[Offer], catalogue: Catalogue, *, retires_others: bool) -> OfferImport:
-    """A paused offer stays paused."""
     listed = {offer.offer_id: offer for offer in catalogue.offers}
-    upserted, differences = [], []
+    differences = []
     for offer in offers:
         old, fields = listed.pop(offer.offer_id, None), describe_offer(offer)
-        upserted.append(replace(offer, is_paused=old is not None and old.is_paused))
         if old is None:
             details = [f"{name} {value}" for name, value in fields.items() if name != "offer_id" and value is not None]
         else:
@@ -49,7 +48,7 @@ def plan_import(offers: Sequence[Offer], catalogue: Catalogue, *, retires_others
     check_respelled_ids("offer_id", (offer_id for action, offer_id, _ in differences if action == "add"), listed)
     if retires_others:
         differences += [("retire", offer.offer_id, offer.name) for offer in listed.values()]
-    return OfferImport(UpsertOffers(tuple(upserted), retires_others), differences)
+    return OfferImport(UpsertOffers(tuple(offers), retires_others), differences)
 
 
 def _format_cell(value: object) -> str:

@@ -1,5 +1,7 @@
 """Detects IDs that a spreadsheet program has changed, as it does when it drops leading zeros."""
 
+import re
+import unicodedata
 from collections.abc import Iterable
 
 from fedbandit.protocol.errors import InputError
@@ -11,10 +13,12 @@ def check_respelled_ids(column_name: str, added_ids: Iterable[str], absent_ids: 
     for added_id in added_ids:
         if existing_id := absent_by_key.get(_normalize_id(added_id)):
             raise InputError(
-                f"{column_name} {added_id!r} differs from the existing {existing_id!r} only in leading zeros or case; "
-                "format the column as text and correct it, or list both in one file if they are different"
+                f"{column_name} {added_id!r} differs from the existing {existing_id!r} only in leading zeros, "
+                "number formatting or case; format the column as text and correct it, or list both in one file "
+                "if they are different"
             )
 
 
 def _normalize_id(identifier: str) -> str:
-    return identifier.lstrip("0").casefold()
+    identifier = re.sub(r"[.,]0{1,2}\Z", "", unicodedata.normalize("NFKC", identifier).casefold())
+    return re.sub(r"(?<=\d)[,. '\u2019](?=\d{3}\b)", "", identifier).lstrip("'+0")

@@ -9,6 +9,7 @@ _AMOUNT_PATTERNS = {
     ",": re.compile(r"[+-]?(?:(?:\d+|[1-9]\d{0,2}([. '\u2019])\d{3}(?:\1\d{3})*)(?:,\d*)?|,\d+)(?:[eE][+-]?\d+)?"),
 }
 _FULL_WIDTH_MARKS = str.maketrans("\uff0e\uff0c", ".,")
+_SUBUNIT_SYMBOLS = ("\u00a2", "\uffe0", "\u20a5", "\u20b0")
 _DURATION_PATTERN = re.compile(r"(\d{1,12})(?:[.,]0{1,2})? ?([a-z]*)")
 _GROUPED_SECONDS_PATTERN = re.compile(r"[1-9]\d{0,2}([,. '\u2019])\d{3}(?:\1\d{3}){0,2}")
 _UNIT_SECONDS = {
@@ -34,6 +35,8 @@ class AmountParser:
 
     def parse_amount(self, text: str) -> float:
         symbol, number_text = _split_currency_symbol(text)
+        if symbol in _SUBUNIT_SYMBOLS:
+            raise ValueError("is in a currency's subunit; write it in the main unit, like 0.95")
         self._currency_symbol = self._currency_symbol or symbol
         if symbol not in ("", self._currency_symbol):
             raise ValueError(f"is not in {self._currency_symbol} like an earlier row; use one currency")
@@ -52,6 +55,15 @@ class AmountParser:
             f"is ambiguous; pass --decimal-mark . to read {readings['.']:g}, "
             f"or --decimal-mark , to read {readings[',']:g}"
         )
+
+
+def parse_rate(text: str) -> float:
+    """Parse a fraction or a percentage. Neither has thousands, so either mark is the decimal one."""
+    match = re.fullmatch(r"(\d+|\d*[.,]\d+) ?(%?)", text)
+    rate = float(match[1].replace(",", ".") + ("e-2" if match[2] else "")) if match else 0.0
+    if not 0 < rate < 1:
+        raise ValueError("is not a rate above 0 and below 1; write it like 0.045 or 4.5%")
+    return rate
 
 
 def parse_duration_s(text: str) -> float:

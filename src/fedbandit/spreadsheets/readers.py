@@ -1,29 +1,35 @@
 """Reads the stores and the offers of a chain."""
 
 import logging
+import re
 import unicodedata
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, tzinfo
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
+
+import msgspec
 
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import (
     DEFAULT_OUTCOME_WINDOW_S,
     MAX_NAME_LENGTH,
     MAX_OFFER_COUNT,
     MAX_OFFER_VALUE,
+    MAX_OUTCOME_WINDOW_S,
     MAX_SEGMENT_COUNT,
     MAX_STORE_COUNT,
     MAX_TIME_S,
+    MIN_VIEW_AGE_LIMIT_S,
 )
-from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s
+from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s, parse_rate
 from fedbandit.spreadsheets.table import Column, Row, Table, read_table
 from fedbandit.spreadsheets.text_cells import KeyColumn, is_total_label, parse_identifier, parse_text
-from fedbandit.spreadsheets.time_cells import TimeParser
+from fedbandit.spreadsheets.time_cells import TimeParser, format_time
 
 logger = logging.getLogger(__name__)
 
@@ -33,15 +39,19 @@ _STORE_COLUMNS = (Column("store_id", ("id", "store", "store_number", "store_no")
 _OFFER_COLUMNS = (
     Column("offer_id", ("id",)),
     Column("name", ("offer_name",)),
-    Column("value", ("offer_value",)),
+    Column("value", ("offer_value",), is_numeric=True),
     Column("start", ("start_date", "start_time", "starts", "valid_from"), is_required=False),
     Column(
         "end",
         ("end_date", "end_time", "ends", "valid_to", "valid_until", "expires", "expiry", "expiry_date"),
         is_required=False,
     ),
-    Column("outcome_window_s", ("outcome_window",), is_required=False),
+    Column("outcome_window_s", ("outcome_window",), is_required=False, is_numeric=True),
+    Column("max_view_age_s", ("max_view_age",), is_required=False, is_numeric=True),
+    Column("segments", ("segment",), is_required=False),
+    Column("prior_rate", is_required=False, is_numeric=True),
 )
+_UPDATE_COLUMNS = (_OFFER_COLUMNS[0], *(replace(column, is_required=False) for column in _OFFER_COLUMNS[1:]))
 
 
 @dataclass(frozen=True)
@@ -82,9 +92,10 @@ def _normalize_segment(segment: str) -> str:
     return unicodedata.normalize("NFKC", segment).casefold().rstrip(".")
 
 
-def read_offers(path: Path, options: CsvOptions) -> list[Offer]:
-    table = _read_columns(path, _OFFER_COLUMNS, options, MAX_OFFER_COUNT)
-    return table.parse_rows(_OfferParser(table.rows, options).parse_offer)
+def read_offers(path: Path, options: CsvOptions, listed: Collection[Offer] | None = None) -> list[Offer]:
+    """An offer in `listed` keeps the fields whose columns the file lacks, so only `offer_id` is then required."""
+    table = _read_columns(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options, MAX_OFFER_COUNT)
+    return table.parse_rows(_OfferParser(table.rows, options, listed or ()).parse_offer)
 
 
 def parse_offer_cells(cells: Mapping[str, str]) -> Offer:
@@ -106,26 +117,42 @@ def _parse_arguments(cells: Mapping[str, str], parse_row: Callable[["_OfferParse
 
 
 class _OfferParser:
-    def __init__(self, rows: Sequence[Row], options: CsvOptions) -> None:
+    def __init__(self, rows: Sequence[Row], options: CsvOptions, listed: Collection[Offer] = ()) -> None:
+        self._listed = {offer.offer_id: offer for offer in listed}
         self._keys = KeyColumn("offer_id")
         self._amounts = AmountParser((row.cells.get("value", "") for row in rows), options.decimal_mark)
         time_texts = (row.cells.get(name, "") for row in rows for name in ("start", "end"))
-        self._times = TimeParser(time_texts, options.date_order, options.time_zone)
+        times = TimeParser(time_texts, options.date_order, options.time_zone)
+        self._fields: dict[str, tuple[str, Callable[[str], Any]]] = {
+            "name": ("name", lambda text: parse_text(text, MAX_NAME_LENGTH)),
+            "value": ("value", self._parse_value),
+            "start": ("start_s", lambda text: times.parse_start_s(text) if text else 0.0),
+            "end": ("end_s", lambda text: times.parse_end_s(text) if text else None),
+            "outcome_window_s": ("outcome_window_s", _parse_outcome_window_s),
+            "max_view_age_s": ("max_view_age_s", _parse_max_view_age_s),
+            "segments": ("segments", _parse_segments),
+            "prior_rate": ("prior_rate", lambda text: parse_rate(text) if text else None),
+        }
+        """The field of `Offer` and its parser, by column name."""
 
     def parse_offer(self, row: Row) -> Offer:
         offer_id = self._keys.parse_key(row)
-        name = row.parse_cell("name", lambda text: parse_text(text, MAX_NAME_LENGTH))
-        value = row.parse_cell("value", self._parse_value)
-        start_s, end_s = self.parse_period(row)
-        window_s = row.parse_cell("outcome_window_s", _parse_outcome_window_s)
-        return Offer(offer_id, name=name, value=value, start_s=start_s, end_s=end_s, outcome_window_s=window_s)
+        if offer_id not in self._listed and not {"name", "value"} <= row.cells.keys():
+            raise ValueError(f"offer_id {offer_id!r} is not in the catalogue, so it needs the columns name and value")
+        return self._update_offer(self._listed.get(offer_id, Offer(offer_id)), row)
 
     def parse_period(self, row: Row) -> tuple[float, float | None]:
-        start_s = row.parse_cell("start", self._times.parse_start_s) if row.cells.get("start") else 0.0
-        end_s = row.parse_cell("end", self._times.parse_end_s) if row.cells.get("end") else None
-        if end_s is not None and end_s <= start_s:
-            raise ValueError(f"end {row.cells['end']!r} is not after start {row.cells['start']!r}; correct one of them")
-        return start_s, end_s
+        period = self._update_offer(Offer(""), row)
+        return period.start_s, period.end_s
+
+    def _update_offer(self, offer: Offer, row: Row) -> Offer:
+        fields = msgspec.structs.asdict(offer) | {
+            field: row.parse_cell(name, parse) for name, (field, parse) in self._fields.items() if name in row.cells
+        }
+        if fields["end_s"] is not None and fields["end_s"] <= fields["start_s"]:
+            start, end = (row.cells.get(name) or format_time(fields[f"{name}_s"]) for name in ("start", "end"))
+            raise ValueError(f"end {end!r} is not after start {start!r}; correct one of them")
+        return Offer(**fields)
 
     def _parse_value(self, text: str) -> float:
         value = self._amounts.parse_amount(text)
@@ -136,9 +163,23 @@ class _OfferParser:
 
 def _parse_outcome_window_s(text: str) -> float:
     window_s = parse_duration_s(text) if text else DEFAULT_OUTCOME_WINDOW_S
-    if window_s > MAX_TIME_S:
-        raise ValueError(f"exceeds the limit of {MAX_TIME_S:g} seconds")
+    if window_s > MAX_OUTCOME_WINDOW_S:
+        raise ValueError(f"exceeds the limit of {MAX_OUTCOME_WINDOW_S / DAY_S:g} days")
     return window_s
+
+
+def _parse_max_view_age_s(text: str) -> float | None:
+    age_s = parse_duration_s(text) if text else None
+    if age_s is not None and not MIN_VIEW_AGE_LIMIT_S <= age_s <= MAX_TIME_S:
+        raise ValueError(f"must be from {MIN_VIEW_AGE_LIMIT_S:g} to {MAX_TIME_S:g} seconds, or empty for no limit")
+    return age_s
+
+
+def _parse_segments(text: str) -> tuple[str, ...]:
+    names = {parse_identifier(name.strip()) for name in re.split("[,;|]", text)} if text else set()
+    if len(names) > MAX_SEGMENT_COUNT:
+        raise ValueError(f"names {len(names):,} segments; the limit is {MAX_SEGMENT_COUNT}")
+    return tuple(sorted(names))
 
 
 def _read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int) -> Table:
@@ -146,7 +187,7 @@ def _read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, ma
     if table.ignored_columns:
         known_names = ", ".join(column.name for column in columns)
         logger.warning("%s: ignoring the columns %s; the known ones are %s", path, table.ignored_columns, known_names)
-    key, *other_cells = (table.rows[-1].cells.get(column.name, "") for column in columns if column.is_required)
+    key, *other_cells = (table.rows[-1].cells.get(column.name, "") for column in columns[:3])
     if len(table.rows) > 1 and is_total_label(key) and not all(other_cells):  # A complete row may be data.
         logger.warning("%s, line %d: ignoring the totals row", path, table.rows.pop().line_number)
     return table

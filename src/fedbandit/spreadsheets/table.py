@@ -18,6 +18,7 @@ MAX_LINES_BEFORE_HEADER = 30
 MAX_REPORTED_ERROR_COUNT = 10
 _DELIMITERS = ",;\t|"
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
+_SPLIT_NUMBER = re.compile(r"[^\d,]?[\d. ']*\d,\d{1,3}(\.\d+)? ?[^\w,]?")
 _ERROR_CELL = re.compile(r"#(N/A|(REF|VALUE|DIV/0|NUM|NULL|SPILL|CALC)!|NAME\?|###+)")
 
 
@@ -26,6 +27,7 @@ class Column:
     name: str
     aliases: tuple[str, ...] = ()
     is_required: bool = True
+    is_numeric: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,6 +82,7 @@ def read_table(path: Path, columns: Sequence[Column], encoding: str, max_row_cou
     used = {name: column_indexes[0] for name, column_indexes in indexes.items()}
     table = Table(path, ignored_columns=[title for i, title in enumerate(header) if title and i not in used.values()])
     titled_count = max(index for index, title in enumerate(header) if title) + 1
+    numeric_indexes = [used[column.name] for column in columns if column.is_numeric and column.name in used]
     for line_number, cells in records:
         if not any(cells) or cells == header:
             continue
@@ -88,9 +91,16 @@ def read_table(path: Path, columns: Sequence[Column], encoding: str, max_row_cou
                 f"{path}, line {line_number}: {len(cells)} cells under a header of {titled_count} columns; "
                 f"put a cell that contains {delimiter!r} in double quotes, or give every column a title"
             )
+        for index in numeric_indexes if delimiter == "," and len(cells) != len(header) else ():
+            if _SPLIT_NUMBER.fullmatch(number := ",".join(cells[index : index + 2])):
+                raise InputError(
+                    f"{path}, line {line_number}: {number!r} may be one number or two cells; put a number that "
+                    f"contains a comma in double quotes, and give the row {len(header)} cells like the header"
+                )
         if len(table.rows) == max_row_count:
             raise InputError(f"{path}, line {line_number}: more than the limit of {max_row_count:,} rows")
-        table.rows.append(Row(line_number, {name: cells[index] for name, index in used.items() if index < len(cells)}))
+        cells += [""] * (titled_count - len(cells))
+        table.rows.append(Row(line_number, {name: cells[index] for name, index in used.items()}))
     if not table.rows:
         raise InputError(f"{path}: no rows below the header on line {header_line_number}")
     return table
@@ -147,7 +157,8 @@ def _map_columns(titles: Sequence[str], columns: Sequence[Column]) -> dict[str, 
 
 
 def _normalize_title(title: str) -> str:
-    return re.sub(r"[\W_]", "", title).casefold()
+    """A sign that changes the unit is part of the title."""
+    return re.sub(r"[^\w%\u2030\u00a2]|_", "", title).casefold()
 
 
 def _read_records(path: Path, lines: Sequence[str], start: int, delimiter: str) -> Iterator[tuple[int, list[str]]]:

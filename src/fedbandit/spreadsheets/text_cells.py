@@ -5,7 +5,8 @@ import re
 from fedbandit.protocol.limits import MAX_ID_LENGTH
 from fedbandit.spreadsheets.table import Row
 
-_ROUNDED_NUMBER = re.compile(r"\d[.,]\d+E\+\d+")
+_ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[Ee]\+\d+")
+_TEXT_MARKER = re.compile(r"['\u2018\u2019].*|=\".*\"")
 _TOTAL_LABEL = re.compile(r"((grand|sub) ?)?totals?:?|sum:?", re.IGNORECASE)
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
@@ -42,6 +43,8 @@ class KeyColumn:
 
     def parse_key(self, row: Row) -> str:
         key = row.parse_cell(self._name, parse_identifier)
+        if _TEXT_MARKER.fullmatch(key):
+            raise ValueError(f"{self._name} {key!r} has a spreadsheet's marker for text; remove the ' or the =\"\"")
         if is_total_label(key):
             raise ValueError(f"{self._name} {key!r} marks a totals row; delete the row")
         first_line_number = self._line_numbers.setdefault(key.casefold(), row.line_number)

@@ -100,7 +100,8 @@ def _parse_unambiguous_date(text: str) -> date | None:
     words = " ".join(re.split(r"[-/,. ]+", text))
     for date_format in _MONTH_NAME_FORMATS:
         with contextlib.suppress(ValueError):
-            return datetime.strptime(words, date_format).date()
+            day = datetime.strptime(words, date_format).date()
+            return day.replace(year=2000 + day.year % 100) if date_format.endswith("%y") else day
     return None
 
 

@@ -34,7 +34,8 @@ def command() -> None:
 def check_offers(csv_path: Path, json_path: Path | None, csv_options: CsvOptions) -> None:
     """Show how a CSV file is read. Needs no cluster.
 
-    Columns: offer_id, name, value, and optionally start, end and outcome_window_s.
+    Columns: offer_id, name, value, and optionally start, end, outcome_window_s, max_view_age_s, segments and
+    prior_rate.
     An end date without a time includes that whole day.
     """
     _report_offers([describe_offer(offer) for offer in read_offers(csv_path, csv_options)], json_path)
@@ -45,8 +46,10 @@ def check_offers(csv_path: Path, json_path: Path | None, csv_options: CsvOptions
 @json_option
 def list_offers(session: AdminSession, json_path: Path | None) -> None:
     """Show the catalogue."""
-    time_s, offers = session.client.get_status().time_s, session.client.get_catalogue().offers
-    _report_offers([describe_offer(offer) | {"state": get_offer_state(offer, time_s)} for offer in offers], json_path)
+    time_s, catalogue = session.client.get_status().time_s, session.client.get_catalogue()
+    states = (get_offer_state(offer, time_s) for offer in catalogue.limit_to_campaign().offers)
+    rows = [describe_offer(offer) | {"state": state} for offer, state in zip(catalogue.offers, states, strict=True)]
+    _report_offers(rows, json_path)
 
 
 @command.command("rank")
@@ -73,8 +76,12 @@ def rank_offers(session: AdminSession, segment: str | None, output_format: str) 
 def import_offers(
     csv_path: Path, session: AdminSession, is_dry_run: bool, retire_missing: bool, csv_options: CsvOptions
 ) -> None:
-    """Add and update the offers of a CSV file, all or none."""
-    _upsert_offers(session, read_offers(csv_path, csv_options), is_dry_run, retire_missing)
+    """Add and update the offers of a CSV file, all or none.
+
+    A column that the file lacks changes nothing. An empty cell removes the date or limit.
+    """
+    offers = read_offers(csv_path, csv_options, session.client.get_catalogue().offers)
+    _upsert_offers(session, offers, is_dry_run, retire_missing)
 
 
 @command.command("add")
@@ -84,6 +91,9 @@ def import_offers(
 @click.option("--start", default="", metavar="DATE", help="Such as 2027-03-01 or 2027-03-01T08:00+01:00; default: now.")
 @click.option("--end", default="", metavar="DATE", help="A date without a time includes that whole day, in UTC.")
 @click.option("--outcome-window", "outcome_window_s", default="30", show_default=True, help="Such as 30, 2h or 7d.")
+@click.option("--max-view-age", "max_view_age_s", default="", help="Withhold it in a store whose view is older: 12h.")
+@click.option("--segments", default="", help="Serve it only in these segments, separated by commas.")
+@click.option("--prior-rate", default="", metavar="RATE", help="The expected redemption rate, such as 4.5%.")
 @session_option
 def add_offer(session: AdminSession, **cells: str) -> None:
     """Add one offer."""
@@ -132,17 +142,18 @@ def revalue_offer(offer_id: str, value: str, session: AdminSession) -> None:
 @click.option("--end", required=True, metavar="DATE", help="A date without a time includes that whole day, in UTC.")
 @session_option
 def set_campaign(start: str, end: str, session: AdminSession) -> None:
-    """Set the period over which exploration and the privacy budget are planned. Offers keep their own dates."""
+    """Set the period in which offers are served, and over which exploration and the privacy budget are planned."""
     start_s, end_s = parse_period(start, end)
     start_s = start_s or session.client.get_catalogue().campaign_start_s
     if end_s is not None and end_s <= start_s:
         raise InputError(f"--end {end} is not after the campaign's start, {format_minute(start_s)}")
-    session.apply_change(SetCampaign(start_s, end_s))
+    session.apply_change(SetCampaign(start_s, end_s, limits_offers=True))
     click.echo(f"The campaign runs from {format_minute(start_s)} to {format_minute(end_s) if end_s else 'no end'}.")
 
 
 def _report_offers(rows: list[dict[str, object]], json_path: Path | None) -> None:
-    print_table(list(rows[0]) if rows else ["no offers"], (list(row.values()) for row in rows))
+    titles = [title for title in rows[0] if any(row[title] is not None for row in rows)] if rows else ["no offers"]
+    print_table(titles, ([row[title] for title in titles] for row in rows))
     write_json(json_path, {"offers": rows})
 
 
