@@ -5,7 +5,7 @@ from fedbandit.learning.evidence import ChainDescription, create_evidence_table
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import Acknowledgement, Grant, Ledger, UploadReply
-from fedbandit.protocol.view import Estimates, Totals, View, ViewVersion
+from fedbandit.protocol.view import View, ViewVersion
 
 
 def _build_ledger(sequence: int, digest: bytes) -> Ledger:
@@ -18,7 +18,7 @@ def encode_grant(sequence: int, digest: bytes) -> bytes:
 
 def encode_upload_reply(sequence: int, digest: bytes, position: int, estimates: bytes) -> bytes:
     version = ViewVersion(1, position)
-    view = View(version, 0.0, None, estimates, Totals())
+    view = View(version, 0.0, None, estimates)
     return encode_message(
         UploadReply(Acknowledgement(sequence, digest, version), view, _build_ledger(sequence, digest))
     )
@@ -26,4 +26,4 @@ def encode_upload_reply(sequence: int, digest: bytes, position: int, estimates: 
 
 def build_estimates(catalogue: Catalogue) -> bytes:
     chain = ChainDescription(catalogue.campaign_start_s, catalogue, [1_500], 10**9)
-    return encode_message(Estimates(0, Totals(), estimate_models(create_evidence_table(), chain).models[0]))
+    return estimate_models(create_evidence_table(), chain).models[0]

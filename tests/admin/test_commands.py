@@ -7,7 +7,9 @@ import shutil
 import stat
 
 import pytest
+from msgspec.structs import replace
 
+from fedbandit import StoreClient
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
@@ -223,3 +225,49 @@ def test_budget_of_a_store_that_has_uploaded_can_change(chain):
         chain.run_command("stores", "set-budget", "--max-increments", "1", option, exit_code=1)
     chain.run_command("stores", "set-budget", "--renew-every-days", "0")
     assert {(each.renew_every_days, each.max_increment_count) for each in chain.admin.get_stores()} == {(None, 9)}
+
+
+def test_import_of_prices_changes_only_prices(chain):
+    options = ("--end", "2999-12-31", "--outcome-window", "7d", "--segments", "rural", "--prior-rate", "4%")
+    chain.run_command("offers", "add", "tea", "--name", "Tea", "--value", "1", *options)
+    before = get_offers(chain)
+    assert (before["tea"].segments, before["tea"].prior_rate) == (("rural",), 0.04)
+    chain.run_command("offers", "import", chain.write_file("prices.csv", "offer_id,value\ntea,2.5\n"))
+    assert get_offers(chain) == before | {"tea": replace(before["tea"], value=2.5)}
+
+
+def test_segments_and_the_campaign_limit_what_stores_serve(chain):
+    def list_ranking(store):
+        return sorted(offer.offer_id for offer in store.get_ranking())
+
+    limits_path = chain.write_file("limits.csv", "offer_id,segments\napple,rurl\n")
+    assert "no store is in the segment 'rurl'" in chain.run_command("offers", "import", limits_path, exit_code=1)
+    chain.run_command("offers", "import", chain.write_file("limits.csv", "offer_id,segments\napple,rural\n"))
+    chain.run_command("stores", "write-configs", "002")
+    with StoreClient.open(chain.get_store_path("002"), start_thread=False) as offline_store:
+        assert list_ranking(offline_store) == ["bread"]
+    with chain.open_store("001") as city_store, chain.open_store("003") as rural_store:
+        wait_for_sync(city_store, lambda _: list_ranking(city_store) == ["bread"])
+        wait_for_sync(rural_store, lambda status: status.view_version)
+        assert [store.select_offer(["apple"]).offer_id for store in (city_store, rural_store)] == [None, "apple"]
+        chain.run_command("offers", "set-campaign", "--start", "2001-01-01", "--end", "2001-12-31")
+        wait_for_sync(rural_store, lambda _: rural_store.select_offer().offer_id is None)
+    assert chain.run_command("offers", "list").count("ended") == 2
+    output = chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n003,country\n"))
+    assert "'apple' is limited to segments without stores" in output
+
+
+def test_new_store_files_keep_the_edited_settings(chain):
+    path = chain.get_store_path("001")
+    text = path.read_text().replace("epsilon = 1000.0", "epsilon = 0.3")
+    path.write_text(f'state_directory = "/var/lib/store"\nmin_download_interval_s = 900.0\n{text}')
+    edited = load_toml(path, StoreConfig)
+    chain.get_store_path("002").write_text("token =")
+    chain.run_command("offers", "pause", "apple")
+    chain.run_command("stores", "write-configs")
+    chain.run_command("stores", "rotate-token", "001")
+    config = load_toml(path, StoreConfig)
+    assert config.catalogue.offers[0].is_paused and config.token != edited.token
+    assert replace(config, token=edited.token, catalogue=edited.catalogue) == edited
+    assert load_toml(chain.get_store_path("002"), StoreConfig).privacy.epsilon == 1000
+    assert chain.get_store_path("002").with_suffix(".toml.invalid").read_text() == "token ="

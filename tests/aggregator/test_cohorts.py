@@ -2,7 +2,6 @@ import contextlib
 import itertools
 import os
 
-import msgspec
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -41,8 +40,8 @@ add_noise = NoisePool().add_noise
 
 def get_totals(coordinator, segment="city"):
     """Return (increment count, decision count, noised count, noised sum) by offer number."""
-    rows = zip(*msgspec.structs.astuple(coordinator.state.segments[segment].compute_totals()), strict=True)
-    return {number: tuple(sums) for number, *sums in rows}
+    rows = coordinator.state.segments[segment].totals.values()
+    return {coordinator.state.offer_numbers[offer_id]: tuple(sums) for offer_id, *sums in rows}
 
 
 def upload_masked(coordinator, store_id, sequence=1, values=None, mask=MASK, **options):

@@ -24,11 +24,10 @@ from fedbandit.learning.store_planner import Discard, Seal
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import UPLOAD_PATH, UploadRequest
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
-from fedbandit.protocol.view import Estimates, Totals
 from fedbandit.server.http import hash_token
 
 START_S = 1_800_000_000.0
@@ -123,7 +122,7 @@ class Coordinator:
         demand = replace(demand, **(demand_fields or {}))
         prior = replace(create_default_prior(np.ones(count + 1), self.clock.true_s), **prior_fields)
         model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), download_interval_s))
-        update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())
+        update = SegmentEstimates("all", model)
         self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))
 
     def create_backup(self):

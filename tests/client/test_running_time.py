@@ -25,7 +25,6 @@ from fedbandit.learning.store_planner import StorePlanner
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import ViewReply
-from fedbandit.protocol.view import Totals
 from tests.client.harness import (
     CATALOGUE,
     OFFER_IDS,
@@ -181,8 +180,9 @@ def test_large_reply_does_not_use_up_the_padding(tmp_path):
     """Saving this reply takes about as long as the base padding."""
 
     def enlarge_reply(path, status, body):
-        reply, recent = decode_message(body, ViewReply), Totals(*[(1,) * 10_000] * 5)
-        view = msgspec.structs.replace(reply.view, recent=recent)
+        reply, segments = decode_message(body, ViewReply), tuple(f"{index:064}" for index in range(256))
+        offers = tuple(msgspec.structs.replace(offer, segments=segments) for offer in CATALOGUE.offers)
+        view = msgspec.structs.replace(reply.view, catalogue=encode_message({"offers": offers}))
         return status, encode_message(ViewReply(view, reply.ledger))
 
     def install_large_replies(store):

@@ -15,7 +15,7 @@ from fedbandit.coordinator.store_api import PARSERS
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.messages import Grant, UploadReply, UploadRequest
-from fedbandit.protocol.view import Estimates, KnownSections
+from fedbandit.protocol.view import KnownSections, compute_checksum
 from tests.coordinator.harness import BUDGET, InMemoryCoordinator, seal_increment
 
 STORE_IDS = st.sampled_from("abc")
@@ -76,10 +76,7 @@ class History(RuleBasedStateMachine):
     @rule()
     def start_estimation(self):
         state = self.coordinator.state
-        segments = tuple(
-            SegmentEstimates(name, encode_message(Estimates(0, item.compute_totals(), b"")), item.recent.freeze())
-            for name, item in state.segments.items()
-        )
+        segments = tuple(SegmentEstimates(name, encode_message(state.version)) for name in state.segments)
         self.estimations.append(PublishEstimates(state.estimates_revision, state.estimation_basis, segments))
 
     @precondition(lambda self: self.estimations)
@@ -105,14 +102,13 @@ class History(RuleBasedStateMachine):
         state, expected, actual = self.coordinator.state, Counter(), Counter()
         for sealed in self.acknowledgements:
             for offer_id, (count, total) in self.values[sealed].items():
-                key = state.accounts[sealed.store_id].segment, state.offer_numbers[offer_id]
+                key = state.accounts[sealed.store_id].segment, offer_id
                 expected.update({(key, "increments"): 1, (key, "count"): count, (key, "sum"): total})
         for name, segment in state.segments.items():
-            totals = segment.compute_totals()
-            for row, number in enumerate(totals.offer_numbers):
-                actual[(name, number), "increments"] = totals.increment_counts[row]
-                actual[(name, number), "count"] = totals.noised_counts[row]
-                actual[(name, number), "sum"] = totals.noised_sums[row]
+            assert segment.checksum == compute_checksum(segment.totals.values())
+            for offer_id, increment_count, _, count, total in segment.totals.values():
+                key = name, offer_id
+                actual.update({(key, "increments"): increment_count, (key, "count"): count, (key, "sum"): total})
         assert actual == expected
 
     @invariant()

@@ -6,14 +6,16 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
 
-from fedbandit.coordinator.evidence import add_totals
+from fedbandit.admin.client import AdminClient
+from fedbandit.coordinator.admin.backup_file import decode_backup
+from fedbandit.coordinator.admin.schema import BACKUP_PATH
+from fedbandit.coordinator.genesis import decode_state
 from fedbandit.learning.model import decode_model
-from fedbandit.protocol.codec import decode_message
-from fedbandit.protocol.view import Estimates
 from fedbandit.server.local_cluster import ClusterError, LocalCluster
 from tests.coordinator.harness import seal_increment
 from tests.coordinator.live import ReplicaClient, create_test_deployment
@@ -37,13 +39,12 @@ def clients(deployment):
 
 
 def count_increments(client):
-    views = [client.download(store_id).view for store_id in ("store-0", "store-1")]
-    totals = [add_totals(decode_message(view.estimates, Estimates).totals, view.recent) for view in views]
-    return sum(sum(segment_totals.increment_counts) for segment_totals in totals)
+    return sum(client.download(store_id).view.checksum.row_count for store_id in ("store-0", "store-1"))
 
 
-def download_estimates(client):
-    return decode_message(client.download("store-0").view.estimates, Estimates)
+def count_estimated_increments(deployment):
+    state = decode_state(decode_backup(AdminClient(deployment.admin_config).send_request(BACKUP_PATH), Path())[1])
+    return state.estimation_basis.merged_count
 
 
 def find_children(pid, function_name):
@@ -88,16 +89,16 @@ def test_replicas_share_an_entry_and_commit_without_the_leaders_core(tmp_path):
         assert count_increments(followers[0]) == len(followers) * (next(sequences) - 1)
 
 
-def test_estimates_absorb_increments_and_survive_killed_children(cluster, clients):
+def test_estimates_absorb_increments_and_survive_killed_children(deployment, cluster, clients):
     clients[0].exchange(seal_increment("store-0", 1))
-    wait_until(lambda: download_estimates(clients[-1]).totals.increment_counts == (1,))
-    assert list(decode_model(download_estimates(clients[0]).model).offer_numbers) == [0, 1, 2]
+    wait_until(lambda: count_estimated_increments(deployment) == 1)
+    assert list(decode_model(clients[0].download("store-0").view.estimates).offer_numbers) == [0, 1, 2]
 
     leader_pid = cluster.get_pid(cluster.find_leader())
     for child in find_children(leader_pid, "run_estimator") + find_children(cluster.get_pid(0), "run_worker"):
         child.kill()
     assert clients[0].exchange(seal_increment("store-0", 2)).ledger.merged_count == 2
-    wait_until(lambda: download_estimates(clients[-1]).totals.increment_counts == (2,))
+    wait_until(lambda: count_estimated_increments(deployment) == 2)
 
 
 def test_sigterm_stops_a_replica_cleanly(cluster):

@@ -8,9 +8,9 @@ from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import compute_digest
-from fedbandit.protocol.messages import Grant, UploadReply, UploadRequest, ViewReply, ViewRequest
+from fedbandit.protocol.messages import Grant, Ledger, UploadReply, UploadRequest, ViewRequest
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import Estimates, KnownSections, Totals, compute_tag
+from fedbandit.protocol.view import Checksum, KnownSections, compute_checksum, compute_tag
 from tests.coordinator.harness import BUDGET, INTERVAL_S, START_S, InMemoryCoordinator, Sealed, seal_increment
 
 DAY_S = 86_400
@@ -34,14 +34,14 @@ def test_repeated_requests_are_charged_and_merged_once(coordinator):
     first, second = coordinator.exchange(sealed), coordinator.exchange(sealed)
     assert first.acknowledgement == second.acknowledgement
     assert second.view.version >= first.acknowledgement.merged_version
-    assert second.view.recent == Totals((1,), (1,), (12,), (10,), (-3,))
+    assert second.view.checksum == compute_checksum([("coffee", 1, 12, 10, -3)])
     assert (second.ledger.lifetime_cost, second.ledger.merged_count) == (100, 1)
 
 
 def test_view_holds_only_its_own_segment(coordinator):
     coordinator.exchange(seal_increment("a", 1))
-    assert coordinator.download("b").view.recent.increment_counts == (1,)
-    assert coordinator.download("c").view.recent == Totals()
+    assert coordinator.download("b").view.checksum.row_count == 1
+    assert coordinator.download("c").view.checksum == Checksum()
 
 
 def test_known_sections_are_omitted(coordinator):
@@ -126,13 +126,6 @@ def test_evidence_time_is_clamped_to_logged_time(coordinator):
     assert row["time_ms"] == START_S * 1000
 
 
-def test_evidence_table_keeps_the_newest_rows():
-    rows = bytearray(evidence.EVIDENCE_ROW.size * (evidence.MAX_EVIDENCE_ROW_COUNT + 1))
-    rows[-1] = 1
-    evidence.trim_evidence(rows)
-    assert (len(rows) / evidence.EVIDENCE_ROW.size, rows[-1]) == (evidence.MAX_EVIDENCE_ROW_COUNT, 1)
-
-
 def test_resends_recover_what_a_backup_lacked_even_after_a_newer_grant(coordinator):
     increments = upload_increments(coordinator, 2)
     backup = coordinator.create_backup()
@@ -207,7 +200,8 @@ def test_offer_that_the_backup_lacked_keeps_its_evidence_outside_the_catalogue(c
     assert len(coordinator.state.catalogue.offers) == 3
     coordinator.apply_change(UpsertOffers((Offer("other"), Offer("new"))))
     numbers = {offer.offer_id: offer.number for offer in coordinator.state.catalogue.offers}
-    assert reply.view.recent.offer_numbers == (numbers["new"],)
+    assert reply.view.checksum == compute_checksum([coordinator.state.segments["city"].totals["new"]])
+    assert "new" in numbers
 
 
 def test_too_many_unlisted_offers_wait_for_the_operator(coordinator):
@@ -266,14 +260,14 @@ def test_outdated_store_gets_offers_and_its_acknowledgement_but_no_model():
         return decode_message(coordinator.post(f"/v2/{name}", "a", encode_message(request))[1], reply_type)
 
     coordinator = InMemoryCoordinator()
-    coordinator.state.segments["city"].estimates = Section.from_bytes(encode_message(Estimates(0, Totals(), b"new")))
-    view = call_outdated_path("view", ViewRequest("a", KnownSections()), ViewReply).view
-    assert decode_message(view.estimates, Estimates).model == b""
-    known = KnownSections(compute_tag(view.catalogue), b"old")
+    coordinator.state.segments["city"].estimates = Section.from_bytes(b"new")
+    (_, _, catalogue, estimates, _), _ = call_outdated_path("view", ViewRequest("a", KnownSections()), list)
+    assert decode_message(estimates, list) == [0, [[]] * 5, b""]
+    known = KnownSections(compute_tag(catalogue), b"old")
     assert "upgrade fedbandit" in call_outdated_path("view", ViewRequest("a", known), Refusal).message
     fields = decode_message(seal_increment("a", 1).sealed_bytes, list)
     sealed_bytes = encode_message([2, *fields[1:13]])
     call_outdated_path("reserve", ["a", 1, compute_digest(sealed_bytes), 100, 0, 0], Grant)
-    reply = call_outdated_path("upload", UploadRequest("a", sealed_bytes, known), UploadReply)
-    assert (reply.ledger.period_cost, reply.ledger.merged_count) == (100, 1)
-    assert (reply.view.estimates, reply.view.recent) == (None, Totals())
+    _, view, ledger = call_outdated_path("upload", UploadRequest("a", sealed_bytes, known), tuple[list, list, Ledger])
+    assert (ledger.period_cost, ledger.merged_count) == (100, 1)
+    assert view[3:] == [None, [[]] * 5]

@@ -11,10 +11,10 @@ from fedbandit.coordinator.admin.schema import ChainTotals, OfferTotals, StoreRe
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values
 from fedbandit.protocol.messages import Acknowledgement
-from fedbandit.protocol.view import ViewVersion
+from fedbandit.protocol.view import Checksum, ViewVersion, compute_checksum
 from fedbandit.simulation.demo import audit
 from fedbandit.simulation.demo.report import format_conclusion
-from fedbandit.simulation.fleet.history import Checksum, DecisionSummary, StoreHistory, UploadRecord, ViewRecord
+from fedbandit.simulation.fleet.history import DecisionSummary, StoreHistory, UploadRecord, ViewRecord
 
 COST = 30
 LEARNER_NAMES = ("centralized", "federated", "local-only")
@@ -36,8 +36,8 @@ def build_store(store_id, merged_position):
         uploads=[UploadRecord(1.0, sealed_bytes, (digest,), acknowledgement, is_lost) for is_lost in (True, False)],
         views=[
             ViewRecord(ViewVersion(1, 2), Checksum(), 0),
-            ViewRecord(ViewVersion(1, 5), Checksum(9, 11, -2), 0),
-            ViewRecord(ViewVersion(1, 7), Checksum(18, 22, -4), 1),
+            ViewRecord(ViewVersion(1, 5), compute_checksum([("tea", 1, 9, 11, -2)]), 0),
+            ViewRecord(ViewVersion(1, 7), compute_checksum([("tea", 2, 18, 22, -4)]), 1),
         ],
     )
     return audit.StoreEvidence(
@@ -142,7 +142,7 @@ def omit_own_increment_by_version(history):
 
 
 def omit_increment_from_view(history):
-    history.views[2] = replace(history.views[2], checksum=Checksum(9, 11, -2))
+    history.views[2] = replace(history.views[2], checksum=compute_checksum([("tea", 1, 9, 11, -2)]))
 
 
 def draw_noise_again(history):

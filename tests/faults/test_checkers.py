@@ -9,7 +9,7 @@ from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.increment import pack_values
 from fedbandit.protocol.messages import Grant, ReserveRequest, UploadReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import ViewVersion
+from fedbandit.protocol.view import ViewVersion, compute_checksum
 from tests.faults import chain, events
 from tests.faults.checkers import CHECKERS, find_violations
 from tests.faults.checkers.privacy import compute_cost_limit
@@ -62,15 +62,15 @@ def replace_in_second_increment(history, field):
 @corrupt_for("check_totals")
 def change_one_sum_by_one(history):
     upload = history.get_exchanges(UploadReply)[0]
-    recent = upload.reply.view.recent
-    sums = (recent.noised_sums[0] + 1, *recent.noised_sums[1:])
-    replace_in_reply(upload, "view", recent=replace(recent, noised_sums=sums))
+    offer_id = next(iter(history.releases.values())).increment.offer_ids[0]
+    checksum = upload.reply.view.checksum.add(compute_checksum([(offer_id, 0, 0, 0, 1)]))
+    replace_in_reply(upload, "view", checksum=checksum)
 
 
 @corrupt_for("check_totals")
 def lose_an_acknowledged_increment(history):
     uploads = history.get_exchanges(UploadReply)
-    replace_in_reply(uploads[-1], "view", recent=uploads[-3].reply.view.recent)
+    replace_in_reply(uploads[-1], "view", checksum=uploads[-3].reply.view.checksum)
 
 
 @corrupt_for("check_acknowledgements_agree")

@@ -4,6 +4,7 @@ Invariant: a store.toml is written only for a token that the cluster holds, from
 interrupted command therefore completes it.
 """
 
+import functools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
+from fedbandit.admin.store_settings import keep_own_settings
 from fedbandit.coordinator.admin.schema import StoreRecord
 from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
 from fedbandit.coordinator.enrolment import (
@@ -21,6 +23,7 @@ from fedbandit.coordinator.enrolment import (
     get_store_config_path,
     write_store_files,
 )
+from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.http import generate_token, hash_token
 
 
@@ -96,21 +99,30 @@ def has_config_file(session: AdminSession, store_id: str) -> bool:
 
 
 def write_configs(session: AdminSession, stores: Sequence[StoreRecord]) -> tuple[int, list[str]]:
-    """Write store.toml for each store that is not revoked.
+    """Write store.toml for each store that is not revoked, keeping the settings that were edited in it.
 
     Returns the number of files written, and the IDs of the stores whose token the operator's records lack.
     """
     hashes = _get_token_hashes(stores)
-    issued_tokens, catalogue = session.tokens.find_tokens(hashes), session.client.get_catalogue()
-    configs, unknown_ids = [], []
-    for store_id, token_hash in hashes.items():
-        if issued := issued_tokens.get(token_hash):
-            config = build_store_config(session.client.config, store_id, issued.token, catalogue)
-            configs.append(replace(config, privacy=issued.privacy))
-        else:
-            unknown_ids.append(store_id)
-    write_store_files(session.stores_directory, configs)
-    return len(configs), unknown_ids
+    issued_tokens, issued_privacy = session.tokens.find_tokens(hashes), session.tokens.list_privacy(hashes)
+    specialize = functools.cache(session.client.get_catalogue().specialize)
+    holdout_offer_ids = session.client.get_status().holdout_offer_ids
+    plain_configs: list[StoreConfig] = []
+    edited_configs: list[StoreConfig] = []
+    unknown_ids = []
+    for store in (store for store in stores if store.store_id in hashes):
+        if (issued := issued_tokens.get(hashes[store.store_id])) is None:
+            unknown_ids.append(store.store_id)
+            continue
+        catalogue = specialize(store.segment, holdout_offer_ids if store.is_holdout else None)
+        plain = build_store_config(session.client.config, store.store_id, issued.token, catalogue)
+        plain = replace(plain, privacy=issued.privacy)
+        path = get_store_config_path(session.stores_directory, store.store_id)
+        config = keep_own_settings(plain, path, issued_privacy[store.store_id])
+        (plain_configs if config == plain else edited_configs).append(config)
+    write_store_files(session.stores_directory, plain_configs)
+    write_store_files(session.stores_directory, edited_configs, is_durable=True)
+    return len(plain_configs) + len(edited_configs), unknown_ids
 
 
 def _get_token_hashes(stores: Sequence[StoreRecord]) -> dict[str, bytes]:

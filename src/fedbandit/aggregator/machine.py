@@ -53,7 +53,7 @@ class AggregatorMachine:
         return map(encode_message, itertools.chain([self.credentials], self.batches.copy()))
 
     def restore_state(self, parts: Sequence[memoryview]) -> None:
-        check_format_version(parts[0], FORMAT_VERSION, "the aggregator's snapshot")
+        check_format_version(parts[0], [FORMAT_VERSION], "the aggregator's snapshot")
         self.credentials = decode_message(parts[0], Credentials)
         self.batches, self.used_seed_hashes = [], set()
         for part in parts[1:]:

@@ -33,6 +33,8 @@ class Section(enum.IntEnum):
     VIEW = 9
     CATALOGUE = 10
     ESTIMATES = 11
+    """Only release 0.1.0 wrote it."""
+    MODEL = 50
     LEARNER_SAVE = 12
     OFFER_CODES = 13
     MARKER = 14

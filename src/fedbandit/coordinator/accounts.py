@@ -73,6 +73,9 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The part of `lifetime_cost` from grants without a keyless decision."""
     has_customer_keys: bool = False
     """Whether an upload of this store has held a decision with a key."""
+    previous_token_hash: bytes | None = None
+    """Also valid, from a rotation until the store uses its new token."""
+    is_holdout: bool = False
 
     @property
     def granted_sequence(self) -> int:

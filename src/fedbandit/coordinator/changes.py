@@ -33,6 +33,16 @@ class SetStoreToken(OperatorChange, frozen=True, tag="set_store_token"):
     """None revokes the token."""
 
 
+class RotateStoreTokens(OperatorChange, frozen=True, tag="rotate_store_tokens"):
+    """A store's previous token stays valid until it uses the new one. A revoked store stays revoked."""
+
+    token_hashes: Annotated[dict[Identifier, Digest], Meta(max_length=MAX_STORE_COUNT)]
+
+
+class RevokePreviousTokens(OperatorChange, frozen=True, tag="revoke_previous_tokens"):
+    pass
+
+
 class SetExcluded(OperatorChange, frozen=True, tag="set_excluded"):
     """An excluded store's increments stay in the totals, but the estimator ignores them."""
 
@@ -75,6 +85,15 @@ class RetireOffers(OperatorChange, frozen=True, tag="retire_offers"):
 class SetCampaign(OperatorChange, frozen=True, tag="set_campaign"):
     start_s: Seconds
     end_s: Seconds | None
+    limits_offers: bool = False
+    """Whether offers are served only within the period."""
+
+
+class SetHoldout(OperatorChange, frozen=True, tag="set_holdout"):
+    """Makes exactly these stores select uniformly among `offer_ids`, or among all offers if that is empty."""
+
+    store_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_STORE_COUNT)]
+    offer_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_OFFER_COUNT)] = ()
 
 
 class SetAdminToken(OperatorChange, frozen=True, tag="set_admin_token"):
@@ -84,12 +103,15 @@ class SetAdminToken(OperatorChange, frozen=True, tag="set_admin_token"):
 Change = (
     UpsertStores
     | SetStoreToken
+    | RotateStoreTokens
+    | RevokePreviousTokens
     | SetExcluded
     | SetBudgets
     | UpsertOffers
     | UpdateOffers
     | RetireOffers
     | SetCampaign
+    | SetHoldout
     | SetAdminToken
 )
 

@@ -38,6 +38,7 @@ class ClockReporter:
         self, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, replica_name: str, replica_count: int
     ) -> None:
         self.contacted_store_ids: set[str] = set()
+        self.first_used_tokens: dict[str, bytes] = {}
         self._group_commit = group_commit
         self._clock = clock
         self._replica_name = replica_name
@@ -69,9 +70,9 @@ class ClockReporter:
                 ceiling_s=report_s + elapsed_s * MAX_SINGLE_CLOCK_RATE if self._replica_count == 1 else math.inf,
             )
             store_ids, self.contacted_store_ids = tuple(self.contacted_store_ids), set()
-            tick = Tick(
-                self._replica_name, self._replica_count, to_milliseconds(report_s), store_ids, catalogue_revision
-            )
+            tokens, self.first_used_tokens = self.first_used_tokens, {}
+            time_ms = to_milliseconds(report_s)
+            tick = Tick(self._replica_name, self._replica_count, time_ms, store_ids, catalogue_revision, tokens)
             catalogue_revision = machine.state.catalogue_revision
             try:
                 await self._group_commit.commit(tick)

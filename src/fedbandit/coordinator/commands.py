@@ -8,7 +8,7 @@ import msgspec
 
 from fedbandit.coordinator.changes import Change
 from fedbandit.learning.cohorts import CohortRule
-from fedbandit.protocol.view import Totals
+from fedbandit.protocol.view import extract_released_model
 
 DEFAULT_COHORT_RULE = CohortRule(size=32, deadline_s=5.0)
 """For a segment without estimates."""
@@ -64,18 +64,18 @@ class Tick(LoggedCommand, frozen=True, tag=3):
     """The stores to which the replica has sent a view since its last tick."""
     catalogue_revision: int = 0
     """Each of those views had at least this revision of the catalogue."""
+    first_used_tokens: dict[str, bytes] = {}
+    """By store ID, the hash of a new token that the store has used while its previous one was still valid."""
 
 
 class SegmentEstimates(LoggedCommand, frozen=True):
     segment: str
     estimates: bytes
-    """An encoded `Estimates`."""
-    absorbed: Totals
-    """The recent totals that `estimates` newly includes."""
+    """The encoded model."""
     cohort_rule: CohortRule = DEFAULT_COHORT_RULE
 
 
-class PublishEstimates(LoggedCommand, frozen=True, tag=4):
+class PublishEstimates(LoggedCommand, frozen=True, tag=9):
     """Takes effect only if no other estimates were published since the estimator read the state."""
 
     previous_revision: int
@@ -89,6 +89,18 @@ class EstimationBasis(LoggedCommand, frozen=True):
     time_ms: int = 0
     merged_count: int = 0
     change_count: int = 0
+
+
+class PublishReleasedEstimates(LoggedCommand, frozen=True, tag=4):
+    """`PublishEstimates` in log format 2."""
+
+    previous_revision: int
+    basis: EstimationBasis
+    segments: tuple[tuple[str, bytes, msgspec.Raw, CohortRule], ...]
+
+    def migrate_command(self) -> PublishEstimates:
+        segments = (SegmentEstimates(name, extract_released_model(data), rule) for name, data, _, rule in self.segments)
+        return PublishEstimates(self.previous_revision, self.basis, tuple(segments))
 
 
 class ApplyChange(LoggedCommand, frozen=True, tag=5):
@@ -146,4 +158,14 @@ class DropIncrements(LoggedCommand, frozen=True, tag=8):
     invalid_digests: tuple[bytes, ...]
 
 
-Command = Reserve | Merge | Tick | PublishEstimates | ApplyChange | CloseCohorts | MergeCohorts | DropIncrements
+Command = (
+    Reserve
+    | Merge
+    | Tick
+    | PublishEstimates
+    | ApplyChange
+    | CloseCohorts
+    | MergeCohorts
+    | DropIncrements
+    | PublishReleasedEstimates
+)

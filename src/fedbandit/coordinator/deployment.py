@@ -1,5 +1,6 @@
 """Creates a chain's deployment directory: the replicas, `admin.toml` and one `store.toml` for each store."""
 
+import functools
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -91,8 +92,9 @@ def create_deployment(
         write_atomically(directory / ADMIN_FILE_NAME, msgspec.toml.encode(admin))
         TokenRecords(directory / TOKENS_FILE_NAME).add_tokens(tokens.items(), privacy)
         ChangeRecords(directory / CHANGES_FILE_NAME).create_file()
+        specialize = functools.cache(state.catalogue.specialize)
         store_configs = {
-            store_id: enrolment.build_store_config(admin, store_id, token, state.catalogue)
+            store_id: enrolment.build_store_config(admin, store_id, token, specialize(stores[store_id]))
             for store_id, token in tokens.items()
         }
         if write_store_files:

@@ -13,7 +13,7 @@ from fedbandit.coordinator.logged_time import to_milliseconds
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.files import write_private_file
+from fedbandit.protocol.files import write_atomically, write_private_file
 from fedbandit.protocol.limits import Seconds
 from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig, Token
 from fedbandit.server.http import hash_token
@@ -63,15 +63,16 @@ def get_store_config_path(stores_directory: Path, store_id: str) -> Path:
     return stores_directory / ("%2E" + name[1:] if name.startswith(".") else name) / STORE_FILE_NAME
 
 
-def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig]) -> None:
-    """Encoding TOML is slow, so what consecutive stores share is encoded once."""
-    shared_config, shared_text = None, b""
-    for config in configs:
-        if (anonymous := msgspec.structs.replace(config, store_id="", token="")) != shared_config:
-            fields = msgspec.to_builtins(anonymous)
+def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *, is_durable: bool = False) -> None:
+    """Encoding TOML is slow, so what stores share is encoded once. Without `is_durable`, a crash can empty a file."""
+    shared_texts: dict[tuple[int, StoreConfig], bytes] = {}
+    for config in list(configs):  # The list keeps each catalogue alive, so that its `id` stays unique.
+        key = (id(config.catalogue), msgspec.structs.replace(config, store_id="", token="", catalogue=Catalogue()))
+        if key not in shared_texts:
+            fields = msgspec.to_builtins(config)
             del fields["store_id"], fields["token"]
-            shared_config, shared_text = anonymous, msgspec.toml.encode(fields)
+            shared_texts[key] = msgspec.toml.encode(fields)
         path = get_store_config_path(stores_directory, config.store_id)
         path.parent.mkdir(parents=True, exist_ok=True)
-        identity_text = msgspec.toml.encode({"store_id": config.store_id, "token": config.token})
-        write_private_file(path, identity_text + shared_text)
+        content = msgspec.toml.encode({"store_id": config.store_id, "token": config.token}) + shared_texts[key]
+        (write_atomically if is_durable else write_private_file)(path, content)

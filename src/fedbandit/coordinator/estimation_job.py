@@ -7,10 +7,9 @@ from collections import Counter
 import msgspec
 
 from fedbandit.coordinator.commands import EstimationBasis, PublishEstimates
-from fedbandit.coordinator.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.evidence_copy import EvidenceSender, EvidenceUpdate
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.view import Totals
 
 BUDGET_SAMPLE_SIZE = 1_000
 
@@ -19,7 +18,6 @@ class SegmentInput(msgspec.Struct, frozen=True):
     name: str
     store_count: int
     estimates: bytes
-    recent: Totals
 
 
 class BudgetSample(msgspec.Struct, frozen=True):
@@ -32,17 +30,15 @@ class BudgetSample(msgspec.Struct, frozen=True):
 
 
 class EstimationJob(msgspec.Struct, frozen=True):
-    position: int
     previous_revision: int
     basis: EstimationBasis
     catalogue: Catalogue
     segments: list[SegmentInput]
+    """Those that have stores."""
     budget: BudgetSample
     is_aggregated: bool
     """Whether at least half of the increments are masked."""
-    excluded_store_indexes: list[int]
-    new_evidence: bytes
-    """The rows that the process has not received in an earlier job."""
+    evidence: EvidenceUpdate
 
 
 class EstimationResult(msgspec.Struct, frozen=True):
@@ -55,32 +51,28 @@ class JobBuilder:
 
     def __init__(self, has_aggregator: bool) -> None:
         self._has_aggregator = has_aggregator
-        self._sent_row_count = 0
+        self._evidence_sender = EvidenceSender()
         self._change_count = -1
         self._store_counts: Counter[str] = Counter()
-        self._excluded_store_indexes: list[int] = []
 
     def build_job(self, state: CoordinatorState) -> EstimationJob:
         if self._change_count != state.change_count:
             self._change_count = state.change_count
             accounts = state.accounts.values()
-            self._store_counts = Counter([account.segment for account in accounts if not account.is_excluded])
-            self._excluded_store_indexes = [account.index for account in accounts if account.is_excluded]
-        new_bytes = (state.merged_row_count - self._sent_row_count) * EVIDENCE_ROW.size
-        self._sent_row_count = state.merged_row_count
+            self._store_counts = Counter(
+                [item.segment for item in accounts if not (item.is_excluded or item.is_holdout)]
+            )
         return EstimationJob(
-            state.version.position,
             state.estimates_revision,
             EstimationBasis(state.time_ms, state.merged_count, state.change_count),
-            state.catalogue,
+            state.catalogue.limit_to_campaign(),
             [
-                SegmentInput(name, self._store_counts[name], segment.estimates.encoded, segment.recent.freeze())
-                for name, segment in state.segments.items()
+                SegmentInput(name, self._store_counts[name], state.segments[name].estimates.encoded)
+                for name in state.list_populated_segments()
             ],
             _sample_budgets(state),
             self._has_aggregator and 2 * state.aggregation.received_count >= state.merged_count,
-            self._excluded_store_indexes,
-            bytes(memoryview(state.evidence)[max(0, len(state.evidence) - new_bytes) :]),
+            self._evidence_sender.build_update(state),
         )
 
 

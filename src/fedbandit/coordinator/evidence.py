@@ -1,14 +1,20 @@
-"""Merged increments: exact totals for the views, and a bounded table of recent rows for the estimator."""
+"""A bounded table of merged increments for the estimator.
+
+Invariant: a row is evicted only if no other store holds more rows than its own store does with it and after it, or more
+than `EQUAL_ROW_COUNT`. A store that uploads more than the others therefore evicts only its own rows.
+"""
 
 import struct
-from typing import Self
 
-import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from fedbandit.protocol.view import Totals
-
-MAX_EVIDENCE_ROW_COUNT = 200_000
+MAX_EVIDENCE_ROW_COUNT = 400_000
+EVICTED_SHARE = 1 / 16
+"""Evicting scans the whole table, so it makes room for many increments at once."""
+EQUAL_ROW_COUNT = 16
+"""Up to this many rows per store, the oldest go first. Otherwise a chain with few rows per store would keep stale small
+increments and evict fresh larger ones."""
 
 EVIDENCE_COLUMNS = {
     "store_index": "i",
@@ -20,65 +26,46 @@ EVIDENCE_COLUMNS = {
     "checkouts_per_day": "q",
     "effective_store_count": "f",
     "noise_variance_factor": "f",
+    "keyless_share": "f",
+    "wait_s": "f",
+    "slot_id": "q",
+    "owner_index": "i",
     "offer_number": "I",
     "decision_count": "I",
     "noised_count": "i",
     "noised_sum": "i",
 }
-"""The `struct` format of each column. A row describes one offer of one increment or of one cohort."""
+"""The `struct` format of each column. A row describes one offer of one increment or of one cohort.
+
+`owner_index` is the store to which the row counts in an eviction: `store_index`, or a member of the cohort.
+"""
 
 EVIDENCE_ROW = struct.Struct("<" + "".join(EVIDENCE_COLUMNS.values()))
 EVIDENCE_ROW_DTYPE = np.dtype([(name, "<" + code) for name, code in EVIDENCE_COLUMNS.items()])
 
 
-def trim_evidence(rows: bytearray) -> None:
-    del rows[: -MAX_EVIDENCE_ROW_COUNT * EVIDENCE_ROW.size]
+def view_rows(evidence: bytes | bytearray) -> NDArray[np.void]:
+    """A `bytearray` cannot grow while the result exists."""
+    return np.frombuffer(evidence, EVIDENCE_ROW_DTYPE)
 
 
-class RunningTotals:
-    """A mutable `Totals`. Its rows are in the order in which their offers were first added."""
-
-    def __init__(self) -> None:
-        self.columns: tuple[list[int], list[int], list[int], list[int], list[int]] = ([], [], [], [], [])
-        """Encodes to the same bytes as `Totals`."""
-        self._row_by_number: dict[int, int] = {}
-
-    @classmethod
-    def from_difference(cls, minuend: Totals, subtrahend: Totals = Totals()) -> Self:  # noqa: B008
-        totals = cls()
-        totals.add_totals(minuend)
-        totals.add_totals(subtrahend, sign=-1)
-        remainder = cls()
-        for number, increment_count, *sums in zip(*totals.columns, strict=True):
-            if increment_count:
-                remainder.add_row(number, increment_count, *sums)
-        return remainder
-
-    def add_row(
-        self, number: int, increment_count: int, decision_count: int, noised_count: int, noised_sum: int
-    ) -> None:
-        numbers, increment_counts, decision_counts, noised_counts, noised_sums = self.columns
-        row = self._row_by_number.get(number)
-        if row is None:
-            row = self._row_by_number[number] = len(numbers)
-            for column in self.columns:
-                column.append(0)
-            numbers[row] = number
-        increment_counts[row] += increment_count
-        decision_counts[row] += decision_count
-        noised_counts[row] += noised_count
-        noised_sums[row] += noised_sum
-
-    def add_totals(self, totals: Totals, sign: int = 1) -> None:
-        for number, *sums in zip(*msgspec.structs.astuple(totals), strict=True):
-            self.add_row(number, *(sign * value for value in sums))
-
-    def freeze(self) -> Totals:
-        return Totals(*map(tuple, self.columns))
-
-
-def add_totals(first: Totals, second: Totals) -> Totals:
-    totals = RunningTotals()
-    totals.add_totals(first)
-    totals.add_totals(second)
-    return totals.freeze()
+def evict_rows(evidence: bytearray, kept_count: int) -> bytearray:
+    """Return at most `kept_count` rows, in order. Increments go whole, from the stores that hold the most rows."""
+    rows, row_count = view_rows(evidence), len(evidence) // EVIDENCE_ROW.size
+    indexes = np.arange(row_count)
+    keys = np.sort((rows["owner_index"].astype(np.int64) << 32) + indexes)  # Unique, so any sort gives one order.
+    owners, order = keys >> 32, keys & 0xFFFF_FFFF
+    is_last_of_owner = np.append(np.diff(owners) != 0, True)
+    is_last_of_increment = is_last_of_owner.copy()
+    for name in ("sequence", "time_ms"):
+        is_last_of_increment[:-1] |= np.diff(rows[name].copy()[order]) != 0
+    ends = np.flatnonzero(is_last_of_increment) + 1
+    starts = np.append(0, ends[:-1])
+    owner_ends = np.flatnonzero(is_last_of_owner) + 1
+    held_counts = np.maximum(owner_ends[np.searchsorted(owner_ends, ends)] - starts, EQUAL_ROW_COUNT)
+    by_priority = np.argsort((held_counts << 32) - order[starts])
+    is_increment_kept = np.zeros(len(starts), np.bool_)
+    is_increment_kept[by_priority] = np.cumsum((ends - starts)[by_priority]) <= kept_count
+    is_kept = np.zeros(row_count, np.bool_)
+    is_kept[order] = np.repeat(is_increment_kept, ends - starts)
+    return bytearray(np.frombuffer(evidence, f"V{EVIDENCE_ROW.size}")[is_kept].data)

@@ -2,15 +2,12 @@
 
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from fedbandit.coordinator.changes import Enrolment, SetCampaign, UpsertOffers, UpsertStores
 from fedbandit.coordinator.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.operator_commands import apply_change
-from fedbandit.coordinator.state import CoordinatorState, Section
+from fedbandit.coordinator.operator_commands import apply_change, check_new_change
+from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.log import Snapshot
 from fedbandit.replication.state_machine import ReplicatedState, encode_genesis
@@ -33,9 +30,10 @@ def create_state(
         admin_token_hash=admin_token_hash,
         logged_time=LoggedTime(to_milliseconds(time_s)),
     )
-    apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s))
-    apply_change(state, UpsertOffers(catalogue.offers))
+    apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s, catalogue.limits_offers))
     apply_change(state, UpsertStores(tuple(enrolments)))
+    check_new_change(state, UpsertOffers(catalogue.offers))
+    apply_change(state, UpsertOffers(catalogue.offers))
     return state
 
 
@@ -48,8 +46,6 @@ def start_epoch(state: CoordinatorState, *, time_s: float, unix_time_s: float) -
     lost_ms = max(0, to_milliseconds(time_s) - state.time_ms)
     state.resend_allowance += lost_ms // max(1, state.upload_interval_ms) + 1
     state.logged_time = LoggedTime(state.time_ms)
-    for segment in state.segments.values():
-        segment.estimates = Section.from_bytes(encode_message(replace(segment.decode_estimates(), position=0)))
 
 
 def decode_state(snapshot_state: bytes) -> CoordinatorState:

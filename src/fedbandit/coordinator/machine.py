@@ -7,13 +7,21 @@ no floating-point arithmetic that is stored, and never raises.
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from fedbandit.coordinator import snapshots
 from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
-from fedbandit.coordinator.commands import ApplyChange, Command, Merge, PublishEstimates, Reserve, Tick
-from fedbandit.coordinator.evidence import RunningTotals
+from fedbandit.coordinator.commands import (
+    ApplyChange,
+    Command,
+    Merge,
+    PublishEstimates,
+    PublishReleasedEstimates,
+    Reserve,
+    Tick,
+)
 from fedbandit.coordinator.operator_commands import apply_operator_command
-from fedbandit.coordinator.state import Contact, CoordinatorState, Section
+from fedbandit.coordinator.state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
 from fedbandit.coordinator.uploads import apply_merge, apply_reserve
 from fedbandit.protocol.view import ViewVersion
 
@@ -43,6 +51,8 @@ class CoordinatorMachine:
                 _apply_tick(state, command)
             elif isinstance(command, PublishEstimates):
                 _apply_estimates(state, command)
+            elif isinstance(command, PublishReleasedEstimates):
+                _apply_estimates(state, command.migrate_command())
             elif isinstance(command, ApplyChange):
                 apply_operator_command(state, command)
             else:
@@ -58,15 +68,18 @@ class CoordinatorMachine:
 def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     state.logged_time = state.logged_time.apply_tick(tick)
     state.contacts.update(dict.fromkeys(tick.contacted_store_ids, Contact(state.time_ms, tick.catalogue_revision)))
+    for store_id, token_hash in tick.first_used_tokens.items():
+        if (account := state.accounts.get(store_id)) and account.token_hash == token_hash:
+            state.accounts[store_id] = replace(account, previous_token_hash=None)
 
 
 def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None:
     if command.previous_revision != state.estimates_revision:
         return
+    for segment in state.segments.values():
+        segment.estimates = EMPTY_ESTIMATES
     for update in command.segments:
-        segment = state.segments[update.segment]
-        segment.estimates = Section.from_bytes(update.estimates)
-        segment.recent = RunningTotals.from_difference(segment.recent.freeze(), update.absorbed)
+        state.segments[update.segment].estimates = Section.from_bytes(update.estimates)
         state.aggregation.cohort_rules[update.segment] = update.cohort_rule
     state.estimates_revision += 1
     state.estimation_basis = command.basis

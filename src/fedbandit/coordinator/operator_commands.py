@@ -14,9 +14,11 @@ from fedbandit.coordinator.commands import ApplyChange
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
+from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_OUTCOME_WINDOW_S, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
 
 RETAINED_OUTCOME_COUNT = 1_000
+MAX_SEGMENT_NAME_COUNT = 2**16
+"""With those that are empty now. The evidence table has 16 bits for a segment's index."""
 
 T = TypeVar("T")
 
@@ -29,6 +31,7 @@ class Plan:
     accounts: Sequence[Account] = ()
     catalogue: Catalogue | None = None
     admin_token_hash: bytes | None = None
+    holdout_offer_ids: tuple[str, ...] | None = None
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
@@ -45,12 +48,21 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> Non
 
 def apply_change(state: CoordinatorState, change: Change) -> ChangeSummary:
     plan = plan_change(state, change)
+    is_served_differently = plan.holdout_offer_ids is not None
+    if plan.holdout_offer_ids is not None:
+        state.holdout_offer_ids = plan.holdout_offer_ids
+    has_segment_offers = any(offer.segments for offer in state.catalogue.offers)
     for account in plan.accounts:
+        if previous := state.accounts.get(account.store_id):
+            state.segments[previous.segment].store_count -= 1
+            is_served_differently |= has_segment_offers and previous.segment != account.segment
         state.accounts[account.store_id] = account
-        state.ensure_segment(account.segment)
+        state.ensure_segment(account.segment).store_count += 1
     if plan.catalogue is not None and plan.catalogue != state.catalogue:
         state.offer_numbers.update((offer.offer_id, offer.number) for offer in plan.catalogue.offers)
-        state.set_catalogue(plan.catalogue)
+        state.catalogue, is_served_differently = plan.catalogue, True
+    if is_served_differently:
+        state.store_catalogues = {}
         state.catalogue_revision += 1
     if plan.admin_token_hash is not None:
         state.admin_token_hash = plan.admin_token_hash
@@ -66,7 +78,17 @@ def plan_change(state: CoordinatorState, change: Change) -> Plan:
             return _plan_enrolments(state, change.stores)
         case changes.SetStoreToken():
             account = _get_existing(state.accounts, "store_id", change.store_id)
-            return _plan_accounts(state, [replace(account, token_hash=change.token_hash)])
+            return _plan_accounts(state, [replace(account, token_hash=change.token_hash, previous_token_hash=None)])
+        case changes.RotateStoreTokens():
+            accounts = [_get_existing(state.accounts, "store_id", store_id) for store_id in change.token_hashes]
+            return _plan_accounts(state, list(map(_rotate_token, accounts, change.token_hashes.values())))
+        case changes.RevokePreviousTokens():
+            accounts = [account for account in state.accounts.values() if account.previous_token_hash]
+            return _plan_accounts(state, [replace(account, previous_token_hash=None) for account in accounts])
+        case changes.SetHoldout():
+            for offer_id in change.offer_ids:
+                _get_existing(listed, "offer_id", offer_id)
+            return _plan_holdout(state, change)
         case changes.SetExcluded():
             account = _get_existing(state.accounts, "store_id", change.store_id)
             return _plan_accounts(state, [replace(account, is_excluded=change.is_excluded)])
@@ -89,7 +111,8 @@ def plan_change(state: CoordinatorState, change: Change) -> Plan:
         case changes.SetCampaign():
             if change.end_s is not None and change.end_s <= change.start_s:
                 raise InputError(f"the campaign's end_s {change.end_s} is not after its start_s {change.start_s}")
-            catalogue = replace(state.catalogue, campaign_start_s=change.start_s, campaign_end_s=change.end_s)
+            period = {"campaign_start_s": change.start_s, "campaign_end_s": change.end_s}
+            catalogue = replace(state.catalogue, limits_offers=change.limits_offers, **period)
             return Plan(_count_changes([(state.catalogue, catalogue)]), catalogue=catalogue)
         case changes.SetAdminToken():
             return Plan(
@@ -97,6 +120,27 @@ def plan_change(state: CoordinatorState, change: Change) -> Plan:
             )
         case _:
             assert_never(change)
+
+
+def check_new_change(state: CoordinatorState, change: Change) -> None:
+    """Raise `InputError` for a change that must not enter the log, although an older log may hold it."""
+    if isinstance(change, changes.UpsertOffers):
+        listed = {offer.offer_id: offer for offer in state.catalogue.offers}
+        segments = state.list_populated_segments()
+        for offer in change.offers:
+            _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
+
+
+def _check_offer(offer: Offer, previous: Offer, segments: Sequence[str]) -> None:
+    """Check what differs from `previous`. `segments` is empty before the first store is enrolled."""
+    if offer.outcome_window_s > max(MAX_OUTCOME_WINDOW_S, previous.outcome_window_s):
+        raise InputError(
+            f"offer_id {offer.offer_id!r}: outcome_window_s exceeds the limit of {MAX_OUTCOME_WINDOW_S:.0f}"
+        )
+    if segments and (unknown := sorted(set(offer.segments).difference(segments, previous.segments))):
+        raise InputError(
+            f"offer_id {offer.offer_id!r}: no store is in the segment {unknown[0]!r}; there are {sorted(segments)}"
+        )
 
 
 def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment]) -> Plan:
@@ -110,7 +154,13 @@ def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment]) -
         else:
             accounts.append(_update_account(state, account, enrolment))
     _check_limit("stores", store_count, MAX_STORE_COUNT)
-    _check_limit("segments", len(state.segments.keys() | {item.segment for item in enrolments}), MAX_SEGMENT_COUNT)
+    store_counts = Counter({name: segment.store_count for name, segment in state.segments.items()})
+    store_counts.update(item.segment for item in enrolments)
+    store_counts.subtract(
+        state.accounts[item.store_id].segment for item in enrolments if item.store_id in state.accounts
+    )
+    _check_limit("segments", len(+store_counts), MAX_SEGMENT_COUNT)
+    _check_limit("past and present segments", len(store_counts), MAX_SEGMENT_NAME_COUNT)
     return _plan_accounts(state, accounts)
 
 
@@ -129,7 +179,9 @@ def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int) -
 
 
 def _update_account(state: CoordinatorState, account: Account, enrolment: Enrolment) -> Account:
-    account = replace(account, segment=enrolment.segment, token_hash=enrolment.token_hash or account.token_hash)
+    account = replace(account, segment=enrolment.segment)
+    if enrolment.token_hash not in (None, account.token_hash):
+        account = replace(account, token_hash=enrolment.token_hash, previous_token_hash=None)
     if enrolment.period_limit is None:
         return account
     if enrolment.renewal_ms != account.renewal_ms:
@@ -149,6 +201,25 @@ def _set_budget(state: CoordinatorState, account: Account, change: changes.SetBu
         period_offset=state.get_period_index(account) - state.count_renewals(renewal_ms),
         max_increment_count=change.max_increment_count or account.max_increment_count,
     )
+
+
+def _rotate_token(account: Account, token_hash: bytes) -> Account:
+    """A store that has not used the token of an earlier rotation keeps the one that it has."""
+    if account.token_hash in (None, token_hash):
+        return account
+    return replace(
+        account, token_hash=token_hash, previous_token_hash=account.previous_token_hash or account.token_hash
+    )
+
+
+def _plan_holdout(state: CoordinatorState, change: changes.SetHoldout) -> Plan:
+    store_ids = {_get_existing(state.accounts, "store_id", store_id).store_id for store_id in change.store_ids}
+    accounts = [
+        replace(account, is_holdout=not account.is_holdout)
+        for account in state.accounts.values()
+        if account.is_holdout != (account.store_id in store_ids)
+    ]
+    return Plan(ChangeSummary(updated_count=len(accounts)), accounts, holdout_offer_ids=change.offer_ids)
 
 
 def _plan_accounts(state: CoordinatorState, accounts: Sequence[Account]) -> Plan:

@@ -7,6 +7,7 @@ store.toml can therefore be written again after any crash, and a restore can rep
 import contextlib
 import functools
 import sqlite3
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -68,11 +69,21 @@ class TokenRecords(_RecordFile):
 
     def find_tokens(self, store_ids: Iterable[str]) -> dict[bytes, IssuedToken]:
         """Return every token that was issued to `store_ids`, by its hash. Of several records, the last counts."""
+        return {hash_token(issued.token): issued for _, issued in self._read_records(store_ids)}
+
+    def list_privacy(self, store_ids: Iterable[str]) -> dict[str, list[PrivacyConfig]]:
+        """Return every budget that was issued to each of `store_ids`."""
+        privacy_by_store = defaultdict(list)
+        for store_id, issued in self._read_records(store_ids):
+            privacy_by_store[store_id].append(issued.privacy)
+        return privacy_by_store
+
+    def _read_records(self, store_ids: Iterable[str]) -> list[tuple[str, IssuedToken]]:
         decode_privacy = functools.cache(msgspec.json.Decoder(PrivacyConfig).decode)
-        query = "SELECT token, privacy FROM tokens WHERE store_id IN (SELECT value FROM json_each(?)) ORDER BY rowid"
+        query = "SELECT * FROM tokens WHERE store_id IN (SELECT value FROM json_each(?)) ORDER BY rowid"
         with self._open_transaction() as connection:
             rows = connection.execute(query, [msgspec.json.encode(list(store_ids)).decode()])
-            return {hash_token(token): IssuedToken(token, decode_privacy(privacy)) for token, privacy in rows}
+            return [(store_id, IssuedToken(token, decode_privacy(privacy))) for store_id, token, privacy in rows]
 
 
 class ChangeRecords(_RecordFile):

@@ -1,6 +1,6 @@
 """On the leader, runs the estimator in a child process and logs its results.
 
-Invariant: nothing waits for the estimator. While it fails or hangs, views keep the last estimates and `recent` grows.
+Invariant: nothing waits for the estimator. While it fails or hangs, views keep the last estimates.
 """
 
 import asyncio

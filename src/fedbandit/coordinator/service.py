@@ -116,4 +116,7 @@ class Coordinator:
             return
         if response.status == 200 and request.known is not None:
             self._clock_reporter.contacted_store_ids.add(request.store_id)
+            account = self._machine.state.accounts[request.store_id]
+            if account.previous_token_hash is not None and request.token_hash == account.token_hash:
+                self._clock_reporter.first_used_tokens[request.store_id] = request.token_hash
         respond(response)

@@ -3,20 +3,22 @@
 Invariant: its size depends on the numbers of stores, offers and segments, never on the length of the log.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
+from fedbandit.coordinator import evidence
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import DEFAULT_COHORT_RULE, EstimationBasis, Merge
-from fedbandit.coordinator.evidence import RunningTotals, add_totals
 from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import Ledger
-from fedbandit.protocol.view import Estimates, Totals, ViewVersion, compute_tag
+from fedbandit.protocol.view import Checksum, TotalsRow, ViewVersion, compute_checksum, compute_tag
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,21 +33,31 @@ class Section:
         return cls(encoded, compute_tag(encoded))
 
 
-EMPTY_ESTIMATES = Section.from_bytes(encode_message(Estimates(0, Totals(), b"")))
+EMPTY_ESTIMATES = Section.from_bytes(b"")
 
 
 @dataclass(slots=True)
 class Segment:
     index: int
     estimates: Section = EMPTY_ESTIMATES
-    recent: RunningTotals = field(default_factory=RunningTotals)
+    totals: dict[str, TotalsRow] = field(default_factory=dict)
+    """The sum of all increments that were merged in this segment, by offer ID."""
+    checksum: Checksum = field(default_factory=Checksum)
+    store_count: int = 0
+    """A segment without stores keeps only its totals."""
 
-    def decode_estimates(self) -> Estimates:
-        return decode_message(self.estimates.encoded, Estimates)
-
-    def compute_totals(self) -> Totals:
-        """Return the sum of all increments that were merged in this segment."""
-        return add_totals(self.decode_estimates().totals, self.recent.freeze())
+    def add_rows(self, rows: Sequence[TotalsRow]) -> None:
+        totals = self.totals
+        for offer_id, increment_count, decision_count, noised_count, noised_sum in rows:
+            _, increments, decisions, count, total = totals.get(offer_id, ("", 0, 0, 0, 0))
+            totals[offer_id] = (
+                offer_id,
+                increments + increment_count,
+                decisions + decision_count,
+                count + noised_count,
+                total + noised_sum,
+            )
+        self.checksum = self.checksum.add(compute_checksum(rows))
 
 
 class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -88,14 +100,16 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     catalogue: Catalogue = Catalogue()
     catalogue_revision: int = 0
+    holdout_offer_ids: tuple[str, ...] = ()
+    """What the stores of the holdout serve. Empty for every offer."""
     offer_numbers: dict[str, int] = {}
     """Every offer that was ever in the catalogue or in a merged increment, in ascending order of number from 0."""
     unlisted_offer_count: int = 0
     """How many offers got their number from an increment, because a restored backup lacked them."""
 
     merged_count: int = 0
-    merged_row_count: int = 0
-    """How many rows were ever appended to `evidence`."""
+    eviction_count: int = 0
+    """While it stays the same, `evidence` only grows at its end."""
     change_count: int = 0
     change_outcomes: dict[str, ChangeSummary | str] = {}
     """The summaries or error messages of the most recent operator commands, by command ID."""
@@ -113,15 +127,32 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     segments: dict[str, Segment] = {}
     evidence: bytearray = bytearray()
     """Rows in the format `EVIDENCE_ROW`, oldest first."""
-    catalogue_section: Section = Section.from_bytes(encode_message(Catalogue()))
+    store_catalogues: dict[tuple[str, bool, bool], Section] = {}
+    """The cache of `get_store_catalogue`."""
 
     @property
     def time_ms(self) -> int:
         return self.logged_time.time_ms
 
-    def set_catalogue(self, catalogue: Catalogue) -> None:
-        self.catalogue = catalogue
-        self.catalogue_section = Section.from_bytes(encode_message(catalogue))
+    def get_store_catalogue(self, account: Account, is_released_format: bool = False) -> Section:
+        """Release 0.1.0 refuses a catalogue with a field that it does not know."""
+        key = (account.segment, account.is_holdout, is_released_format)
+        if key not in self.store_catalogues:
+            catalogue = self.catalogue.specialize(account.segment, self.holdout_offer_ids if key[1] else None)
+            if is_released_format:
+                offers = tuple(replace(offer, max_view_age_s=None, prior_rate=None) for offer in catalogue.offers)
+                catalogue = replace(catalogue, offers=offers, is_holdout=False)
+            self.store_catalogues[key] = Section.from_bytes(encode_message(catalogue))
+        return self.store_catalogues[key]
+
+    def list_populated_segments(self) -> list[str]:
+        return [name for name, segment in self.segments.items() if segment.store_count]
+
+    def trim_evidence(self) -> None:
+        if len(self.evidence) > evidence.MAX_EVIDENCE_ROW_COUNT * evidence.EVIDENCE_ROW.size:
+            kept_count = int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE))
+            self.evidence = evidence.evict_rows(self.evidence, kept_count)
+            self.eviction_count += 1
 
     def ensure_segment(self, name: str) -> Segment:
         """Return the segment `name`, after adding it if it is new."""

@@ -15,7 +15,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import KnownSections, Totals, View
+from fedbandit.protocol.view import KnownSections, View
 from fedbandit.server.http import RequestParser, Response, encode_refusal
 
 UPGRADE_REQUIRED = Refusal(
@@ -24,6 +24,8 @@ UPGRADE_REQUIRED = Refusal(
     retry_after_s=300.0,
 )
 """Answers an outdated store whose catalogue is current. The store shows it as `last_error`, and seals nothing."""
+_RELEASED_EMPTY_TOTALS = ((),) * 5
+_RELEASED_EMPTY_ESTIMATES = encode_message((0, _RELEASED_EMPTY_TOTALS, b""))
 
 
 class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
@@ -134,18 +136,18 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
 
 
 def _build_view(state: CoordinatorState, account: Account, request: StoreRequest) -> View:
-    """The view refers to mutable columns, so it must be encoded before the next command is applied."""
-    known = request.known
+    known, segment = request.known, state.segments[account.segment]
     assert known is not None
-    segment, catalogue = state.segments[account.segment], state.catalogue_section
-    recent: Any = segment.recent.columns
-    estimates = None if known.estimates_tag == segment.estimates.tag else segment.estimates.encoded
+    catalogue = state.get_store_catalogue(account, request.is_outdated)
+    model = EMPTY_ESTIMATES if account.is_holdout else segment.estimates
+    estimates = None if known.estimates_tag == model.tag else model.encoded
+    checksum: Any = segment.checksum
     if request.is_outdated:  # It keeps the model that it has.
-        estimates, recent = None if known.estimates_tag else EMPTY_ESTIMATES.encoded, Totals()
+        estimates, checksum = None if known.estimates_tag else _RELEASED_EMPTY_ESTIMATES, _RELEASED_EMPTY_TOTALS
     return View(
         state.version,
         state.logged_time.time_ms / 1000,
         None if known.catalogue_tag == catalogue.tag else catalogue.encoded,
         estimates,
-        recent,
+        checksum,
     )

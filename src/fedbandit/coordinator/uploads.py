@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Reserve
-from fedbandit.coordinator.evidence import EVIDENCE_ROW, trim_evidence
+from fedbandit.coordinator.evidence import EVIDENCE_ROW
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.protocol.increment import unpack_values
 from fedbandit.protocol.refusals import Refusal, RefusalCode
@@ -31,7 +31,7 @@ CheckResult = Account | RetainedGrant | Refusal
 
 def authenticate_store(state: CoordinatorState, store_id: str, token_hash: bytes) -> Account | None:
     account = state.accounts.get(store_id)
-    return account if account is not None and account.token_hash == token_hash else None
+    return account if account and token_hash in (account.token_hash, account.previous_token_hash) else None
 
 
 def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
@@ -145,13 +145,18 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         command.checkouts_per_day,
         1.0,
         1.0,
+        command.keyless_share,
+        command.wait_ms / 1000,
+        command.slot_id,
+        account.index,
     )
-    rows = zip(numbers, command.decision_counts, unpack_values(command.noised_values), strict=True)
-    for number, decision_count, (noised_count, noised_sum) in rows:
-        segment.recent.add_row(number, 1, decision_count, noised_count, noised_sum)
+    columns = (numbers, command.offer_ids, command.decision_counts, unpack_values(command.noised_values))
+    totals = []
+    for number, offer_id, decision_count, (noised_count, noised_sum) in zip(*columns, strict=True):
+        totals.append((offer_id, 1, decision_count, noised_count, noised_sum))
         evidence += EVIDENCE_ROW.pack(*shared_columns, number, decision_count, noised_count, noised_sum)
-    trim_evidence(evidence)
-    state.merged_row_count += len(numbers)
+    segment.add_rows(totals)
+    state.trim_evidence()
     record_merge(state, account, command.sequence)
 
 

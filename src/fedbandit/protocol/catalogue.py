@@ -1,13 +1,17 @@
 """The offers of a campaign."""
 
+import math
 from collections import Counter
-from typing import Annotated
+from collections.abc import Collection
+from typing import Annotated, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from fedbandit.protocol.limits import (
     DEFAULT_OUTCOME_WINDOW_S,
     MAX_OFFER_COUNT,
+    MAX_SEGMENT_COUNT,
     MAX_TIME_S,
     MIN_VIEW_AGE_LIMIT_S,
     Count,
@@ -30,6 +34,10 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     is_paused: bool = False
     max_view_age_s: Annotated[float, msgspec.Meta(ge=MIN_VIEW_AGE_LIMIT_S, le=MAX_TIME_S)] | None = None
     """A store withholds the offer while its view is older than this, and before its first view."""
+    segments: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_SEGMENT_COUNT)] = ()
+    """The only segments that serve the offer. Empty for all."""
+    prior_rate: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
+    """The operator's expectation of the redemption rate, which evidence overrules."""
 
     def __post_init__(self) -> None:
         if self.end_s is not None and self.end_s <= self.start_s:
@@ -38,14 +46,46 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     def is_active(self, now_s: float) -> bool:
         return not self.is_paused and self.start_s <= now_s and (self.end_s is None or now_s < self.end_s)
 
+    def is_in_segment(self, segment: str) -> bool:
+        return not self.segments or segment in self.segments
+
+    def limit_period(self, start_s: float, end_s: float | None) -> Self:
+        """Return the offer with its dates inside the given ones. If nothing is left of its period, it is paused."""
+        start_s, end_s = max(self.start_s, start_s), min(self.end_s or math.inf, end_s or math.inf)
+        if end_s <= start_s:
+            return replace(self, is_paused=True)
+        return replace(self, start_s=start_s, end_s=None if end_s == math.inf else end_s)
+
 
 class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     offers: Annotated[tuple[Offer, ...], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = ()
     campaign_start_s: Seconds = 0.0
     campaign_end_s: Seconds | None = None
-    """A planning horizon for exploration and budget. Offers stay active after it, until their own `end_s`."""
+    """The planning horizon for exploration and budget."""
+    limits_offers: bool = False
+    """Whether offers are served only within the campaign's period."""
+    is_holdout: bool = False
+    """Only in a store's catalogue: the store selects uniformly among the active offers, and shares nothing."""
 
     def __post_init__(self) -> None:
         for offer_id, count in Counter(offer.offer_id for offer in self.offers).most_common(1):
             if count > 1:
                 raise ValueError(f"offer_id {offer_id!r} appears {count} times")
+
+    def limit_to_campaign(self) -> Self:
+        """Return a catalogue in which the offers' own dates say when they are served."""
+        if not self.limits_offers:
+            return self
+        offers = tuple(offer.limit_period(self.campaign_start_s, self.campaign_end_s) for offer in self.offers)
+        return replace(self, offers=offers, limits_offers=False)
+
+    def specialize(self, segment: str, holdout_offer_ids: Collection[str] | None = None) -> Self:
+        """Return what a store of `segment` receives. An offer that it must not serve is paused.
+
+        `holdout_offer_ids` is None unless the store is in the holdout. It is empty if the holdout serves every offer.
+        """
+        offers = []
+        for offer in self.limit_to_campaign().offers:
+            is_served = offer.is_in_segment(segment) and (not holdout_offer_ids or offer.offer_id in holdout_offer_ids)
+            offers.append(replace(offer, segments=(), is_paused=offer.is_paused or not is_served))
+        return replace(self, offers=tuple(offers), limits_offers=False, is_holdout=holdout_offer_ids is not None)

@@ -22,6 +22,7 @@ from fedbandit.protocol.limits import (
     Seconds,
     SequenceNumber,
 )
+from fedbandit.protocol.view import TotalsRow
 
 _VALUE_PAIR = struct.Struct("<ii")
 _UNSIGNED_VALUE_PAIR = struct.Struct("<II")
@@ -71,6 +72,11 @@ class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     def unpack_values(self) -> Iterator[tuple[int, int]]:
         """Yield (noised count, noised sum) in the order of `offer_ids`."""
         return unpack_values(self.noised_values)
+
+    def list_rows(self) -> list[TotalsRow]:
+        """Return what the increment adds to its segment's totals."""
+        columns = zip(self.offer_ids, self.decision_counts, self.unpack_values(), strict=True)
+        return [(offer_id, 1, decision_count, *values) for offer_id, decision_count, values in columns]
 
 
 def pack_values(pairs: Iterable[tuple[int, int]]) -> bytes:

@@ -14,7 +14,9 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.replication.log import Entry, Snapshot
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+READABLE_VERSIONS = (2, 3)
+"""They differ only in the commands, whose new fields a replica of version 2 would ignore."""
 
 _LENGTH_BYTES = 4
 
@@ -71,11 +73,13 @@ def encode_record(record: Record) -> bytes:
     return b"".join(_frame_parts(encode_message(record), ()))
 
 
-def check_format_version(encoded: bytes | memoryview, expected: int, description: str) -> None:
-    """Check an encoded array whose first element is its format version."""
+def check_format_version(encoded: bytes | memoryview, readable: Sequence[int], description: str) -> int:
+    """Return the format version, which is the first element of an encoded array."""
     version = decode_message(encoded, _Versioned).format_version
-    if version != expected:
-        raise ProtocolError(f"{description} has format version {version}, but this release reads version {expected}")
+    if version not in readable:
+        versions = " and ".join(map(str, readable))
+        raise ProtocolError(f"{description} has format version {version}, but this release reads only {versions}")
+    return version
 
 
 class ReplicatedState(Generic[MachineT]):
@@ -89,7 +93,7 @@ class ReplicatedState(Generic[MachineT]):
         """Return each record of the entry, and whether it took effect."""
         records = []
         for part in _split_parts(entry.record, "log entry"):
-            check_format_version(part, FORMAT_VERSION, f"the log record at position {entry.position}")
+            check_format_version(part, READABLE_VERSIONS, f"the log record at position {entry.position}")
             records.append(decode_message(part, Record))
         self.position = entry.position
         return [(record, self._apply_record(record)) for record in records]
@@ -101,7 +105,7 @@ class ReplicatedState(Generic[MachineT]):
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         header, *parts = _split_parts(snapshot.state, "snapshot")
-        check_format_version(header, FORMAT_VERSION, "the snapshot")
+        check_format_version(header, READABLE_VERSIONS, "the snapshot")
         self.machine.restore_state(parts)
         self._proposers = decode_message(header, _Header).proposers
         self.position = snapshot.position

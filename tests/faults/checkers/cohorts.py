@@ -14,10 +14,11 @@ from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import UploadReply
+from fedbandit.protocol.view import Checksum
 from fedbandit.simulation.cohort_audit import CohortAudit, audit_cohorts
 from tests.faults import events
 from tests.faults.checkers.noise import MIN_SAMPLE_COUNT, check_sign_correlation, compute_tolerance
-from tests.faults.checkers.totals import TotalsEncoder, collect_views
+from tests.faults.checkers.totals import collect_views, sum_increments
 from tests.faults.history import History, group_by
 
 OVERLAP_MEMO = b"overlapping request"
@@ -66,23 +67,22 @@ def check_cohort_totals(history: History) -> Iterator[str]:
     batches = _open_batches(history)
     contributions = _audit_batches(history, batches).contributions
     views_by_segment = collect_views(history)
-    encoder = TotalsEncoder(views_by_segment)
     batch_numbers = {d: number for number, batch in enumerate(batches, 1) for cohort in batch for d in cohort.digests}
     uploads = group_by(history.get_exchanges(UploadReply), lambda upload: history.stores[upload.store_id].segment)
     for segment in history.masked_segments & views_by_segment.keys():
-        totals, batch_counts = encoder.create_zeros(), {}
+        totals, batch_counts = Checksum(), {}
         for number, batch in enumerate([[], *batches]):
             for digest in (digest for cohort in batch if cohort.segment == segment for digest in cohort.digests):
                 if digest in contributions:
-                    totals += encoder.encode_increment(contributions[digest])
-            batch_counts[totals.tobytes()] = number
+                    totals = totals.add(sum_increments([contributions[digest]]))
+            batch_counts[totals] = number
         acknowledgements = [upload.reply.acknowledgement for upload in uploads.get(segment, [])]
         required = sorted((a.merged_version, batch_numbers.get(a.digest, len(batches) + 1)) for a in acknowledgements)
-        if error := _replay_batches(views_by_segment[segment], encoder, batch_counts, required):
+        if error := _replay_batches(views_by_segment[segment], batch_counts, required):
             yield f"segment {segment}: {error}"
 
 
-def _replay_batches(views, encoder: TotalsEncoder, batch_counts: dict[bytes, int], required) -> str | None:
+def _replay_batches(views, batch_counts: dict[Checksum, int], required) -> str | None:
     """`required` holds the merged version and the batch number of each acknowledgement, in order."""
     for epoch, epoch_views in group_by(views, lambda pair: pair[0].epoch).items():
         versions = [version for version, _ in required if version.epoch == epoch]
@@ -90,7 +90,7 @@ def _replay_batches(views, encoder: TotalsEncoder, batch_counts: dict[bytes, int
         batch_count = 0
         for version, view in epoch_views:
             min_count = max(batch_count, numbers[bisect.bisect(versions, version)])
-            batch_count = batch_counts.get(encoder.encode_view(view).tobytes())
+            batch_count = batch_counts.get(view.checksum)
             if batch_count is None:
                 return f"at {version} the totals are not the sum of any first n batches"
             if batch_count < min_count:

@@ -4,57 +4,24 @@ An acknowledgement names the version of its merge. An increment that was sent bu
 merged: it may enter the totals once, at any version, and must then stay in them.
 """
 
-import functools
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-import numpy as np
-from scipy.optimize import Bounds, LinearConstraint, milp
-
-from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment
-from fedbandit.protocol.view import Estimates, Totals, ViewVersion
+from fedbandit.protocol.messages import Grant
+from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, ViewVersion, compute_checksum
 from tests.faults import events
 from tests.faults.checkers.views import CompleteView, complete_views
 from tests.faults.history import History, Release, group_by
 
-COLUMN_NAMES = ("increment_count", "decision_count", "noised_count", "noised_sum")
+
+def sum_increments(increments: Iterable[Increment]) -> Checksum:
+    return compute_checksum(row for increment in increments for row in increment.list_rows())
 
 
-class TotalsEncoder:
-    """Converts increments and views to integer arrays with one row per offer and the columns `COLUMN_NAMES`."""
-
-    def __init__(self, views_by_segment: dict[str, list]) -> None:
-        catalogues = {view.catalogue for views in views_by_segment.values() for _, view in views}
-        offers = {data: decode_message(data, Catalogue).offers for data in catalogues}
-        self.offer_ids = sorted({offer.offer_id for catalogue in offers.values() for offer in catalogue})
-        self._row_by_id = {offer_id: row for row, offer_id in enumerate(self.offer_ids)}
-        self._row_by_number = {data: {o.number: self._row_by_id[o.offer_id] for o in offers[data]} for data in offers}
-        self._encode_estimates = functools.lru_cache(64)(self._encode_estimates)
-
-    def create_zeros(self) -> np.ndarray:
-        return np.zeros((len(self.offer_ids), len(COLUMN_NAMES)), np.int64)
-
-    def encode_increment(self, increment: Increment) -> np.ndarray:
-        array = self.create_zeros()
-        columns = zip(increment.offer_ids, increment.decision_counts, increment.unpack_values(), strict=True)
-        for offer_id, decision_count, values in columns:
-            array[self._row_by_id[offer_id]] = (1, decision_count, *values)
-        return array
-
-    def encode_view(self, view) -> np.ndarray:
-        return self._encode_estimates(view.estimates, view.catalogue) + self._encode_totals(view.recent, view.catalogue)
-
-    def _encode_estimates(self, estimates: bytes | None, catalogue: bytes) -> np.ndarray:
-        return self._encode_totals(decode_message(estimates, Estimates).totals if estimates else Totals(), catalogue)
-
-    def _encode_totals(self, totals: Totals, catalogue: bytes) -> np.ndarray:
-        array = self.create_zeros()
-        rows = [self._row_by_number[catalogue][number] for number in totals.offer_numbers]
-        array.T[:, rows] = (totals.increment_counts, totals.decision_counts, totals.noised_counts, totals.noised_sums)
-        return array
+def subtract_checksum(minuend: Checksum, subtrahend: Checksum) -> Checksum:
+    return minuend.add(Checksum(-subtrahend.row_count, CHECKSUM_MODULUS - subtrahend.fingerprint))
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,24 +42,25 @@ def collect_views(history: History) -> dict[str, list[tuple[ViewVersion, Complet
 def check_totals(history: History) -> Iterator[str]:
     """Each view's totals equal, to the integer, the sum of the distinct increments merged up to its version."""
     views = collect_views(history)
-    encoder = TotalsEncoder(views)
     releases = group_by(history.releases.values(), lambda release: history.stores[release.increment.store_id].segment)
     for segment in views.keys() - history.masked_segments:
-        if error := _replay_segment(history, views[segment], releases.get(segment, []), encoder):
+        if error := _replay_segment(history, views[segment], releases.get(segment, [])):
             yield f"segment {segment}: {error}"
 
 
-def _replay_segment(history: History, views, releases: list[Release], encoder: TotalsEncoder) -> str | None:
+def _replay_segment(history: History, views, releases: list[Release]) -> str | None:
     backup_versions = {event.epoch: event.backup_version for event in history.get_events(events.BackupRestored)}
     views_by_epoch = group_by(views, lambda pair: pair[0].epoch)
     if len(views_by_epoch.keys() - backup_versions.keys()) > 1:
         return f"the epochs {sorted(views_by_epoch)} were served, but only {sorted(backup_versions)} were restores"
+    grant_epochs = {grant.reply.digest: grant.version.epoch for grant in reversed(history.get_exchanges(Grant))}
     merges_by_epoch = defaultdict(list)
     for epoch in sorted({*views_by_epoch, *backup_versions}):
         merges = merges_by_epoch[epoch]
         if backup_version := backup_versions.get(epoch):
             merges += [merge for merge in merges_by_epoch[backup_version.epoch] if merge.max_version <= backup_version]
-        if epoch in views_by_epoch and (error := _replay_epoch(views_by_epoch[epoch], releases, merges, encoder)):
+        granted = [release for release in releases if grant_epochs.get(release.digest, 0) <= epoch]
+        if epoch in views_by_epoch and (error := _replay_epoch(views_by_epoch[epoch], granted, merges)):
             return error
     merged_digests = {merge.release.digest for merge in merges}
     for release in releases:
@@ -102,10 +70,10 @@ def _replay_segment(history: History, views, releases: list[Release], encoder: T
     return None
 
 
-def _replay_epoch(views, releases: list[Release], merges: list[Merge], encoder: TotalsEncoder) -> str | None:
+def _replay_epoch(views, releases: list[Release], merges: list[Merge]) -> str | None:
     """Extend `merges`, the epoch's initial state, along `views`. Return a description of the first mismatch."""
     epoch = views[0][0].epoch
-    expected = sum((encoder.encode_increment(merge.release.increment) for merge in merges), encoder.create_zeros())
+    expected = sum_increments(merge.release.increment for merge in merges)
     restored_digests = {merge.release.digest for merge in merges}
     acknowledged, unacknowledged = [], []
     for release in releases:
@@ -119,30 +87,31 @@ def _replay_epoch(views, releases: list[Release], merges: list[Merge], encoder: 
     for version, view in views:
         while queue and queue[0].max_version <= version:
             merges.append(queue.popleft())
-            expected += encoder.encode_increment(merges[-1].release.increment)
-        excess = encoder.encode_view(view) - expected
-        if excess.any():
-            subset = _find_subset([encoder.encode_increment(release.increment) for release in unacknowledged], excess)
+            expected = expected.add(sum_increments([merges[-1].release.increment]))
+        if view.checksum != expected:
+            candidates = [sum_increments([release.increment]) for release in unacknowledged]
+            subset = _find_subset(candidates, subtract_checksum(view.checksum, expected))
             if subset is None:
-                row = np.flatnonzero(excess.any(axis=1))[0]
                 return (
-                    f"at {version} the totals of {encoder.offer_ids[row]} differ from the sum of the {len(merges)} "
-                    f"merged increments by {dict(zip(COLUMN_NAMES, excess[row].tolist(), strict=True))}, and no subset "
-                    f"of the {len(unacknowledged)} unacknowledged increments explains the difference"
+                    f"at {version} the view has {view.checksum}, the {len(merges)} merged increments have {expected}, "
+                    f"and no subset of the {len(unacknowledged)} unacknowledged increments explains the difference"
                 )
             merges.extend(Merge(unacknowledged.pop(index), version) for index in reversed(subset))
-            expected += excess
+            expected = view.checksum
     return None
 
 
-def _find_subset(arrays: list[np.ndarray], target: np.ndarray) -> list[int] | None:
-    """Return the ascending indices of the arrays whose sum is exactly `target`, or None."""
-    if not arrays:
-        return None
-    matrix, goal = np.stack([array.ravel() for array in arrays], axis=1), target.ravel()
-    constraint = LinearConstraint(matrix, goal, goal)
-    result = milp(np.zeros(len(arrays)), constraints=constraint, integrality=1, bounds=Bounds(0, 1))
-    if result.x is None:
-        return None
-    subset = np.flatnonzero(result.x > 0.5)
-    return subset.tolist() if np.array_equal(matrix[:, subset].sum(axis=1), goal) else None
+def _find_subset(checksums: list[Checksum], target: Checksum) -> tuple[int, ...] | None:
+    """Return the ascending indices of the checksums whose sum is `target`, or None. The search meets in the middle."""
+    halves = ({Checksum(): ()}, {Checksum(): ()})
+    for index, checksum in enumerate(checksums):
+        subsets = halves[2 * index // len(checksums)]
+        subsets |= {
+            total.add(checksum): (*subset, index)
+            for total, subset in subsets.items()
+            if total.row_count + checksum.row_count <= target.row_count
+        }
+    for total, subset in halves[0].items():
+        if (rest := halves[1].get(subtract_checksum(target, total))) is not None:
+            return subset + rest
+    return None

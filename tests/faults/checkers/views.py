@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from fedbandit.protocol.messages import UploadReply, ViewReply
-from fedbandit.protocol.view import Totals, ViewVersion, compute_tag
+from fedbandit.protocol.view import Checksum, ViewVersion, compute_tag
 from tests.faults.history import Exchange, History, group_by
 
 MAX_TIME_LEAD_S = 5.0
@@ -19,7 +19,7 @@ class CompleteView:
     time_s: float
     catalogue: bytes | None
     estimates: bytes | None
-    recent: Totals
+    checksum: Checksum
 
 
 def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
@@ -31,7 +31,7 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
         known = exchange.request.known
         catalogue = sections_by_tag.get(known.catalogue_tag) if view.catalogue is None else view.catalogue
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
-        yield exchange, CompleteView(view.time_s, catalogue, estimates, view.recent)
+        yield exchange, CompleteView(view.time_s, catalogue, estimates, view.checksum)
 
 
 def check_view_versions_never_decrease(history: History) -> Iterator[str]:

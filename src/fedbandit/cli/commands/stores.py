@@ -56,6 +56,12 @@ def import_stores(
         f"{'Dry run, nothing was changed. ' if is_dry_run else ''}Stores: {len(plan.added):,} added, "
         f"{len(plan.moved):,} moved, {plan.unchanged_count:,} unchanged, {len(plan.absent_ids):,} not in the file."
     )
+    populated = {*segments.values(), *(record.segment for record in enrolled if record.store_id not in segments)}
+    for offer in session.client.get_catalogue().offers:
+        if empty_names := sorted(set(offer.segments) - populated):
+            click.echo(
+                f"Warning: offer {offer.offer_id!r} is limited to segments without stores: {empty_names}", err=True
+            )
     if not is_dry_run:
         store_ids = {each for each in segments if each in plan.added or not stores.has_config_file(session, each)}
         if store_ids:
@@ -92,7 +98,8 @@ def list_stores(session: AdminSession, outdated: bool, output_format: str) -> No
 def write_configs(store_ids: tuple[str, ...], session: AdminSession) -> None:
     """Write store.toml again, by default for every store.
 
-    The files get the current replica addresses, certificate authorities and offers, and keep their tokens.
+    The files get the current replica addresses, certificate authorities and offers, and keep their tokens and
+    the settings that were edited in them.
     """
     _write_configs(session, _get_stores(session, store_ids))
 

@@ -28,7 +28,7 @@ async def render_dashboard(
 ) -> bytes:
     """Show the ranking of `segment_name`, or of the first segment if that is None."""
     best_offers, ranking = {}, None
-    async for estimates in iterate_rankings(state, state.segments):
+    async for estimates in iterate_rankings(state, state.list_populated_segments()):
         if estimates:
             best_offers[estimates[0].segment] = estimates[0]
             if ranking is None and segment_name in (None, estimates[0].segment):

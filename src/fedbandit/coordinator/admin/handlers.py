@@ -15,7 +15,7 @@ from fedbandit.coordinator.admin.exports import encode_csv, encode_json_array
 from fedbandit.coordinator.admin.metrics import Scrape, derive_metrics_token
 from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterate_rankings
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
-from fedbandit.coordinator.operator_commands import plan_change
+from fedbandit.coordinator.operator_commands import check_new_change, plan_change
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
@@ -63,7 +63,7 @@ async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response
 async def get_estimates(coordinator: Coordinator, request: HttpRequest) -> Response:
     query, state = _parse_query(request, schema.EstimatesQuery), coordinator.state
     _check_key(state.segments, "segment", query.segment)
-    rankings = iterate_rankings(state, state.segments if query.segment is None else [query.segment])
+    rankings = iterate_rankings(state, state.list_populated_segments() if query.segment is None else [query.segment])
     return await _export_records("estimates", query.format, schema.OfferEstimate, rankings)
 
 
@@ -78,6 +78,7 @@ async def post_change(coordinator: Coordinator, request: HttpRequest) -> Respons
         body = msgspec.json.decode(request.body or b"", type=schema.ChangeRequest)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"invalid change request: {error}") from error
+    check_new_change(coordinator.state, body.change)
     if body.is_dry_run:
         summary = plan_change(coordinator.state, body.change).summary
     else:

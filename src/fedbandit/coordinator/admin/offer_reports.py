@@ -8,7 +8,6 @@ import msgspec
 
 from fedbandit.coordinator.admin.formatting import get_offer_state
 from fedbandit.coordinator.admin.schema import ChainTotals, OfferEstimate, OfferTotals
-from fedbandit.coordinator.evidence import add_totals
 from fedbandit.coordinator.state import CoordinatorState, Segment
 from fedbandit.learning.model import decode_model
 
@@ -16,15 +15,9 @@ from fedbandit.learning.model import decode_model
 async def build_chain_totals(state: CoordinatorState) -> ChainTotals:
     """Capture every segment at one version, then yield to the event loop between segments."""
     result = ChainTotals(*state.version, state.merged_count, [])
-    offer_ids = list(state.offer_numbers)
-    captured = [
-        (name, Segment(item.index, item.estimates), item.recent.freeze()) for name, item in state.segments.items()
-    ]
-    for name, segment, recent in captured:
+    for name, rows in [(name, list(segment.totals.values())) for name, segment in state.segments.items()]:
         await asyncio.sleep(0)
-        columns = msgspec.structs.astuple(add_totals(segment.decode_estimates().totals, recent))
-        rows = zip(*columns, strict=True)
-        result.totals.extend(OfferTotals(name, offer_ids[number], *sums) for number, *sums in rows)
+        result.totals.extend(OfferTotals(name, *row) for row in rows)
     return result
 
 
@@ -37,15 +30,13 @@ async def iterate_rankings(state: CoordinatorState, segment_names: Iterable[str]
 def rank_offers(state: CoordinatorState, segment_name: str) -> list[OfferEstimate]:
     """Return the active offers with evidence, best first, and then the others without a rank."""
     segment, time_s = state.segments[segment_name], state.time_ms / 1000
-    totals = segment.compute_totals()
-    counts = dict(
-        zip(totals.offer_numbers, zip(totals.increment_counts, totals.decision_counts, strict=True), strict=True)
-    )
     rates = _decode_rates(segment, time_s)
     estimates = []
-    for offer in state.catalogue.offers:
+    for offer in state.catalogue.limit_to_campaign().offers:
+        if not offer.is_in_segment(segment_name):
+            continue
         rate, lower, upper, evidence_age_s = rates.get(offer.number, (None, None, None, None))
-        increment_count, decision_count = counts.get(offer.number, (0, 0))
+        increment_count, decision_count = segment.totals.get(offer.offer_id, ("", 0, 0))[1:3]
         estimates.append(
             OfferEstimate(
                 segment=segment_name,
@@ -72,7 +63,7 @@ def rank_offers(state: CoordinatorState, segment_name: str) -> list[OfferEstimat
 
 def _decode_rates(segment: Segment, time_s: float) -> dict[int, tuple[float, float, float, float]]:
     """Return (rate, lower bound, upper bound, evidence age) by offer number, for the offers that have evidence."""
-    encoded = segment.decode_estimates().model
+    encoded = segment.estimates.encoded
     if not encoded:
         return {}
     model = decode_model(encoded)

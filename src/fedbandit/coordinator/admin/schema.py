@@ -58,6 +58,7 @@ class ChainStatus(Body, frozen=True):
     change_count: int
     estimates_time_s: float | None
     stores: StoreSummary
+    holdout_offer_ids: tuple[str, ...] = ()
 
 
 class StoreRecord(Body, frozen=True):
@@ -78,6 +79,9 @@ class StoreRecord(Body, frozen=True):
     period_increment_count: int
     max_increment_count: int
     renew_every_days: float | None
+    is_holdout: bool = False
+    has_previous_token: bool = False
+    """Whether the store has yet to use the token of a rotation."""
 
 
 class OfferTotals(Body, frozen=True):

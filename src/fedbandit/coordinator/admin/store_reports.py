@@ -42,6 +42,8 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         ledger.period_increment_count,
         ledger.max_increment_count,
         None if account.renewal_ms is None else account.renewal_ms / 1000 / DAY_S,
+        is_holdout=account.is_holdout,
+        has_previous_token=account.previous_token_hash is not None,
     )
 
 
@@ -69,11 +71,12 @@ async def build_chain_status(state: CoordinatorState) -> ChainStatus:
         pending_age_s=next((time_s - item.received_ms / 1000 for item in state.aggregation.pending.values()), 0.0),
         spoiled_cohort_count=state.aggregation.spoiled_cohort_count,
         offer_count=len(state.catalogue.offers),
-        active_offer_count=sum(offer.is_active(time_s) for offer in state.catalogue.offers),
-        segment_count=len(state.segments),
+        active_offer_count=sum(offer.is_active(time_s) for offer in state.catalogue.limit_to_campaign().offers),
+        segment_count=len(state.list_populated_segments()),
         catalogue_revision=state.catalogue_revision,
         change_count=state.change_count,
         estimates_time_s=state.estimation_basis.time_ms / 1000 if state.estimates_revision else None,
+        holdout_offer_ids=state.holdout_offer_ids,
         stores=await _summarize_stores(state),
     )
 

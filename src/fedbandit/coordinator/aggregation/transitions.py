@@ -10,7 +10,7 @@ so after a restore the aggregator can substitute at most one of them.
 from msgspec.structs import replace
 
 from fedbandit.coordinator.commands import CloseCohorts, Cohort, DropIncrements, MergeCohorts
-from fedbandit.coordinator.evidence import EVIDENCE_ROW, trim_evidence
+from fedbandit.coordinator.evidence import EVIDENCE_ROW
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.coordinator.uploads import record_merge
 from fedbandit.protocol.increment import unpack_values
@@ -34,7 +34,7 @@ def apply_cohort_command(state: CoordinatorState, command: CloseCohorts | MergeC
         for cohort in command.cohorts:
             _add_cohort(state, cohort)
             _acknowledge_increments(state, cohort.digests)
-        trim_evidence(state.evidence)
+        state.trim_evidence()
     else:
         _acknowledge_increments(state, command.used_digests)
         _reject_increments(state, command.invalid_digests)
@@ -44,12 +44,13 @@ def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
     """After a restore, the cohort may name a segment or an offer that the backup lacked."""
     segment, offer_numbers, evidence = state.ensure_segment(cohort.segment), state.offer_numbers, state.evidence
     state.aggregation.spoiled_cohort_count += cohort.is_spoiled
+    owner_index, totals = _choose_owner(state, cohort), []
     for row, (noised_count, noised_sum) in zip(cohort.rows, unpack_values(cohort.values), strict=True):
         number = offer_numbers.setdefault(row.offer_id, len(offer_numbers))
         if cohort.is_spoiled:
-            segment.recent.add_row(number, row.increment_count, 0, 0, 0)
+            totals.append((row.offer_id, row.increment_count, 0, 0, 0))
             continue
-        segment.recent.add_row(number, row.increment_count, row.decision_count, noised_count, noised_sum)
+        totals.append((row.offer_id, row.increment_count, row.decision_count, noised_count, noised_sum))
         if not cohort.is_excluded:
             evidence += EVIDENCE_ROW.pack(
                 row.store_index,
@@ -61,12 +62,23 @@ def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
                 row.checkouts_per_day,
                 row.effective_store_count,
                 row.noise_variance_factor,
+                1.0,
+                0.0,
+                0,
+                owner_index if row.store_index < 0 else row.store_index,
                 number,
                 row.decision_count,
                 noised_count,
                 noised_sum,
             )
-            state.merged_row_count += 1
+    segment.add_rows(totals)
+
+
+def _choose_owner(state: CoordinatorState, cohort: Cohort) -> int:
+    """Return the member with the fewest increments, so that one that uploads often cannot get the cohort evicted."""
+    members = filter(None, map(state.aggregation.pending.get, cohort.digests))
+    accounts = (state.accounts[pending.merge.store_id] for pending in members)
+    return min(((account.merged_count, account.index) for account in accounts), default=(0, -1))[1]
 
 
 def _acknowledge_increments(state: CoordinatorState, digests: tuple[bytes, ...]) -> None:

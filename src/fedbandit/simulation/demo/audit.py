@@ -15,9 +15,9 @@ from fedbandit.coordinator.admin.schema import ChainTotals, StoreRecord
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.messages import Acknowledgement
-from fedbandit.protocol.view import ViewVersion
+from fedbandit.protocol.view import Checksum, ViewVersion, compute_checksum
 from fedbandit.simulation.cohort_audit import CohortAudit
-from fedbandit.simulation.fleet.history import Checksum, StoreHistory
+from fedbandit.simulation.fleet.history import StoreHistory
 
 MAX_EXAMPLE_COUNT = 5
 TOTAL_COLUMNS = ("increment_count", "decision_count", "noised_count", "noised_sum")
@@ -63,9 +63,8 @@ def check_totals(evidence: Evidence) -> Iterator[str]:
     expected: Counter[tuple[str, str, str]] = Counter()
     for store in evidence.stores:
         for increment in store.merged_increments.values():
-            rows = zip(increment.offer_ids, increment.decision_counts, increment.unpack_values(), strict=True)
-            for offer_id, decision_count, values in rows:
-                for column, value in zip(TOTAL_COLUMNS, (1, decision_count, *values), strict=True):
+            for offer_id, *values in increment.list_rows():
+                for column, value in zip(TOTAL_COLUMNS, values, strict=True):
                     expected[store.ledger.segment, offer_id, column] += value
     actual: Counter[tuple[str, str, str]] = Counter()
     for row, column in itertools.product(evidence.totals.totals, TOTAL_COLUMNS):
@@ -100,10 +99,6 @@ def check_view_order(store: StoreEvidence) -> Iterator[str]:
             yield f"{view.version} is older than the acknowledged increment {view.acknowledged_sequence}"
 
 
-def _sum_increment(increment: Increment) -> Checksum:
-    return Checksum(sum(increment.decision_counts), *map(sum, zip(*increment.unpack_values(), strict=True)))
-
-
 def check_view_contents(evidence: Evidence) -> Iterator[str]:
     merges: defaultdict[str, list[tuple[ViewVersion, Checksum]]] = defaultdict(list)
     undecidable_segments = set()
@@ -111,7 +106,7 @@ def check_view_contents(evidence: Evidence) -> Iterator[str]:
         for digest, increment in store.merged_increments.items():
             if digest in store.acknowledgements:
                 merges[store.ledger.segment].append(
-                    (store.acknowledgements[digest].merged_version, _sum_increment(increment))
+                    (store.acknowledgements[digest].merged_version, compute_checksum(increment.list_rows()))
                 )
             else:
                 undecidable_segments.add(store.ledger.segment)  # No reply told the version of this merge.

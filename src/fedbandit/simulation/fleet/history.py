@@ -1,29 +1,11 @@
 """What one store sent, received and decided. The audit reads nothing else about a store."""
 
-import operator
-from typing import NamedTuple
-
 import msgspec
 
 from fedbandit.protocol.messages import Acknowledgement
-from fedbandit.protocol.view import Totals, ViewVersion
+from fedbandit.protocol.view import Checksum, ViewVersion
 
 REGRET_BUCKET_COUNT = 120
-
-
-class Checksum(NamedTuple):
-    """Totals summed over all offers."""
-
-    decision_count: int = 0
-    noised_count: int = 0
-    noised_sum: int = 0
-
-    def add(self, other: "Checksum") -> "Checksum":
-        return Checksum(*map(operator.add, self, other))
-
-
-def compute_checksum(totals: Totals) -> Checksum:
-    return Checksum(sum(totals.decision_counts), sum(totals.noised_counts), sum(totals.noised_sums))
 
 
 class ViewRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):

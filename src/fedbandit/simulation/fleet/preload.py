@@ -33,7 +33,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_config import StoreConfig
-from fedbandit.protocol.view import Estimates, KnownSections, Totals, View, ViewVersion
+from fedbandit.protocol.view import KnownSections, View, ViewVersion
 from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.fragmentation import fill_allocator_gaps
 from fedbandit.simulation.fleet.messages import Start, StorePlan
@@ -56,8 +56,8 @@ class _ViewTransport:
     def __init__(self, catalogue: Catalogue, budget: int) -> None:
         now_s = Clock().get_time_s()
         chain = ChainDescription(now_s, catalogue, [_CHAIN_STORE_COUNT], budget)
-        estimates = Estimates(0, Totals(), estimate_models(np.zeros(0, EVIDENCE_DTYPE), chain).models[0])
-        view = View(ViewVersion(1, 0), now_s, encode_message(catalogue), encode_message(estimates), Totals())
+        estimates = estimate_models(np.zeros(0, EVIDENCE_DTYPE), chain).models[0]
+        view = View(ViewVersion(1, 0), now_s, encode_message(catalogue), estimates)
         ledger = messages.Ledger(0, b"", 0, 0, 0, 0, 0, budget, 0.0)
         self._reply = encode_message(messages.ViewReply(view, ledger))
         self._refusal = Refusal(RefusalCode.TOO_EARLY, "this store is temporary", _DURATION_S, view.version, ledger)

@@ -13,8 +13,8 @@ from fedbandit.protocol.messages import (
     ViewReply,
 )
 from fedbandit.protocol.refusals import Refusal
-from fedbandit.protocol.view import Estimates, View
-from fedbandit.simulation.fleet.history import Checksum, StoreHistory, UploadRecord, ViewRecord, compute_checksum
+from fedbandit.protocol.view import View
+from fedbandit.simulation.fleet.history import StoreHistory, UploadRecord, ViewRecord
 
 
 class Recorder:
@@ -23,7 +23,6 @@ class Recorder:
         self.acknowledged_sequences: set[int] = set()
         self._start_s = start_s
         self._granted_digests: set[bytes] = set()
-        self._estimates_checksum = Checksum()
         self._lock = threading.Lock()
         self._upload_start_s: float | None = None
         self._is_stopped = False
@@ -69,7 +68,4 @@ class Recorder:
         self._upload_start_s = None
 
     def _record_view(self, view: View) -> None:
-        if view.estimates is not None:
-            self._estimates_checksum = compute_checksum(decode_message(view.estimates, Estimates).totals)
-        checksum = self._estimates_checksum.add(compute_checksum(view.recent))
-        self.history.views.append(ViewRecord(view.version, checksum, max(self.acknowledged_sequences, default=0)))
+        self.history.views.append(ViewRecord(view.version, view.checksum, max(self.acknowledged_sequences, default=0)))

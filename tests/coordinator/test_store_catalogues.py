@@ -1,0 +1,77 @@
+"""What each store is told to serve."""
+
+import msgspec
+import pytest
+
+from fedbandit.coordinator.changes import Enrolment, SetCampaign, SetHoldout, UpsertOffers, UpsertStores
+from fedbandit.coordinator.operator_commands import check_new_change
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.errors import InputError
+from tests.coordinator.harness import START_S, InMemoryCoordinator
+
+
+def list_active_offers(coordinator, store_id, time_s=START_S):
+    catalogue = decode_message(coordinator.download(store_id).view.catalogue, Catalogue)
+    return [offer.offer_id for offer in catalogue.offers if offer.is_active(time_s)]
+
+
+def test_offer_is_served_only_in_its_segments():
+    coordinator = InMemoryCoordinator()
+    coordinator.apply_change(UpsertOffers((Offer("tea", segments=("rural",)),)))
+    assert list_active_offers(coordinator, "a") == ["coffee", "cocoa"]
+    assert list_active_offers(coordinator, "c") == ["tea", "coffee", "cocoa"]
+    revision = coordinator.state.catalogue_revision
+    coordinator.apply_change(UpsertStores((Enrolment("a", "rural", None, None),)))
+    assert list_active_offers(coordinator, "a") == ["tea", "coffee", "cocoa"]
+    assert coordinator.state.catalogue_revision > revision
+
+
+@pytest.mark.parametrize(
+    ("offer", "message"),
+    [
+        (Offer("tea", segments=("City",)), "no store is in the segment 'City'"),
+        (Offer("tea", outcome_window_s=2e7), "limit"),
+    ],
+)
+def test_new_offer_is_checked_but_a_logged_one_is_applied(offer, message):
+    coordinator = InMemoryCoordinator()
+    with pytest.raises(InputError, match=message):
+        check_new_change(coordinator.state, UpsertOffers((offer,)))
+    assert coordinator.apply_change(UpsertOffers((offer,))).updated_count == 1
+    check_new_change(coordinator.state, UpsertOffers((offer,)))
+
+
+def test_offers_are_served_only_within_the_campaign():
+    coordinator = InMemoryCoordinator()
+    coordinator.apply_change(UpsertOffers((Offer("tea", end_s=150), Offer("coffee", start_s=200))))
+    coordinator.apply_change(SetCampaign(100, 200, limits_offers=True))
+    assert [list_active_offers(coordinator, "a", time_s) for time_s in (99, 100, 199, 200)] == [
+        [],
+        ["tea", "cocoa"],
+        ["cocoa"],
+        [],
+    ]
+    coordinator.apply_change(SetCampaign(100, 300, limits_offers=True))
+    assert list_active_offers(coordinator, "a", 250) == ["coffee", "cocoa"]
+
+
+def test_holdout_serves_its_offers_until_it_ends():
+    coordinator = InMemoryCoordinator()
+    assert "'x' is unknown" in coordinator.apply_change(SetHoldout(("a", "x")))
+    coordinator.apply_change(SetHoldout(("a",), ("tea",)))
+    coordinator.restore_backup(coordinator.create_backup())
+    assert [len(list_active_offers(coordinator, store_id)) for store_id in "ab"] == [1, 3]
+    coordinator.apply_change(SetHoldout(()))
+    assert len(list_active_offers(coordinator, "a")) == 3
+
+
+def test_store_of_the_release_gets_only_the_fields_that_it_knows():
+    coordinator = InMemoryCoordinator()
+    coordinator.apply_change(UpsertOffers((Offer("tea", segments=("rural",), prior_rate=0.1, max_view_age_s=60),)))
+    coordinator.apply_change(SetCampaign(0, None, limits_offers=True))
+    coordinator.apply_change(SetHoldout(("a",)))
+    section = coordinator.state.get_store_catalogue(coordinator.state.accounts["a"], is_released_format=True)
+    catalogue = msgspec.msgpack.decode(section.encoded)
+    assert catalogue.keys() <= {"offers", "campaign_start_s", "campaign_end_s"}
+    assert catalogue["offers"][0].keys() <= {"offer_id", "start_s", "is_paused"}
