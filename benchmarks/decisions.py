@@ -24,7 +24,7 @@ from vowpalwabbit import Workspace
 from fedbandit import StoreClient, TerminalClient
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
-from fedbandit.learning.store_planner import Seal, SharingStatus, StorePlanner
+from fedbandit.learning.store.planner import Seal, SharingStatus, StorePlanner
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.local_cluster import LocalCluster

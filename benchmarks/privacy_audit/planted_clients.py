@@ -1,5 +1,6 @@
 """Clients that break the privacy guarantee, each in one way, and one that only lacks its padding."""
 
+import heapq
 import math
 from collections import Counter
 from unittest import mock
@@ -9,8 +10,8 @@ from msgspec.structs import replace
 from fedbandit import StoreClient
 from fedbandit.client.database import Database
 from fedbandit.client.uploader import Uploader
-from fedbandit.learning import store_learner
-from fedbandit.learning.index import DEFAULT_TUNING
+from fedbandit.learning.store import posterior
+from fedbandit.learning.store.state import SUCCESSES, TRIALS
 from fedbandit.protocol.increment import pack_values
 
 
@@ -90,22 +91,38 @@ class UnpaddedClient(StoreClient):
 
 
 class EarlyExitClient(UnpaddedClient):
-    """Its learner skips the work that cannot change the result, as the simulator's does."""
+    """Its learner skips the refresh until the store has seen a redemption."""
+
+    _has_redemption = False
+
+    def record_outcome(self, decision_id, redeemed):
+        self._has_redemption |= redeemed
+        return super().record_outcome(decision_id, redeemed)
 
     def run_step(self):
-        with mock.patch.object(store_learner, "_TUNING", DEFAULT_TUNING):
+        refresh = posterior.refresh_posterior
+        with mock.patch.object(posterior, "refresh_posterior", refresh if self._has_redemption else self._skip_refresh):
             return super().run_step()
+
+    def _skip_refresh(self, table, *arguments):
+        table[[SUCCESSES, TRIALS]] = [[1.0], [25.0]]
 
 
 class OutcomeLoopClient(UnpaddedClient):
-    """Its learner takes the windows that close one at a time."""
+    """Visits each decision when its outcome window closes."""
 
     def __init__(self, *arguments, **options):
+        self._window_ends_s = []
         super().__init__(*arguments, **options)
-        self._decider._learner.add_outcome_counts = self._add_outcomes
 
-    def _add_outcomes(self, outcome_counts, redeemed_counts):
-        learner = self._decider._learner
-        for offer_id, count, redeemed_count in zip(learner._counters, outcome_counts, redeemed_counts, strict=True):
-            for index in range(int(count)):
-                learner.add_outcome(offer_id, index < int(redeemed_count))
+    def select_offer(self, *arguments, **options):
+        decision = super().select_offer(*arguments, **options)
+        window_s = self._decider._windows_s[decision.offer_id]
+        heapq.heappush(self._window_ends_s, self._engine._timeline.get_elapsed_s() + window_s)
+        return decision
+
+    def run_step(self):
+        delay_s = super().run_step()
+        while self._window_ends_s and self._window_ends_s[0] <= self._engine._timeline.get_elapsed_s():
+            heapq.heappop(self._window_ends_s)
+        return delay_s

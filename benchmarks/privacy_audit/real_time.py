@@ -11,12 +11,11 @@ import numpy as np
 
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
-from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_SCANNED_BLOCK_COUNT
+from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT
 from fedbandit.privacy.noise import Draws, NoisePool, Sampler, draw_unit_noise
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import RESERVE_PATH
 from tests.client.harness import (
-    BUDGET,
     OFFER_IDS,
     SHORT_WINDOW_S,
     START_S,
@@ -40,6 +39,7 @@ GAP_COUNT = 4
 SMALL_DRAW, LARGE_DRAW = 18_500_000, 4_000_000_000
 """The magnitude of 1.8% of the draws is below the first, and that of 1.8% is above the second."""
 MAX_MATCH_COUNT = 30
+WINDOW_BLOCK_COUNT = 16
 
 
 class RealClock(Clock):
@@ -121,7 +121,7 @@ def run_sampler_trial(
         return sampler(values, cost)
 
     coordinator = Coordinator(clock)
-    coordinator.publish_demand(cost=BUDGET, download_interval_s=600.0)
+    coordinator.publish_demand(download_interval_s=600.0)
     with open_store(coordinator, client_class, add_noise) as (client, link):
         while not (reservations := [each for each in link.exchanges if each.path == RESERVE_PATH]):
             if not start_times_s:
@@ -133,19 +133,15 @@ def run_sampler_trial(
 
 
 def run_learner_trial(client_class: type[StoreClient], redeemed: bool) -> Features:
-    """The secret is one outcome. The view's prior makes a redemption cost the learner extra Newton steps."""
-    clock, prior_size = RealClock(LEARNER_CLOCK_SCALE, time.time()), len(OFFER_IDS) + 1
+    """The secret is one outcome. Each reply has a new model, so each request is followed by a refresh."""
+    clock = RealClock(LEARNER_CLOCK_SCALE, time.time())
     coordinator = Coordinator(clock)
-    prior_fields = {
-        "mean_rate": np.full(prior_size, 0.03),
-        "store_variance": np.full(prior_size, 2.0),
-        "loadings": np.full((4, prior_size), 1.5),
-    }
-    coordinator.publish_demand(cost=2**53, download_interval_s=5.0, **prior_fields)
+    coordinator.publish_prior([0.03] * len(OFFER_IDS), 5.0)
     with open_store(coordinator, client_class, add_no_noise) as (client, link):
         first_index = 4 + GAP_COUNT
 
         def serve_customer(path, status, body):
+            coordinator.publish_prior([0.03] * len(OFFER_IDS), 5.0)
             if len(link.exchanges) == first_index + 1:
                 client.record_outcome(client.select_offer().decision_id, redeemed)
             return status, body
@@ -166,17 +162,14 @@ def run_window_trial(client_class: type[StoreClient], redeemed: bool) -> Feature
     """The secret is one outcome. It decides whether the later, unanswered decisions have a short or a long window."""
     clock = SkippingClock()
     coordinator = Coordinator(clock, catalogue=WINDOW_CATALOGUE)
-    prior_fields = {
-        "mean_rate": np.array([0.001, 0.02, 0.001, 0.001]),
-        "store_variance": np.array([4.0, 1e-6, 1e-6, 1e-6]),
-    }
-    coordinator.publish_demand(cost=2**53, download_interval_s=600.0, **prior_fields)
+    variances = {"store_variance": np.array([4.0, 1e-4, 1e-4]), "mean_variance": np.full(3, 1e-4)}
+    coordinator.publish_prior([0.001, 0.02, 0.001], 600.0, level_variance=0.0, **variances)
     with tempfile.TemporaryDirectory() as directory:
         store = Store(coordinator, Path(directory), client_class=client_class, create_planner=lambda: FixedPlanner(0))
         with store.client as client:
             store.serve_customers(1, eligible_offer_ids=["apple"], redeemed=redeemed)
             offer_ids = []
-            for _ in range(MAX_SCANNED_BLOCK_COUNT):
+            for _ in range(WINDOW_BLOCK_COUNT):
                 store.run_for(1)
                 offer_ids += [client.select_offer().offer_id for _ in range(BLOCK_ENTRY_COUNT)]
             assert (offer_ids.count("apple") > len(offer_ids) / 2) == redeemed, "the outcome must change the offers"

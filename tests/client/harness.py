@@ -18,17 +18,17 @@ from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates, T
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.operator_commands import apply_change
 from fedbandit.coordinator.store_api import PARSERS, answer_request
-from fedbandit.learning.model import Demand, SegmentModel, encode_model
-from fedbandit.learning.prior import create_default_prior
-from fedbandit.learning.store_planner import Discard, Seal
+from fedbandit.learning.store.planner import Discard, Seal
+from fedbandit.learning.view.demand import Demand
+from fedbandit.learning.view.model import SegmentModel, encode_model
+from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import UPLOAD_PATH, UploadRequest
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
-from fedbandit.protocol.view import Estimates, Totals
 from fedbandit.server.http import hash_token
 
 START_S = 1_800_000_000.0
@@ -116,15 +116,19 @@ class Coordinator:
         response = answer_request(self.machine.state, request)
         return response.status, response.body
 
-    def publish_demand(self, cost=INCREMENT_COST, download_interval_s=30.0, demand_fields=None, **prior_fields):
-        """Ask every store for 4 to 8 shared decisions of every offer, unless `demand_fields` say otherwise."""
-        state, count = self.machine.state, len(OFFER_IDS)
-        demand = Demand(1.0, cost, 1.0, count, 0.0, np.ones(count), np.full(count, 8.5), np.full(count, 1e6))
-        demand = replace(demand, **(demand_fields or {}))
-        prior = replace(create_default_prior(np.ones(count + 1), self.clock.true_s), **prior_fields)
-        model = encode_model(SegmentModel(np.arange(count), prior, demand, np.full(count, np.inf), download_interval_s))
-        update = SegmentEstimates("all", encode_message(Estimates(0, Totals(), model)), Totals())
+    def publish_demand(self, download_interval_s=30.0, demand_fields=None, **prior_fields):
+        """Ask every store for 8 shared decisions of every offer in every slot, unless `demand_fields` differ."""
+        state, ones = self.machine.state, np.ones(len(OFFER_IDS))
+        demand = replace(Demand(1.0, 1.0, 4, len(ones), 600.0, ones, 7.4 * ones, 10 * ones), **(demand_fields or {}))
+        prior = replace(create_default_prior(ones, np.nan * ones, self.clock.true_s), **prior_fields)
+        model = encode_model(SegmentModel(np.arange(len(ones)), prior, demand, download_interval_s))
+        update = SegmentEstimates("all", model)
         self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))
+
+    def publish_prior(self, rates, download_interval_s=30.0, **prior_fields):
+        """Publish the mean `rates`, and ask for no evidence."""
+        demand_fields = {"panel_probability": 0.0, "final_probability": 0.0}
+        self.publish_demand(download_interval_s, demand_fields, log_path=np.log([rates]), **prior_fields)
 
     def create_backup(self):
         return genesis.encode_state(self.machine.state)

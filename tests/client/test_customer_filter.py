@@ -19,7 +19,7 @@ from fedbandit.client.key_charges import KeyCharges
 from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.traffic import Traffic
 from fedbandit.coordinator.changes import SetBudgets
-from fedbandit.learning.store_planner import Seal
+from fedbandit.learning.store.planner import Seal
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.messages import RESERVE_PATH
 from fedbandit.protocol.store_config import PrivacyConfig
@@ -135,7 +135,7 @@ def test_increment_below_the_least_cost_is_not_sealed(coordinator, tmp_path):
 
 @pytest.mark.parametrize("epsilon", [0.001, 0.3])
 def test_store_with_a_lower_limit_than_the_demand_shares(coordinator, tmp_path, epsilon):
-    coordinator.publish_demand(cost=BUDGET)
+    coordinator.publish_demand()
     config = create_config(privacy=PrivacyConfig(epsilon=epsilon))
     store = Store(coordinator, tmp_path, config=config, create_planner=lambda: None)
     assert not store.status.is_budget_exhausted

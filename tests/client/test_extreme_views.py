@@ -8,47 +8,52 @@ from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from fedbandit.coordinator.changes import UpsertOffers
-from fedbandit.learning.planner import MAX_SHARED_FRACTION, SHARED_DECISION_BURST
+from fedbandit.learning.store.sharing import MAX_SHARED_FRACTION, SHARED_DECISION_BURST
+from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_SLOT_EXPONENT, MAX_WAIT_S
+from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_FACTOR_COUNT
 from fedbandit.protocol.catalogue import Offer
-from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, ManualClock, Store
+from tests.client.harness import OFFER_IDS, Coordinator, ManualClock, Store
 
-PRIOR_SIZE = len(OFFER_IDS) + 1
+PRIOR_SIZE = len(OFFER_IDS)
 
 
 def draw_columns(*values, size=PRIOR_SIZE):
     return st.lists(st.sampled_from(values), min_size=size, max_size=size).map(np.array)
 
 
+def draw_rows(min_count, max_count, *values):
+    rows = st.lists(draw_columns(*values), min_size=min_count, max_size=max_count)
+    return rows.map(lambda each: np.reshape(each, (-1, PRIOR_SIZE)))
+
+
 priors = st.fixed_dictionaries(
     {
         "time_s": st.sampled_from([0.0, 1.8e9, 1e11]),
-        "mean_rate": draw_columns(1e-6, 0.1, 1.0),
+        "epoch_start_s": st.sampled_from([[0, 0], [1.8e9, 1.8e9 + 20], [1e11, 1e11]]).map(np.array),
+        "log_path": draw_rows(2, 2, -11.0, -2.0, 0.5),
         "mean_variance": draw_columns(1e-5, 10.0),
         "store_variance": draw_columns(1e-5, 10.0),
-        "drift_variance_per_day": draw_columns(1e-5, 10.0),
         "pending_variance": draw_columns(0.0, 10.0),
-        "loadings": st.lists(draw_columns(-2.0, 0.0, 2.0), min_size=1, max_size=4).map(np.array),
-        "traffic_slope": draw_columns(-2.0, 0.0, 2.0),
-        "shift_time_s": st.sampled_from([0.0, 1.8e9, 1e11]),
-        "shift_step": draw_columns(-2.0, 0.0, 2.0),
-        "reference_checkouts_per_day": st.sampled_from([1.0, 1e12]),
-        "level_variance": st.sampled_from([1e-9, 10.0]),
-        "store_drift_variance_per_day": st.sampled_from([1e-9, 10.0]),
-        "outlier_probability": st.sampled_from([0.0, 1.0]),
-        "misfit_probability": st.sampled_from([0.0, 1.0]),
+        "zero_probability": draw_columns(0.0, 1.0),
+        "outlier_probability": draw_columns(0.0, 1.0),
+        "loadings": draw_rows(0, MAX_FACTOR_COUNT, -4.0, 0.0, 4.0),
+        "cycle_profile": st.sampled_from([-4.0, 0.0, 4.0]).map(lambda value: np.full((2, HOURS_PER_WEEK), value)),
+        "cycle_loadings": draw_rows(2, 2, -4.0, 0.0, 4.0),
+        "level_variance": st.sampled_from([0.0, 10.0]),
+        "drift_variance_per_day": st.sampled_from([0.0, 1.0]),
+        "rise_hazard_per_day": st.sampled_from([0.0, 1.0]),
     }
 )
 demands = st.fixed_dictionaries(
     {
-        "start_probability": st.sampled_from([1.0, 0.02, 1e-300]),
-        "increment_cost": st.sampled_from([BUDGET // 5, 1, 2**53]),
-        "shared_fraction": st.sampled_from([1.0, 0.0]),
-        "min_run_count": st.sampled_from([1.0, 2.5]),
-        "hold_s": st.sampled_from([0.0, 7.0, 1e11]),
-        "limits_trigger": st.booleans(),
-        "weight": draw_columns(100.0, 0.5, 0.0, size=len(OFFER_IDS)),
-        "run_length": draw_columns(5.0, 20.0, 1e5, size=len(OFFER_IDS)),
-        "deadline_s": draw_columns(1e9, 1.0, size=len(OFFER_IDS)),
+        "panel_probability": st.sampled_from([1.0, 0.02, 1e-300]),
+        "final_probability": st.sampled_from([1.0, 0.02, 1e-300]),
+        "slot_exponent": st.sampled_from([0, MAX_SLOT_EXPONENT]),
+        "slot_run_count": st.sampled_from([1, MAX_RUN_COUNT]),
+        "plan_duration_s": st.sampled_from([0.0, 7.0, MAX_WAIT_S]),
+        "weight": draw_columns(100.0, 0.5, 0.0),
+        "run_length": draw_columns(1.0, 20.0, 1e5),
+        "wait_s": draw_columns(1e9, 0.0),
     }
 )
 catalogues = st.tuples(
@@ -91,15 +96,13 @@ def test_requests_do_not_depend_on_outcomes_under_extreme_views(tmp_path_factory
 def test_largest_demand_stays_within_the_share_of_checkouts(tmp_path):
     coordinator = Coordinator(ManualClock())
     store = Store(coordinator, tmp_path, create_planner=lambda: None)
-    runs = {"run_length": np.full(len(OFFER_IDS), 1e5), "deadline_s": np.full(len(OFFER_IDS), 1e9)}
     for round_index in range(12):
-        # A demand of 0 in between makes the store discard its plan, and start another.
-        demand_fields = runs | {"hold_s": 1e11, "shared_fraction": float(round_index % 3 < 2)}
-        coordinator.publish_demand(demand_fields=demand_fields)
+        coordinator.publish_demand(demand_fields={"run_length": np.full(len(OFFER_IDS), 1e5)})
         store.client.request_sync()
         for _ in range(2):
             store.run_for(5)
-            store.serve_customers(500)
+            for index in range(500):
+                store.serve_customers(1, customer_key=f"{store.clock.true_s}-{index}")
         store.run_for(1)
         if round_index % 4 == 3:
             store.restart_after_crash()

@@ -17,15 +17,15 @@ from fedbandit import StoreClient
 from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.engine import KEEP_ALIVE_REAL_S, STEP_PADDING_REAL_S
 from fedbandit.client.offline_decisions import OfflineDecision
-from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_SCANNED_BLOCK_COUNT
-from fedbandit.learning.planner import MAX_START_LAG_SHARE, SLOW_INTERVAL_S
-from fedbandit.learning.prior import create_default_prior
-from fedbandit.learning.store_learner import Offer, StoreLearner
-from fedbandit.learning.store_planner import StorePlanner
+from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT
+from fedbandit.learning.store.downloads import MAX_START_LAG_SHARE, SLOW_INTERVAL_S
+from fedbandit.learning.store.learner import StoreLearner
+from fedbandit.learning.store.planner import StorePlanner
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import ViewReply
-from fedbandit.protocol.view import Totals
 from tests.client.harness import (
     CATALOGUE,
     OFFER_IDS,
@@ -38,8 +38,7 @@ from tests.client.harness import (
     Store,
 )
 
-REFRESH_CALL, SAVE_CALL = ("posterior", "refresh_posterior"), ("store_learner", "dump")
-SCAN_CALL = ("store_learner", "add_outcome_counts")
+REFRESH_CALL, SAVE_CALL = ("posterior", "refresh_posterior"), ("learner", "dump")
 
 
 def create_slow_store(directory, slow_part, running_time_s, *, catalogue, download_interval_s, min_interval_s=0.0):
@@ -51,7 +50,7 @@ def create_slow_store(directory, slow_part, running_time_s, *, catalogue, downlo
 
     class SlowPlanner(StorePlanner):
         def set_model(self, model, catalogue):
-            run_part("learner")  # The learner is refreshed immediately before this call.
+            run_part("learner")  # The learner is refreshed immediately after this call.
             super().set_model(model, catalogue)
 
         def cancel_plan(self):
@@ -181,8 +180,9 @@ def test_large_reply_does_not_use_up_the_padding(tmp_path):
     """Saving this reply takes about as long as the base padding."""
 
     def enlarge_reply(path, status, body):
-        reply, recent = decode_message(body, ViewReply), Totals(*[(1,) * 10_000] * 5)
-        view = msgspec.structs.replace(reply.view, recent=recent)
+        reply, segments = decode_message(body, ViewReply), tuple(f"{index:064}" for index in range(256))
+        offers = tuple(msgspec.structs.replace(offer, segments=segments) for offer in CATALOGUE.offers)
+        view = msgspec.structs.replace(reply.view, catalogue=encode_message({"offers": offers}))
         return status, encode_message(ViewReply(view, reply.ledger))
 
     def install_large_replies(store):
@@ -245,22 +245,29 @@ def record_calls(function):
     return calls
 
 
-@pytest.mark.parametrize("shift_time_s", [0.0, 0.5], ids=["no shift", "new shift"])
+@pytest.mark.parametrize("step", [0.0, 2.0], ids=["constant path", "jump"])
 @pytest.mark.parametrize("outlier_probability", [1e-9, 0.03])
-def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability, shift_time_s):
-    """The histories differ in the Newton steps that they need, in change alarms and in the search for outliers."""
-    offers = [Offer(offer_id) for offer_id in OFFER_IDS]
-    prior = replace(create_default_prior(np.ones(len(offers)), 0.0), outlier_probability=outlier_probability)
-    next_prior = replace(prior, time_s=1.0, shift_time_s=shift_time_s, shift_step=np.array([-2.0, 0.0, 2.0]))
+def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability, step):
+    """The histories differ in their outliers, in their jumps and in their delays."""
+    ones = np.ones(len(OFFER_IDS))
+    prior = replace(
+        create_default_prior(ones, np.nan * ones, 1.0),
+        outlier_probability=outlier_probability * ones,
+        epoch_start_s=np.array([0.0, 0.5]),
+        log_path=np.array([[-3.0, -3.0, -3.0], [-3.0 - step, -3.0, -3.0 + step]]),
+    )
     traces = []
-    for decision_count, redeemed_count in [(0, 0), (1, 1), (3_000, 0), (3_000, 100), (3_000, 3_000)]:
+    for decision_count, redeemed_count in [(0, 0), (0, 0), (1, 1), (3_000, 0), (3_000, 100), (3_000, 3_000)]:
         learner = StoreLearner(0.0)
-        learner.set_offers(offers, 0.0, prior)
-        for index in range(decision_count):
-            learner.add_decision("apple")
-            learner.add_outcome("apple", index < redeemed_count)
-        traces.append(record_calls(functools.partial(learner.set_offers, offers, 1.0, next_prior)))
-    assert ("store_fit", "infer_factors") in traces[0]
+        learner.set_offers(CATALOGUE, SegmentModel(np.arange(len(ones)), prior, None, 5.0), 0.0)
+        learner.advance(0.0)
+        for index in range(3_000):
+            learner.add_checkout("apple" if index < decision_count else None)
+            if index < redeemed_count:
+                learner.add_redemption("apple", 0.0, index % 20)
+        traces.append(record_calls(functools.partial(learner.advance, 1.0)))
+    del traces[0]  # The first refresh fills caches.
+    assert ("posterior", "infer_factors") in traces[0]
     assert all(trace == traces[0] for trace in traces)
 
 
@@ -302,12 +309,12 @@ def test_late_outcome_adds_no_commit_before_a_request(tmp_path):
 
 
 def record_step_calls(directory, offer_ids, redeemed):
-    """Serve `offer_ids` in turn, and return the calls of the steps that close their windows and evict them."""
+    """Serve `offer_ids` in turn, and return the calls of the steps that refresh the learner and evict them."""
     store = Store(
         Coordinator(ManualClock(), catalogue=WINDOW_CATALOGUE), directory, create_planner=lambda: FixedPlanner(0)
     )
     eligible_offer_ids = itertools.cycle([[offer_id] for offer_id in offer_ids])
-    for block_index in range(MAX_SCANNED_BLOCK_COUNT + 4):
+    for block_index in range(20):
         for index in range(BLOCK_ENTRY_COUNT):
             decision = store.client.select_offer(next(eligible_offer_ids))
             if redeemed is not None and index % 8 == 0:
@@ -324,12 +331,12 @@ def record_step_calls(directory, offer_ids, redeemed):
 @pytest.mark.parametrize(
     ("offer_ids", "redeemed"),
     [(["cheese"], None), (OFFER_IDS, None), (OFFER_IDS, True), (["apple"], False), (["unknown"], None)],
-    ids=["long windows", "mixed windows", "held redemptions", "held non-redemptions", "nothing eligible"],
+    ids=["long windows", "mixed windows", "redemptions", "non-redemptions", "nothing eligible"],
 )
 def test_steps_make_the_same_calls_for_all_offers_outcomes_and_eligibility(tmp_path, offer_ids, redeemed):
     record_step_calls(tmp_path / "warm-up", ["apple"], None)  # Fills the caches of decoders.
     expected = record_step_calls(tmp_path / "one", ["apple"], None)
-    assert {SCAN_CALL, REFRESH_CALL, SAVE_CALL, ("records", "delete_row")} <= set(expected)
+    assert {REFRESH_CALL, SAVE_CALL, ("records", "delete_row")} <= set(expected)
     assert record_step_calls(tmp_path / "two", offer_ids, redeemed) == expected
 
 

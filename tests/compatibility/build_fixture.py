@@ -21,6 +21,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from fedbandit.learning.store_planner import _SavedPlanner
 
 from fedbandit import StoreClient, TerminalClient
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
@@ -32,7 +33,6 @@ from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
 from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
 from fedbandit.coordinator.genesis import decode_state
-from fedbandit.learning.store_planner import _SavedPlanner
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedbandit.learning.store_planner import Seal, SharingStatus, StorePlanner
+from fedbandit.learning.store.planner import Seal, SharingStatus, StorePlanner
 
 BASE_COST = 41_000_000
 """In nanoepsilon. The noise has a standard deviation of 34."""

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-
 from fedbandit.learning.prior import DEFAULT_OUTLIER_PROBABILITY
+
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.engine import Settings
 from fedbandit.simulation.learners import simulate_learner

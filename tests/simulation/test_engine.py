@@ -7,8 +7,8 @@ from click.testing import CliRunner
 from scipy import stats
 
 from fedbandit.cli.main import main
-from fedbandit.learning.prior import create_default_prior
-from fedbandit.learning.store_learner import Offer, StoreLearner
+from fedbandit.learning.store.learner import Offer, StoreLearner
+from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import HOUR_S
 from fedbandit.simulation import simd
 from fedbandit.simulation.engine import Learner, Settings, run_learner, summarize_regret

@@ -24,15 +24,14 @@ from fedbandit.client.timeline import Timeline
 from fedbandit.client.traffic import Traffic
 from fedbandit.client.views import DecodedView
 from fedbandit.client.withholding import Withholding
-from fedbandit.learning import store_learner
-from fedbandit.learning.store_learner import StoreLearner
-from fedbandit.learning.store_planner import Discard, Seal, SharingStatus, StorePlanner
-from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.learning.store.learner import StoreLearner
+from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.protocol.catalogue import Catalogue
 
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
 LEARNER_SAVE_INTERVAL_REAL_S = 60.0
-WINDOW_SCAN_INTERVAL_REAL_S = 10.0
 _UNKNOWN = OutcomeResult.UNKNOWN  # Looking up an enum's member takes 2% of a decision.
 
 
@@ -62,10 +61,8 @@ class Decider:
         self._initial_catalogue = catalogue
         self._blocklist = blocklist
         self._recalled_ids: frozenset[str] = frozenset()
-        self.late_redemption_count = saved.decode_section(Section.LATE_REDEMPTION_COUNT, int) or 0
-        self._saved_late_count = self.late_redemption_count
         self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
-        self._next_learner_save_s = self._next_window_scan_s = -math.inf
+        self._next_learner_save_s = -math.inf
         self._saved_plan = b""
         learner_state = saved.decode_section(Section.LEARNER, bytes)
         self._learner = StoreLearner.load(learner_state) if learner_state else StoreLearner(timeline.get_campaign_s())
@@ -73,9 +70,15 @@ class Decider:
         self._saved_checkout_count = self.traffic.checkout_count
         self.view = view
         self._offer_codes = OfferCodes(saved)
-        self._apply_offers()
+        self._keyless_count = self._unspent_count = 0
+        self._planned_checkout_count = self.traffic.checkout_count
         self._store_tag = compute_store_tag(store_id)
-        self._open = OpenDecisions(self._learner, self._offer_codes, saved, self._store_tag)
+        self._applied: tuple[Catalogue, SegmentModel | None] | None = None
+        self._set_offers(timeline.get_campaign_s())  # Without a refresh, so that replayed decisions keep their bucket.
+        self._open = OpenDecisions(
+            self._learner, self._offer_codes, self._all_windows_s, timeline.get_elapsed_s, saved, self._store_tag
+        )
+        self._advance_learner(timeline.get_campaign_s())
         self._kept = KeptOutcomes(saved)
         self.max_receipt_offer_count = 1
         self._shared = SharedDecisions(saved, is_unreleased=is_original)
@@ -89,6 +92,10 @@ class Decider:
     @property
     def unreleased_count(self) -> int:
         return len(self._shared)
+
+    @property
+    def late_redemption_count(self) -> int:
+        return self._open.late_redemption_count
 
     @property
     def max_window_s(self) -> float:
@@ -112,13 +119,15 @@ class Decider:
             first = self._decide_checkout(eligible_offer_ids, customer_key, is_private)
             self.max_receipt_offer_count = max(self.max_receipt_offer_count, count)
             is_shared = first.decision_id in self._shared.awaiting_indexes
-            candidates = {each: None for each in self._public_ranking if each in self._windows_s}
+            candidates = dict.fromkeys(self._public_ranking)
             if eligible_offer_ids is not None:
                 candidates = {each: None for each in candidates if each in eligible_offer_ids}
             now_s, offer_id, decisions = self._timeline.get_elapsed_s(), first.offer_id, [first]
             for _ in range(count - 1):  # Also without candidates, so that no block's size depends on eligibility.
                 candidates.pop(offer_id or "", None)
-                offer_id = next(iter(candidates), None) if is_shared else self._learner.select_offer(candidates)
+                offer_id = (
+                    next(iter(candidates), None) if is_shared else self._learner.ranking.select_best_offer(candidates)
+                )
                 decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
             return [decision for decision in decisions if decision.offer_id is not None]
 
@@ -137,8 +146,7 @@ class Decider:
             coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")
             if coupon is not None and coupon.store_tag != self._store_tag:
                 return coupon.decision_id
-            now_s, window_s = self._timeline.get_elapsed_s(), self._windows_s.get(decision.offer_id, 0.0)
-            decision_id = self._open.import_decision(decision, now_s, window_s, self._max_window_s)
+            decision_id = self._open.import_decision(decision, self._timeline.get_elapsed_s(), self._max_window_s)
             if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
                 self._record_own_outcome(decision_id, outcome.redeemed)
             return decision_id
@@ -147,7 +155,7 @@ class Decider:
         with self._lock:
             campaign_s = self._timeline.get_campaign_s()
             self._advance_learner(campaign_s)
-            offers = [self._offers[offer_id] for offer_id in self._learner.get_ranking()]
+            offers = [self._offers[offer_id] for offer_id in self._learner.ranking.sort_offers()]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
 
     def describe_withholding(self) -> list[str]:
@@ -203,11 +211,13 @@ class Decider:
                 budget_left=self._accountant.budget_left if can_save else 0,
                 keyless_budget_left=self._accountant.keyless_budget_left if can_save else 0,
                 min_cost=self._accountant.min_cost,
-                checkout_count=self.traffic.checkout_count,
-                checkouts_per_day=self.traffic.checkouts_per_day,
+                checkout_count=self.traffic.checkout_count - self._planned_checkout_count,
+                keyless_count=self._keyless_count,
+                unspent_count=self._unspent_count,
                 earliest_seal_s=earliest_seal_s + offset_s,
                 view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s + self._timeline.missing_s,
             )
+            self._planned_checkout_count, self._keyless_count, self._unspent_count = self.traffic.checkout_count, 0, 0
             action = self._planner.advance(status)
             if action is None:
                 return None
@@ -221,18 +231,14 @@ class Decider:
             self._planner.cancel_plan()
 
     def save_state(self, now_s: float, unsaved: Records) -> None:
-        """Close outcome windows, and add a consistent snapshot of what has changed to `unsaved`."""
+        """Add a consistent snapshot of what has changed to `unsaved`."""
         with self._lock:
             scale = self._timeline.clock.scale
-            if now_s >= self._next_window_scan_s:
-                self._open.close_windows(now_s)
-                self._next_window_scan_s = now_s + WINDOW_SCAN_INTERVAL_REAL_S * scale
-            self._open.update_holding()
             self._advance_learner(self._timeline.get_campaign_s())
             if now_s >= self._next_learner_save_s:
                 self._open.evict_blocks(now_s, unsaved)
                 unsaved.put_section(Section.LEARNER, self._learner.dump())
-                self._open.mark_learner_saved(now_s, unsaved)
+                self._open.mark_learner_saved(unsaved)
                 self._timeline.save_state(unsaved)
                 self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * scale
             self._offer_codes.save_state(unsaved)
@@ -243,9 +249,6 @@ class Decider:
             if self.traffic.checkout_count != self._saved_checkout_count:
                 unsaved.put_section(Section.TRAFFIC, self.traffic)
                 self._saved_checkout_count = self.traffic.checkout_count
-            if self.late_redemption_count != self._saved_late_count:
-                unsaved.put_section(Section.LATE_REDEMPTION_COUNT, self.late_redemption_count)
-                self._saved_late_count = self.late_redemption_count
             if (plan := self._planner.dump()) != self._saved_plan:
                 unsaved.put_section(Section.PLAN, plan)
                 self._saved_plan = plan
@@ -258,12 +261,17 @@ class Decider:
         now_s = self._timeline.get_elapsed_s()
         campaign_s = now_s + self._timeline.campaign_offset_s
         if not self._active_since_s <= campaign_s < self._active_until_s:
-            self._update_active_offers(campaign_s)
+            self._advance_learner(campaign_s)
         self.traffic.checkout_count += 1
         self.traffic.keyed_checkout_count += customer_key is not None
         shared = None if is_private else self._draw_shared_decision(customer_key, now_s, campaign_s)
         is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
-        offer_id = shared.offer_id if shared and is_shared else self._learner.select_offer(eligible_offer_ids)
+        if shared and is_shared:
+            offer_id: str | None = shared.offer_id
+        elif eligible_offer_ids is None:
+            offer_id = self._learner.ranking.leader_id
+        else:
+            offer_id = self._learner.ranking.select_best_offer(eligible_offer_ids)
         decision = self._add_decision(offer_id, now_s, is_shared)
         if shared is not None:
             shared.decision_id = decision.decision_id if is_shared else None
@@ -273,8 +281,7 @@ class Decider:
         return decision
 
     def _add_decision(self, offer_id: str | None, now_s: float, is_shared: bool) -> Decision:
-        window_s = 0.0 if offer_id is None else self._windows_s[offer_id]
-        decision_id = self._open.add_checkout(offer_id, now_s, window_s, self._max_window_s)
+        decision_id = self._open.add_checkout(offer_id, now_s, self._max_window_s)
         if self._decision_log is not None:
             self._decision_log.add_decision(now_s + self._timeline.campaign_offset_s, decision_id, offer_id, is_shared)
         view = self.view
@@ -287,8 +294,6 @@ class Decider:
         if decision_id in self._shared.awaiting_indexes:
             self._shared.record_outcome(decision_id, redeemed)
         result = self._open.record_outcome(decision_id, redeemed)
-        if redeemed and result is OutcomeResult.RECORDED:
-            self.late_redemption_count += self._open.is_window_closed(decision_id, self._timeline.get_elapsed_s())
         if self._decision_log is not None and result is OutcomeResult.RECORDED:
             self._decision_log.add_outcome(self._timeline.get_campaign_s(), decision_id, redeemed)
         return result
@@ -308,66 +313,58 @@ class Decider:
     def _draw_shared_decision(self, customer_key: str | None, now_s: float, campaign_s: float) -> SharedDecision | None:
         accountant, planner = self._accountant, self._planner
         cost, key_hash = max(planner.cost, accountant.min_cost), None
+        self._keyless_count += customer_key is None
         if customer_key is not None and cost <= accountant.budget_left:
             key_hash = accountant.keys.hash_key(customer_key)
         elif customer_key is not None or not planner.accepts_keyless:
             return None
         if accountant.get_budget_left(key_hash) < cost or not self._shared.can_add_decision(key_hash, now_s):
             return None
+        self._unspent_count += key_hash is not None
         offer_id = planner.select_shared_offer()
         if offer_id is None or offer_id not in self._windows_s:
             return None
         return SharedDecision(offer_id, campaign_s, now_s + self._windows_s[offer_id], key_hash, None)
 
     def _apply_offers(self) -> None:
-        catalogue = self._initial_catalogue if self.view is None else self.view.catalogue
-        timeline, campaign_s = self._timeline, self._timeline.get_campaign_s()
-        confirmed_s = -math.inf if self.view is None else self.view.confirmed_s
-        view_time_s = confirmed_s + timeline.campaign_offset_s - timeline.missing_s
-        self._withholding = Withholding(catalogue, view_time_s, self._blocklist, self._recalled_ids)
-        self._stale_ids = self._withholding.find_stale_ids(campaign_s)
-        catalogue = self._withholding.pause_offers(campaign_s)
-        model = None if self.view is None else self.view.model
-        numbers, checkouts_per_day = [offer.number for offer in catalogue.offers], self.traffic.checkouts_per_day
-        prior = None if model is None else model.get_prior(numbers).adjust_to_traffic(checkouts_per_day)
-        self._offers = {offer.offer_id: offer for offer in catalogue.offers}
-        rates = [1.0] * len(numbers) if prior is None else prior.mean_rate.tolist()
-        values = {offer.offer_id: offer.value * rate for offer, rate in zip(catalogue.offers, rates, strict=True)}
-        self._public_ranking = sorted(values, key=values.__getitem__, reverse=True)
-        learner_offers = [_convert_offer(offer) for offer in catalogue.offers]
-        self._learner.set_offers(learner_offers, campaign_s, prior, catalogue.campaign_end_s or math.inf)
-        self._offer_codes.set_offers(list(self._offers))
-        if model is not None:
-            self._planner.set_model(model, catalogue)
-        self._update_active_offers(campaign_s)
+        campaign_s = self._timeline.get_campaign_s()
+        self._set_offers(campaign_s)
+        self._advance_learner(campaign_s)
 
     def _advance_learner(self, campaign_s: float) -> None:
-        if self._active_since_s <= campaign_s < self._active_until_s:
-            self._learner.advance(campaign_s)
-        else:
-            self._update_active_offers(campaign_s)
-
-    def _update_active_offers(self, campaign_s: float) -> None:
-        """Make the learner and `_windows_s` agree on the offers that are active at `campaign_s`."""
-        if self._withholding.find_stale_ids(campaign_s) != self._stale_ids:
-            self._apply_offers()
-            return
-        offers = self._offers.values()
+        if not self._active_since_s <= campaign_s < self._active_until_s:
+            self._set_offers(campaign_s)
+        self._open.windows_s = self._all_windows_s
+        self._learner.set_clock_offset(self._timeline.campaign_offset_s)
         self._learner.advance(campaign_s)
-        self._windows_s = {
-            offer.offer_id: max(offer.outcome_window_s, self._min_window_s)
-            for offer in offers
-            if offer.is_active(campaign_s)
-        }
-        self._max_window_s = max(self._windows_s.values(), default=0.0)
+
+    def _set_offers(self, campaign_s: float) -> None:
+        """Make the learner, the planner and `_windows_s` agree on the offers that are active at `campaign_s`."""
+        view, timeline = self.view, self._timeline
+        catalogue, model = (self._initial_catalogue, None) if view is None else (view.catalogue, view.model)
+        view_time_s = -math.inf if view is None else view.confirmed_s + timeline.campaign_offset_s - timeline.missing_s
+        self._withholding = Withholding(catalogue, view_time_s, self._blocklist, self._recalled_ids)
+        catalogue = self._withholding.pause_offers(campaign_s)
+        is_unchanged = (
+            self._applied is not None
+            and self._applied[0] is catalogue
+            and self._applied[1] is model
+            and self._active_since_s <= campaign_s < self._active_until_s
+        )
+        offers = catalogue.offers
         changes_s = [time_s for offer in offers for time_s in (offer.start_s, offer.end_s) if time_s is not None]
-        changes_s += self._withholding.expiry_times_s.values()
-        self._active_since_s = max((time_s for time_s in changes_s if time_s <= campaign_s), default=-math.inf)
-        self._active_until_s = min((time_s for time_s in changes_s if time_s > campaign_s), default=math.inf)
-
-
-def _convert_offer(offer: Offer) -> store_learner.Offer:
-    """A paused offer stays in the learner, so that its evidence is kept."""
-    start_s = math.inf if offer.is_paused else offer.start_s
-    end_s = math.inf if offer.end_s is None else offer.end_s
-    return store_learner.Offer(offer.offer_id, offer.value, start_s, end_s, offer.outcome_window_s)
+        changes_s += [*self._withholding.expiry_times_s.values(), catalogue.campaign_end_s or math.inf]
+        self._active_since_s: float = max((each for each in changes_s if each <= campaign_s), default=-math.inf)
+        self._active_until_s: float = min((each for each in changes_s if each > campaign_s), default=math.inf)
+        if is_unchanged:
+            return
+        self._applied, self._offers = (catalogue, model), {offer.offer_id: offer for offer in offers}
+        self._learner.set_clock_offset(timeline.campaign_offset_s)
+        self._learner.set_offers(catalogue, model, campaign_s)
+        prior_values = self._learner.prior_values
+        self._public_ranking = sorted(prior_values, key=prior_values.__getitem__, reverse=True)
+        self._all_windows_s = {offer.offer_id: max(offer.outcome_window_s, self._min_window_s) for offer in offers}
+        self._windows_s = {offer_id: self._all_windows_s[offer_id] for offer_id in prior_values}
+        self._max_window_s = max(self._windows_s.values(), default=0.0)
+        self._offer_codes.set_offers(list(self._offers))
+        self._planner.set_model(model, catalogue)

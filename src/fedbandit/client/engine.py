@@ -5,8 +5,8 @@ Invariants:
 - Each commit holds a snapshot of the whole state, so a shared decision leaves the unreleased set in the transaction
   that seals it. Snapshots are taken on a fixed grid and after replies, so the set of decisions that survives a crash
   depends on no outcome.
-- Before a network operation, whether a step closes outcome windows, refreshes or saves the learner, checkpoints or
-  commits is public, and none of that work branches on an outcome or on the noise. Only the rows of newly reported
+- Before a network operation, whether a step refreshes or saves the learner, checkpoints or commits is
+  public, and none of that work branches on an outcome or on the noise. Only the rows of newly reported
   outcomes differ. To hide those microseconds, a step uses only the time at which it started or got its reply, and no
   step or network operation follows before `padding_end_s`.
 """
@@ -33,7 +33,7 @@ from fedbandit.client.timeline import Timeline
 from fedbandit.client.transport import Transport, TransportError
 from fedbandit.client.uploader import Uploader
 from fedbandit.client.views import load_view
-from fedbandit.learning.store_planner import Seal, StorePlanner
+from fedbandit.learning.store.planner import Seal, StorePlanner
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
 from fedbandit.privacy.padding import find_next_slot_s, pad_running_time

@@ -26,11 +26,6 @@ class OfferCodes:
         self._set_codes(record.codes)
         self._issued_count = self._saved_issued_count = record.issued_count
 
-    @property
-    def code_count(self) -> int:
-        """Exceeds every code that was ever issued."""
-        return min(self._issued_count, MAX_CODE) + 1
-
     def set_offers(self, offer_ids: Sequence[str]) -> None:
         self._set_codes({offer_id: self.codes.get(offer_id) or self._issue_code() for offer_id in offer_ids})
 

@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 
 from fedbandit.client.shared_decisions import Evidence
-from fedbandit.learning.store_planner import Seal
+from fedbandit.learning.store.planner import Seal
 from fedbandit.privacy.budget import STORE_NOISE_SHARE, compute_share_cost
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.increment import Increment, pack_values

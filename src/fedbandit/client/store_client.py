@@ -25,7 +25,7 @@ from fedbandit.client.records import Records
 from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, StoreStatus
 from fedbandit.client.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
-from fedbandit.learning.store_planner import StorePlanner
+from fedbandit.learning.store.planner import StorePlanner
 from fedbandit.privacy.noise import NoisePool, Sampler
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
@@ -69,8 +69,12 @@ class StoreClient:
         generator = np.random.default_rng(random_source.getrandbits(128))
 
         def create_planner(state: bytes | None) -> StorePlanner:
-            arguments = (generator, config.min_download_interval_s)
-            return planner or (StorePlanner.load(state, *arguments) if state else StorePlanner(*arguments))
+            if planner is not None:
+                return planner
+            default_planner = StorePlanner(generator, config.min_download_interval_s, config.store_id)
+            if state:
+                default_planner.restore_state(state)
+            return default_planner
 
         self._dependencies = Dependencies(
             clock=clock,

@@ -1,16 +1,14 @@
 """The messages between the leader's core and its estimator process."""
 
 import itertools
-import statistics
 from collections import Counter
 
 import msgspec
 
 from fedbandit.coordinator.commands import EstimationBasis, PublishEstimates
-from fedbandit.coordinator.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.evidence_copy import EvidenceSender, EvidenceUpdate
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.view import Totals
 
 BUDGET_SAMPLE_SIZE = 1_000
 
@@ -18,31 +16,27 @@ BUDGET_SAMPLE_SIZE = 1_000
 class SegmentInput(msgspec.Struct, frozen=True):
     name: str
     store_count: int
-    estimates: bytes
-    recent: Totals
 
 
 class BudgetSample(msgspec.Struct, frozen=True):
     """The budgets of at most about `BUDGET_SAMPLE_SIZE` stores."""
 
     median_limit: int
-    mean_left_fraction: float
     period_end_s: float | None
-    period_start_s: float = 0.0
 
 
 class EstimationJob(msgspec.Struct, frozen=True):
-    position: int
     previous_revision: int
     basis: EstimationBasis
     catalogue: Catalogue
     segments: list[SegmentInput]
+    """Those that have stores."""
     budget: BudgetSample
     is_aggregated: bool
     """Whether at least half of the increments are masked."""
-    excluded_store_indexes: list[int]
-    new_evidence: bytes
-    """The rows that the process has not received in an earlier job."""
+    evidence: EvidenceUpdate
+    new_store_ids: list[str]
+    """The stores that no earlier job named, in the order of their indexes."""
 
 
 class EstimationResult(msgspec.Struct, frozen=True):
@@ -55,32 +49,28 @@ class JobBuilder:
 
     def __init__(self, has_aggregator: bool) -> None:
         self._has_aggregator = has_aggregator
-        self._sent_row_count = 0
-        self._change_count = -1
+        self._evidence_sender = EvidenceSender()
+        self._change_count, self._sent_store_count = -1, 0
         self._store_counts: Counter[str] = Counter()
-        self._excluded_store_indexes: list[int] = []
 
     def build_job(self, state: CoordinatorState) -> EstimationJob:
+        new_store_ids: list[str] = []
         if self._change_count != state.change_count:
+            new_store_ids, self._sent_store_count = list(state.accounts)[self._sent_store_count :], len(state.accounts)
             self._change_count = state.change_count
             accounts = state.accounts.values()
-            self._store_counts = Counter([account.segment for account in accounts if not account.is_excluded])
-            self._excluded_store_indexes = [account.index for account in accounts if account.is_excluded]
-        new_bytes = (state.merged_row_count - self._sent_row_count) * EVIDENCE_ROW.size
-        self._sent_row_count = state.merged_row_count
+            self._store_counts = Counter(
+                [item.segment for item in accounts if not (item.is_excluded or item.is_holdout)]
+            )
         return EstimationJob(
-            state.version.position,
             state.estimates_revision,
             EstimationBasis(state.time_ms, state.merged_count, state.change_count),
-            state.catalogue,
-            [
-                SegmentInput(name, self._store_counts[name], segment.estimates.encoded, segment.recent.freeze())
-                for name, segment in state.segments.items()
-            ],
+            state.catalogue.limit_to_campaign(),
+            [SegmentInput(name, self._store_counts[name]) for name in state.list_populated_segments()],
             _sample_budgets(state),
             self._has_aggregator and 2 * state.aggregation.received_count >= state.merged_count,
-            self._excluded_store_indexes,
-            bytes(memoryview(state.evidence)[max(0, len(state.evidence) - new_bytes) :]),
+            self._evidence_sender.build_update(state),
+            new_store_ids,
         )
 
 
@@ -88,10 +78,5 @@ def _sample_budgets(state: CoordinatorState) -> BudgetSample:
     step = len(state.accounts) // BUDGET_SAMPLE_SIZE + 1
     accounts = sorted(itertools.islice(state.accounts.values(), 0, None, step), key=lambda item: item.period_limit)
     median = accounts[len(accounts) // 2]
-    left_fractions = [
-        max(0, ledger.period_limit - ledger.period_cost) / max(1, ledger.period_limit)
-        for ledger in map(state.build_ledger, accounts)
-    ]
     period_end_s = state.get_period_end_ms(median.renewal_ms) / 1000 if median.renewal_ms else None
-    period_start_s = period_end_s - median.renewal_ms / 1000 if period_end_s and median.renewal_ms else 0.0
-    return BudgetSample(median.period_limit, statistics.fmean(left_fractions), period_end_s, period_start_s)
+    return BudgetSample(median.period_limit, period_end_s)

@@ -3,20 +3,19 @@
 import os
 import socket
 import time
-from contextlib import suppress
 
 import numpy as np
 
 from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
 from fedbandit.coordinator.estimation_job import EstimationJob, EstimationResult
-from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS, EVIDENCE_ROW_DTYPE, add_totals, trim_evidence
+from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS
+from fedbandit.coordinator.evidence_copy import EvidenceCopy
+from fedbandit.coordinator.publication_policy import PublicationPolicy
+from fedbandit.learning.estimation.evidence import EVIDENCE_DTYPE, ChainDescription, create_evidence_table
+from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimator import estimate_models
-from fedbandit.learning.evidence import ChainDescription, ShiftHistory, create_evidence_table
-from fedbandit.learning.fit_result import Fit
-from fedbandit.learning.model import decode_model
-from fedbandit.protocol.codec import decode_message, encode_message
-from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.view import Estimates
+from fedbandit.learning.view.demand import compute_store_key
+from fedbandit.learning.view.model import encode_model
 from fedbandit.server.channel import Channel
 
 NICENESS = 10
@@ -24,46 +23,44 @@ NICENESS = 10
 
 class JobRunner:
     def __init__(self) -> None:
-        self._evidence = bytearray()
+        self._evidence = EvidenceCopy()
+        self._segment_names: list[str] = []
         self._fit: Fit | None = None
+        self._store_keys = np.zeros(0, np.uint64)
+        self._publication = PublicationPolicy()
+        self._expected_revision = -1
 
     def run_job(self, job: EstimationJob) -> EstimationResult:
         start_s = time.process_time()
-        self._evidence += job.new_evidence
-        trim_evidence(self._evidence)
-        rows = np.frombuffer(bytes(self._evidence), EVIDENCE_ROW_DTYPE)
-        rows = rows[~np.isin(rows["store_index"], job.excluded_store_indexes)]
-        columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name != "time_ms"}
-        published = [decode_message(segment.estimates, Estimates) for segment in job.segments]
+        rows = self._evidence.apply_update(job.evidence)
+        columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name in (EVIDENCE_DTYPE.names or ())}
+        if (names := [segment.name for segment in job.segments]) != self._segment_names:
+            self._segment_names, self._fit = names, None
+        new_keys = np.fromiter(map(compute_store_key, job.new_store_ids), np.uint64)
+        self._store_keys = np.concatenate([self._store_keys, new_keys])
         chain = ChainDescription(
             now_s=job.basis.time_ms / 1000,
             catalogue=job.catalogue,
-            segment_store_counts=[segment.store_count for segment in job.segments],
-            is_aggregated=job.is_aggregated,
+            segment_store_counts=np.array([segment.store_count for segment in job.segments]),
+            store_keys=self._store_keys,
             budget_limit=job.budget.median_limit,
-            budget_left_fraction=job.budget.mean_left_fraction,
-            budget_end_s=job.budget.period_end_s,
-            budget_start_s=job.budget.period_start_s,
-            shift_history=_read_shift_history(published),
+            budget_end_s=job.budget.period_end_s or np.inf,
+            is_aggregated=job.is_aggregated,
         )
-        estimate = estimate_models(create_evidence_table(time_s=rows["time_ms"] / 1000, **columns), chain, self._fit)
-        self._fit = estimate.fit
-        segments = []
-        columns_by_segment = zip(job.segments, published, estimate.models, estimate.cohort_rules, strict=True)
-        for segment, previous, model, cohort_rule in columns_by_segment:
-            totals = add_totals(previous.totals, segment.recent)
-            encoded = encode_message(Estimates(job.position, totals, model))
-            segments.append(SegmentEstimates(segment.name, encoded, segment.recent, cohort_rule))
-        command = PublishEstimates(job.previous_revision, job.basis, tuple(segments))
+        if job.previous_revision != self._expected_revision:
+            self._publication.forget_models()
+        segments = None
+        if estimate := estimate_models(
+            create_evidence_table(time_s=rows["time_ms"] / 1000, **columns), chain, self._fit
+        ):
+            self._fit = estimate.fit
+            if self._publication.accept_models(estimate.models, job.basis.change_count):
+                segments = tuple(
+                    map(SegmentEstimates, names, map(encode_model, estimate.models), estimate.cohort_rules)
+                )
+        self._expected_revision = job.previous_revision + (segments is not None)
+        command = PublishEstimates(job.previous_revision, job.basis, segments)
         return EstimationResult(command, time.process_time() - start_s)
-
-
-def _read_shift_history(published: list[Estimates]) -> ShiftHistory:
-    """Skip a model that is empty, invalid or of another format version: only a completed job can replace it."""
-    for estimates in published:
-        with suppress(ProtocolError):
-            return decode_model(estimates.model).shift_history
-    return ()
 
 
 async def run_estimator(connection: socket.socket, settings: None) -> None:

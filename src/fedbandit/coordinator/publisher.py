@@ -1,6 +1,6 @@
 """On the leader, runs the estimator in a child process and logs its results.
 
-Invariant: nothing waits for the estimator. While it fails or hangs, views keep the last estimates and `recent` grows.
+Invariant: nothing waits for the estimator. While it fails or hangs, views keep the last estimates.
 """
 
 import asyncio
@@ -87,6 +87,6 @@ async def _run_jobs(
         if machine.state.version.epoch == epoch:
             with contextlib.suppress(LogUnavailableError):
                 await group_commit.commit(result.command)
-        logged_bytes = sum(len(segment.estimates) for segment in result.command.segments)
+        logged_bytes = sum(len(segment.estimates) for segment in result.command.segments or ())
         delay_s = max(result.cpu_time_s * (1 / MAX_DUTY_CYCLE - 1), logged_bytes / MAX_LOGGED_BYTES_PER_S)
         await asyncio.sleep(min(delay_s, MAX_JOB_DELAY_S))

@@ -1,51 +1,54 @@
 """Reports over the offers: exact totals, and rankings from the models that the stores receive."""
 
 import asyncio
-import math
 from collections.abc import AsyncIterator, Iterable
 
 import msgspec
+import numpy as np
 
 from fedbandit.coordinator.admin.formatting import get_offer_state
 from fedbandit.coordinator.admin.schema import ChainTotals, OfferEstimate, OfferTotals
-from fedbandit.coordinator.evidence import add_totals
+from fedbandit.coordinator.evidence import view_rows
 from fedbandit.coordinator.state import CoordinatorState, Segment
-from fedbandit.learning.model import decode_model
+from fedbandit.learning.view.published import decode_published_model
+
+INTERVAL_Z_SCORE = 1.96
 
 
 async def build_chain_totals(state: CoordinatorState) -> ChainTotals:
     """Capture every segment at one version, then yield to the event loop between segments."""
     result = ChainTotals(*state.version, state.merged_count, [])
-    offer_ids = list(state.offer_numbers)
-    captured = [
-        (name, Segment(item.index, item.estimates), item.recent.freeze()) for name, item in state.segments.items()
-    ]
-    for name, segment, recent in captured:
+    for name, rows in [(name, list(segment.totals.values())) for name, segment in state.segments.items()]:
         await asyncio.sleep(0)
-        columns = msgspec.structs.astuple(add_totals(segment.decode_estimates().totals, recent))
-        rows = zip(*columns, strict=True)
-        result.totals.extend(OfferTotals(name, offer_ids[number], *sums) for number, *sums in rows)
+        result.totals.extend(OfferTotals(name, *row) for row in rows)
     return result
 
 
 async def iterate_rankings(state: CoordinatorState, segment_names: Iterable[str]) -> AsyncIterator[list[OfferEstimate]]:
+    evidence_ages_s = compute_evidence_ages_s(state)
     for name in sorted(segment_names):
         await asyncio.sleep(0)
-        yield rank_offers(state, name)
+        yield rank_offers(state, name, evidence_ages_s)
 
 
-def rank_offers(state: CoordinatorState, segment_name: str) -> list[OfferEstimate]:
+def compute_evidence_ages_s(state: CoordinatorState) -> dict[int, float]:
+    """Return the age of the chain's newest evidence by offer number, for the offers that have any."""
+    rows, newest_ms = view_rows(state.evidence), np.full(len(state.offer_numbers), -1)
+    np.maximum.at(newest_ms, rows["offer_number"], rows["time_ms"])
+    numbers = np.flatnonzero(newest_ms >= 0)
+    return dict(zip(numbers.tolist(), (np.maximum(state.time_ms - newest_ms[numbers], 0) / 1000).tolist(), strict=True))
+
+
+def rank_offers(state: CoordinatorState, segment_name: str, evidence_ages_s: dict[int, float]) -> list[OfferEstimate]:
     """Return the active offers with evidence, best first, and then the others without a rank."""
     segment, time_s = state.segments[segment_name], state.time_ms / 1000
-    totals = segment.compute_totals()
-    counts = dict(
-        zip(totals.offer_numbers, zip(totals.increment_counts, totals.decision_counts, strict=True), strict=True)
-    )
-    rates = _decode_rates(segment, time_s)
+    rates = _decode_rates(segment, evidence_ages_s)
     estimates = []
-    for offer in state.catalogue.offers:
+    for offer in state.catalogue.limit_to_campaign().offers:
+        if not offer.is_in_segment(segment_name):
+            continue
         rate, lower, upper, evidence_age_s = rates.get(offer.number, (None, None, None, None))
-        increment_count, decision_count = counts.get(offer.number, (0, 0))
+        increment_count, decision_count = segment.totals.get(offer.offer_id, ("", 0, 0))[1:3]
         estimates.append(
             OfferEstimate(
                 segment=segment_name,
@@ -70,13 +73,11 @@ def rank_offers(state: CoordinatorState, segment_name: str) -> list[OfferEstimat
     ]
 
 
-def _decode_rates(segment: Segment, time_s: float) -> dict[int, tuple[float, float, float, float]]:
+def _decode_rates(segment: Segment, ages_s: dict[int, float]) -> dict[int, tuple[float, float, float, float]]:
     """Return (rate, lower bound, upper bound, evidence age) by offer number, for the offers that have evidence."""
-    encoded = segment.decode_estimates().model
-    if not encoded:
+    if (model := decode_published_model(segment.estimates.encoded)) is None:
         return {}
-    model = decode_model(encoded)
-    ages_s = model.evidence_age_s + max(0.0, time_s - model.prior.time_s)
-    columns = (model.prior.mean_rate[:-1], *model.get_rate_intervals(), ages_s)
-    rows = zip(model.offer_numbers, *(column.tolist() for column in columns), strict=True)
-    return {int(number): (rate, low, high, age_s) for number, rate, low, high, age_s in rows if math.isfinite(age_s)}
+    rate, factor = model.prior.mean_rate, np.exp(INTERVAL_Z_SCORE * np.sqrt(model.prior.mean_variance))
+    columns = (model.offer_numbers, rate, rate / factor, np.minimum(rate * factor, 1.0))
+    rows = zip(*(column.tolist() for column in columns), strict=True)
+    return {number: (mean, low, high, ages_s[number]) for number, mean, low, high in rows if number in ages_s}

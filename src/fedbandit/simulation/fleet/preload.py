@@ -22,8 +22,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.client.transport import HttpsTransport, TransportError
-from fedbandit.learning.estimator import estimate_models
-from fedbandit.learning.evidence import EVIDENCE_DTYPE, ChainDescription
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol import messages
@@ -33,11 +31,12 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_config import StoreConfig
-from fedbandit.protocol.view import Estimates, KnownSections, Totals, View, ViewVersion
+from fedbandit.protocol.view import KnownSections, View, ViewVersion
 from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.fragmentation import fill_allocator_gaps
 from fedbandit.simulation.fleet.messages import Start, StorePlan
 from fedbandit.simulation.fleet.store import SimulatedStore
+from fedbandit.simulation.initial_model import encode_initial_model
 
 _OFFER_COUNT = 8
 _CHAIN_STORE_COUNT = 1_000
@@ -55,9 +54,8 @@ class _ViewTransport:
 
     def __init__(self, catalogue: Catalogue, budget: int) -> None:
         now_s = Clock().get_time_s()
-        chain = ChainDescription(now_s, catalogue, [_CHAIN_STORE_COUNT], budget)
-        estimates = Estimates(0, Totals(), estimate_models(np.zeros(0, EVIDENCE_DTYPE), chain).models[0])
-        view = View(ViewVersion(1, 0), now_s, encode_message(catalogue), encode_message(estimates), Totals())
+        estimates = encode_initial_model(catalogue, now_s, _CHAIN_STORE_COUNT, budget)
+        view = View(ViewVersion(1, 0), now_s, encode_message(catalogue), estimates)
         ledger = messages.Ledger(0, b"", 0, 0, 0, 0, 0, budget, 0.0)
         self._reply = encode_message(messages.ViewReply(view, ledger))
         self._refusal = Refusal(RefusalCode.TOO_EARLY, "this store is temporary", _DURATION_S, view.version, ledger)

@@ -1,0 +1,63 @@
+"""Decides which estimates are published. Every publication costs each store a download."""
+
+import math
+
+import numpy as np
+
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.view.demand import Demand
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.protocol.clock import DAY_S
+
+MIN_INTERVAL_SHARE, MAX_INTERVAL_SHARE = 0.2, 6.0
+"""Of a model's `download_interval_s`: the time until the next publication after a large change, and after none."""
+MEAN_TOLERANCE = 1.0
+"""A mean's change, in its standard deviations, that is published after one `download_interval_s`."""
+DEMAND_TOLERANCE = 0.5
+"""The same for the change of the demanded runs, as a share of them."""
+MAX_PUBLICATIONS_PER_DAY = 60.0
+PUBLICATION_BURST = 120.0
+"""The refill rate and the capacity of a token bucket."""
+
+
+class PublicationPolicy:
+    def __init__(self) -> None:
+        self._published: list[SegmentModel] = []
+        self._change_count = -1
+        self._token_count = PUBLICATION_BURST
+
+    def accept_models(self, models: list[SegmentModel], change_count: int) -> bool:
+        """Return whether `models` replace the last accepted ones. They do after each change by the operator."""
+        if self._published and change_count == self._change_count:
+            old, new = self._published[0], models[0]
+            elapsed_s = new.prior.time_s - old.prior.time_s
+            token_count = min(self._token_count + MAX_PUBLICATIONS_PER_DAY * elapsed_s / DAY_S, PUBLICATION_BURST)
+            change = max(map(measure_change, self._published, models))
+            share = max(MIN_INTERVAL_SHARE, 1 / max(change, 1 / MAX_INTERVAL_SHARE))
+            is_due = elapsed_s >= share * min(old.download_interval_s, new.download_interval_s) and token_count >= 1
+            if not (is_due or math.isinf(change)):
+                return False
+            self._token_count = max(token_count - 1, 0.0)
+        self._published, self._change_count = models, change_count
+        return True
+
+    def forget_models(self) -> None:
+        """Accept the next models, because the last accepted ones were not published."""
+        self._published = []
+
+
+def measure_change(old: SegmentModel, new: SegmentModel) -> float:
+    """Return the largest change in units of its tolerance, or infinity if the offers differ."""
+    if not np.array_equal(old.offer_numbers, new.offer_numbers):
+        return math.inf
+    sd = np.sqrt(np.minimum(old.prior.mean_variance, new.prior.mean_variance) + new.prior.store_variance / 4)
+    mean_change = np.abs(new.prior.log_path[-1] - old.prior.log_path[-1]) / sd
+    old_rates, new_rates = _get_run_rates(old.demand), _get_run_rates(new.demand)
+    demand_change = np.abs(new_rates - old_rates).sum(axis=1) / (np.minimum(old_rates, new_rates).sum(axis=1) + 1e-12)
+    return max(float(mean_change.max()) / MEAN_TOLERANCE, float(demand_change.max()) / DEMAND_TOLERANCE)
+
+
+def _get_run_rates(demand: Demand) -> FloatArray:
+    """Return the demanded runs per store and second by offer: in one row for each of the two kinds of plan."""
+    runs_per_s = demand.weight / (demand.weight.sum() + 1e-12) * demand.slot_run_count / 2**demand.slot_exponent
+    return np.outer([demand.panel_probability, demand.final_probability], runs_per_s)

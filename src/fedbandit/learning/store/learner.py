@@ -1,0 +1,238 @@
+"""One store's personalized learner.
+
+A decision or a redemption touches one offer's counters. Everything that involves all offers happens in `advance`.
+A decision without a redemption is censored evidence, so the learner needs no report of "not redeemed".
+
+Invariant: when a refresh runs, and which operations it executes, depend on no outcome and on no eligibility.
+"""
+
+import math
+from typing import NamedTuple, Self
+
+import msgspec
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.store import migration, posterior
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.delay_fit import fit_delays
+from fedbandit.learning.store.ranking import Ranking
+from fedbandit.learning.view import delay
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.learning.view.prior import create_default_prior
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.errors import ProtocolError
+
+STATE_FORMAT_VERSION = 4
+MIN_RELATIVE_VALUE = 1e-4
+"""The posterior sees at least this share of the highest value, which keeps its logarithms and quotients finite."""
+_TIME_ENTRIES = [layout.REFRESH_TIME_S, *range(layout.BUCKET_START_S, layout.BUCKET_CHECKOUT_COUNT)]
+
+
+class _StoredState(msgspec.Struct, array_like=True):
+    format_version: int
+    offer_ids: list[str]
+    table: bytes
+    store: bytes
+    delay_histograms: bytes = b""
+    clock_offset_s: float | None = None
+
+
+class _OfferGroup(NamedTuple):
+    """Columns that are refreshed together, and the arguments of `refresh_posterior` that describe them."""
+
+    columns: IntArray
+    prior: FloatArray
+    scalars: FloatArray
+    values: FloatArray
+    end_s: FloatArray
+
+
+class StoreLearner:
+    """Ranks offers from the view's prior and all of the store's own redemptions. Not thread-safe.
+
+    `now_s` is campaign time. An offer ID that `set_offers` did not name is ignored by every method.
+
+    >>> from fedbandit.protocol.catalogue import Offer
+    >>> learner = StoreLearner(now_s=0.0)
+    >>> learner.set_offers(Catalogue((Offer("coffee", 0), Offer("tea", 1))), model=None, now_s=0.0)
+    >>> for second in range(500):
+    ...     learner.advance(float(second))
+    ...     offer_id = learner.ranking.leader_id
+    ...     learner.add_checkout(offer_id)
+    ...     if offer_id == "tea" and second % 4 == 0:
+    ...         learner.add_redemption(offer_id, decision_s=float(second), delay_bin=0)
+    >>> learner.ranking.sort_offers()
+    ['tea', 'coffee']
+
+    Attributes:
+        ranking: Selects offers. Its `add_decision` registers a decision of a terminal or of an earlier process, which
+            is no checkout and makes no refresh due.
+        prior_values: By active offer, the expected value under the view alone, which is public.
+    """
+
+    def __init__(self, now_s: float) -> None:
+        self._store, self._table = layout.create_store_vector(now_s), layout.create_offer_table(0)
+        self._delay_histograms = np.zeros((delay.BIN_COUNT, 0))
+        self._clock_offset_s: float | None = None
+        self._new_checkout_count = 0
+        self._last_bucket_start_s = now_s
+        self._groups: list[_OfferGroup] = []
+        self._class_columns: dict[int, IntArray] = {}
+        self._active_values = np.zeros(0)
+        self._has_new_offers = False
+        self.ranking = Ranking([], self._table, self._active_values)
+        self.prior_values: dict[str, float] = {}
+
+    @property
+    def rates(self) -> dict[str, float]:
+        """The posterior mean of each offer's redemption rate at the last refresh, without its cycle."""
+        return dict(zip(self.ranking.columns, self._table[layout.RATE].tolist(), strict=True))
+
+    def set_clock_offset(self, offset_s: float) -> None:
+        """Set campaign time minus the clock of `decision_s`. Evidence keeps its age when the offset changes."""
+        if self._clock_offset_s is not None and offset_s != self._clock_offset_s:
+            self._store[_TIME_ENTRIES] += offset_s - self._clock_offset_s
+        self._clock_offset_s = offset_s
+        self._update_last_bucket_start()
+
+    def set_offers(self, catalogue: Catalogue, model: SegmentModel | None, now_s: float) -> None:
+        """Replace the offers and their prior, and call `advance` before selecting one.
+
+        Call it again when an offer starts or ends. An inactive offer keeps its evidence, and an absent one loses it.
+        """
+        offers, old_columns = catalogue.offers, self.ranking.columns
+        self._copy_counts()
+        kept = {new: old_columns[each.offer_id] for new, each in enumerate(offers) if each.offer_id in old_columns}
+        table, histograms = layout.create_offer_table(len(offers)), np.zeros((delay.BIN_COUNT, len(offers)))
+        table[:, list(kept)] = self._table[:, list(kept.values())]
+        histograms[:, list(kept)] = self._delay_histograms[:, list(kept.values())]
+        self._table, self._delay_histograms = table, histograms
+
+        is_active = np.array([offer.is_active(now_s) for offer in offers], bool)
+        self._active_values = is_active * np.array([offer.value for offer in offers], float)
+        classes = delay.get_window_classes(np.array([offer.outcome_window_s for offer in offers], float))
+        self._class_columns = {each: np.flatnonzero(classes == each) for each in set(classes.tolist())}
+        self._groups = [
+            self._create_group(np.flatnonzero(mask), catalogue, model, now_s)
+            for mask in (~is_active, is_active)
+            if mask.any()
+        ]
+        self.prior_values = {}
+        if is_active.any():
+            group = self._groups[-1]
+            rates = group.prior[layout.PRIOR_RATE] * (1 - group.prior[layout.PRIOR_ZERO_PROBABILITY])
+            active_ids = [offers[column].offer_id for column in group.columns.tolist()]
+            self.prior_values = dict(zip(active_ids, (rates * group.values).tolist(), strict=True))
+        self.ranking = Ranking([offer.offer_id for offer in offers], table, np.zeros(len(offers)))
+        self._has_new_offers = True
+
+    def add_checkout(self, offer_id: str | None) -> None:
+        """Register a checkout, and its private or shared decision if it has one."""
+        self._new_checkout_count += 1
+        if offer_id is not None:
+            self.ranking.add_decision(offer_id)
+
+    def add_redemption(self, offer_id: str, decision_s: float, delay_bin: int | None) -> None:
+        """`delay_bin` is the bin of `view.delay` that holds the time from the decision to this report, if known."""
+        if (column := self.ranking.columns.get(offer_id)) is None:
+            return
+        if delay_bin is not None:
+            self._delay_histograms[delay_bin, column] += 1.0
+        if decision_s >= self._last_bucket_start_s:
+            self.ranking.add_redemption(column)
+        else:
+            campaign_s = np.array([decision_s + (self._clock_offset_s or 0.0)])
+            layout.add_redemptions(self._table[None], self._store[None], np.array([0]), np.array([column]), campaign_s)
+
+    def advance(self, now_s: float) -> None:
+        """Refresh the posterior if that is due. Call it about once a second."""
+        self._store[layout.NEW_CHECKOUT_COUNT] = self._new_checkout_count
+        if not (self._has_new_offers or posterior.is_refresh_due(self._store, now_s)):
+            return
+        self._copy_counts()
+        table, old_store = self._table, self._store
+        for window_class, columns in self._class_columns.items():
+            histogram = self._delay_histograms[:, columns].sum(axis=1)
+            fit_delays(table[None], old_store[None], columns, histogram[None], window_class, now_s)
+        for columns, *arguments in self._groups:  # Equal store vectors make the groups merge the same buckets.
+            self._store, group_table = old_store.copy(), table.take(columns, axis=1)
+            scratch = np.zeros((posterior.SCRATCH_ROW_COUNT, len(columns)))
+            posterior.refresh_posterior(group_table, self._store, *arguments, scratch, now_s, True, constants.STORE)  # type: ignore[call-arg, arg-type]
+            table[:, columns] = group_table
+        if not self._groups:
+            posterior.record_refresh(self._store, now_s)
+        self._new_checkout_count, self._has_new_offers = 0, False
+        self._update_last_bucket_start()
+        self.ranking = Ranking(list(self.ranking.columns), table, self._active_values)
+
+    def dump(self) -> bytes:
+        """Return the evidence, in a size that depends only on the offer IDs. The prior is not included."""
+        self._copy_counts()
+        table, histograms = (each.astype("<f4").tobytes() for each in (self._table, self._delay_histograms))
+        store, offer_ids = self._store.astype("<f8").tobytes(), list(self.ranking.columns)
+        return msgspec.msgpack.encode(
+            _StoredState(STATE_FORMAT_VERSION, offer_ids, table, store, histograms, self._clock_offset_s)
+        )
+
+    @classmethod
+    def load(cls, data: bytes) -> Self:
+        """Restore a `dump`. The learner selects offers after `set_offers` and `advance`."""
+        try:
+            state = msgspec.msgpack.decode(data, type=_StoredState)
+            offer_count = len(state.offer_ids)
+            if len(set(state.offer_ids)) != offer_count:
+                raise ValueError("an offer ID is repeated")
+            if state.format_version == STATE_FORMAT_VERSION:
+                table = _decode_array(state.table, "<f4", layout.OFFER_ROW_COUNT, offer_count)
+                store = _decode_array(state.store, "<f8", layout.STORE_ENTRY_COUNT)
+                histograms = _decode_array(state.delay_histograms, "<f4", delay.BIN_COUNT, offer_count)
+            elif state.format_version == migration.RELEASED_FORMAT_VERSION:
+                table, store = migration.migrate_state(
+                    _decode_array(state.table, "<f4", migration.RELEASED_ROW_COUNT, offer_count),
+                    _decode_array(state.store, "<f8", migration.RELEASED_ENTRY_COUNT),
+                )
+                histograms = np.zeros((delay.BIN_COUNT, offer_count))
+            else:
+                raise ValueError(f"format version is {state.format_version}, expected {STATE_FORMAT_VERSION}")
+        except (msgspec.DecodeError, ValueError) as error:
+            raise ProtocolError(f"invalid learner state: {error}") from error
+        learner = cls(0.0)
+        learner._table, learner._store, learner._delay_histograms = table, store, histograms
+        learner._clock_offset_s = state.clock_offset_s
+        learner._new_checkout_count = int(store[layout.NEW_CHECKOUT_COUNT])
+        learner._update_last_bucket_start()
+        learner.ranking = Ranking(state.offer_ids, table, np.zeros(offer_count))
+        return learner
+
+    def _create_group(
+        self, columns: IntArray, catalogue: Catalogue, model: SegmentModel | None, now_s: float
+    ) -> _OfferGroup:
+        offers = [catalogue.offers[column] for column in columns.tolist()]
+        values = np.array([offer.value for offer in offers], float)
+        values = np.maximum(values / values.max(), MIN_RELATIVE_VALUE)
+        prior_rates = np.array([offer.prior_rate or np.nan for offer in offers], float)
+        known_since_s = max(self._store[layout.BUCKET_START_S], *(offer.start_s for offer in offers))
+        prior = create_default_prior(values, prior_rates, min(known_since_s, now_s))
+        if model is not None:
+            prior = model.get_prior(np.array([offer.number for offer in offers], np.int64), prior)
+        campaign_end_s = catalogue.campaign_end_s or math.inf
+        horizon_end_s = campaign_end_s if campaign_end_s > now_s else math.inf
+        end_s = np.array([min(offer.end_s or math.inf, horizon_end_s) for offer in offers])
+        return _OfferGroup(columns, *layout.pack_prior(prior, values), values, end_s)
+
+    def _update_last_bucket_start(self) -> None:
+        start_s = float(self._store[layout.BUCKET_START_S + layout.BUCKET_COUNT - 1])
+        self._last_bucket_start_s = start_s - (self._clock_offset_s or 0.0)
+
+    def _copy_counts(self) -> None:
+        self._store[layout.NEW_CHECKOUT_COUNT] = self._new_checkout_count
+        self.ranking.copy_counts(self._table)
+
+
+def _decode_array(data: bytes, dtype: str, *shape: int) -> FloatArray:
+    array: FloatArray = np.frombuffer(data, dtype).reshape(shape).astype(float)
+    if not np.isfinite(array).all():
+        raise ValueError("a value is not finite")
+    return array

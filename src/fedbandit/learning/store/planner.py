@@ -1,0 +1,268 @@
+"""One store's `SharingPolicy`, in terms of offer IDs, with a constant-time call for each checkout.
+
+Invariant: whatever the views say, shared decisions never exceed `SHARED_DECISION_BURST` plus `MAX_SHARED_FRACTION` of
+the checkouts.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+from msgspec import Meta
+
+from fedbandit.learning import constants
+from fedbandit.learning.store import sharing
+from fedbandit.learning.store.downloads import DownloadSchedule
+from fedbandit.learning.store.sharing import SharingPolicy, split_cost
+from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, compute_store_key
+from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, SegmentModel
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.clock import HOUR_S
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.limits import Count
+
+EVALUATION_INTERVAL_S = 4.0
+"""A store with checkouts consults the lottery this often, and after each new model. That takes about 0.1 ms."""
+MIN_OBSERVED_CHECKOUT_COUNT = 5
+"""A plan's size and kind depend on the rate of checkouts and on their share with a key."""
+CLOSED_GAP_S = 1200.0
+"""After so long without a checkout, the store is taken to have been closed."""
+
+_STORE = np.zeros(1, dtype=np.int64)
+
+
+@dataclass(frozen=True, slots=True)
+class SharingStatus:
+    """Public facts about the store. None of them may depend on an outcome.
+
+    Attributes:
+        shared_counts: The unreleased shared decisions by offer ID, immature ones included.
+        is_mature: Whether the outcome windows of all those decisions have closed.
+        budget_left: The highest cost that a key without charges can pay, in nanoepsilon. 0 once a limit is reached.
+        earliest_seal_s: Infinite while an increment is pending.
+        keyless_budget_left: The same for checkouts without a key.
+        min_cost: The store refuses a `Seal` that costs less.
+        last_decision_s: The time of the latest unreleased shared decision.
+        keyless_end_s: The time from which the increment takes no keyless decision. Infinite before the first.
+        checkout_count: The checkouts since the previous status.
+        keyless_count: Those that have no key and are not private.
+        unspent_count: Those whose key could contribute.
+    """
+
+    now_s: float
+    shared_counts: Mapping[str, int]
+    is_mature: bool
+    budget_left: int
+    earliest_seal_s: float
+    view_age_s: float
+    keyless_budget_left: int = 0
+    min_cost: int = 2
+    last_decision_s: float = -math.inf
+    keyless_end_s: float = math.inf
+    checkout_count: int = 0
+    keyless_count: int = 0
+    unspent_count: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Seal:
+    """Release the shared decisions of `offer_ids`, and make all other unreleased ones local-only."""
+
+    offer_ids: tuple[str, ...]
+    count_cost: int
+    sum_cost: int
+    slot_id: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Discard:
+    """Make all unreleased shared decisions local-only. It costs no budget."""
+
+
+class _SavedPlanner(msgspec.Struct, frozen=True, array_like=True):
+    """Format 1 ends after `allowance`. The decisions of its plan are local-only, so that plan is dropped."""
+
+    format_version: Literal[1, 2]
+    offer_ids: Annotated[list[str], Meta(max_length=MAX_RUN_COUNT)]
+    unused: bool
+    allowance: Annotated[float, Meta(le=sharing.SHARED_DECISION_BURST)]
+    run_lengths: Annotated[list[Annotated[int, Meta(ge=0, le=MAX_RUN_LENGTH + 1)]], Meta(max_length=MAX_RUN_COUNT)] = []
+    served_count: Count = 0
+    cost: int = 0
+    start_s: float = 0.0
+    deadline_s: float = 0.0
+    wait_s: float = 0.0
+    slot_id: Annotated[int, Meta(ge=0, le=2**62)] = 0
+    measured_offers: Annotated[list[Count], Meta(max_length=MAX_RUN_COUNT)] = []
+
+
+class StorePlanner:
+    """Not thread-safe. It shares nothing until `set_model` is called with a model."""
+
+    cost = 0
+    """Of the present or next plan, in nanoepsilon. The store offers only checkouts whose account can pay it."""
+    accepts_keyless = True
+
+    def __init__(
+        self, random_source: np.random.Generator, min_download_interval_s: float = 0.0, store_id: str = ""
+    ) -> None:
+        self._policy = SharingPolicy(np.array([compute_store_key(store_id)], np.uint64))
+        self._downloads = DownloadSchedule(random_source, min_download_interval_s)
+        self._model: SegmentModel | None = None
+        self._catalogue = Catalogue()
+        self._has_new_model = False
+        self._offer_ids: list[str] = []
+        self._queue: list[str] = []
+        """The plan's remaining decisions, last first."""
+        self._open_count = self._served_count = 0
+        self._start_s = self._next_offer_end_s = self._seal_s = self._deadline_s = 0.0
+        self._checkout_count = self._keyless_count = self._unspent_count = self._observed_count = 0
+        self._counted_until_s = self._last_advance_s = -math.inf
+        self._saved: bytes | None = None
+
+    def set_model(self, model: SegmentModel | None, catalogue: Catalogue) -> None:
+        self._model, self._catalogue, self._has_new_model = model, catalogue, True
+
+    def select_shared_offer(self) -> str | None:
+        """Return the offer of the shared decision of a checkout that could contribute, if it has one."""
+        if self._open_count <= 0:
+            return None
+        self._open_count -= 1
+        return self._queue.pop()
+
+    def advance(self, status: SharingStatus) -> Seal | Discard | None:
+        """Start, continue or end a plan. A `Seal` or a `Discard` ends it."""
+        now_s, has_new_model = status.now_s, self._has_new_model
+        self._has_new_model = False
+        has_new_checkouts = self._count_checkouts(status, is_urgent=has_new_model)
+        if not self._offer_ids:
+            if any(status.shared_counts.values()):
+                return Discard()
+            self.cost = status.budget_left
+            if has_new_checkouts and status.view_age_s <= sharing.MAX_VIEW_AGE_S:
+                self._start_plan(status)
+            if not self._offer_ids:
+                return None
+        if status.budget_left < self.cost or now_s < self._start_s - HOUR_S:  # The budget fell, or the clock was ahead.
+            self.cancel_plan()
+            return Discard()
+        if has_new_model or now_s >= self._next_offer_end_s:
+            self._build_queue(status)
+        if (served_count := sum(status.shared_counts.values())) != self._served_count:
+            self._add_shared_decisions(served_count - self._served_count, status)
+        is_serving = now_s < self._deadline_s
+        self._open_count = min(len(self._queue), int(self._policy.allowance[0])) if is_serving else 0
+        if not served_count:
+            if not (is_serving and self._queue):
+                self.cancel_plan()
+            return None
+        if now_s < max(self._seal_s, status.earliest_seal_s):
+            return None
+        offer_ids = tuple(offer_id for offer_id in self._offer_ids if status.shared_counts.get(offer_id))
+        self.cancel_plan()
+        return Seal(offer_ids, *split_cost(self.cost), int(self._policy.slot_id[0]))
+
+    def cancel_plan(self) -> None:
+        self._policy.end_plans(_STORE)
+        self._offer_ids, self._queue, self._open_count, self._served_count, self._saved = [], [], 0, 0, None
+
+    def draw_download_delay_s(self, now_s: float) -> float:
+        """Return the time until the next download. Call it once after each download."""
+        starts_s = (max(offer.start_s, self._catalogue.campaign_start_s) for offer in self._catalogue.offers)
+        next_start_s = min((start_s for start_s in starts_s if start_s > now_s), default=math.inf)
+        interval_s = MAX_DOWNLOAD_INTERVAL_S if self._model is None else self._model.download_interval_s
+        return self._downloads.draw_delay_s(interval_s, next_start_s - now_s)
+
+    def dump(self) -> bytes:
+        if self._saved is None:
+            policy = self._policy
+            saved = _SavedPlanner(
+                2,
+                self._offer_ids,
+                False,
+                float(policy.allowance[0]),
+                policy.run_lengths[0, : len(self._offer_ids)].tolist(),
+                self._served_count,
+                self.cost,
+                self._start_s,
+                self._deadline_s,
+                float(policy.wait_s[0]),
+                int(policy.slot_id[0]),
+                [number for number in policy.measured_offers[0].tolist() if number != sharing.NO_OFFER],
+            )
+            self._saved = encode_message(saved)
+        return self._saved
+
+    def restore_state(self, data: bytes) -> None:
+        """Continue from a `dump`."""
+        saved, policy = decode_message(data, _SavedPlanner), self._policy
+        self._offer_ids = saved.offer_ids[: len(saved.run_lengths)]
+        self._served_count, self.cost, self._start_s = saved.served_count, saved.cost, saved.start_s
+        self._deadline_s = policy.deadline_s[0] = saved.deadline_s
+        policy.allowance[0], policy.wait_s[0], policy.slot_id[0] = saved.allowance, saved.wait_s, saved.slot_id
+        policy.run_lengths[0, : len(saved.run_lengths)] = saved.run_lengths
+        policy.measured_offers[0, : len(saved.measured_offers)] = saved.measured_offers
+
+    def _count_checkouts(self, status: SharingStatus, *, is_urgent: bool) -> bool:
+        """Return whether the policy was given new checkouts."""
+        now_s = status.now_s
+        if not self._checkout_count and not 0 <= now_s - self._counted_until_s < CLOSED_GAP_S:
+            self._counted_until_s = min(max(self._last_advance_s, now_s - CLOSED_GAP_S), now_s)
+            if not status.checkout_count:
+                self._counted_until_s = -math.inf
+        self._last_advance_s = now_s
+        self._checkout_count += status.checkout_count
+        self._keyless_count += status.keyless_count
+        self._unspent_count += status.unspent_count
+        self._observed_count += status.checkout_count
+        duration_s = now_s - self._counted_until_s
+        if not self._checkout_count or (0 <= duration_s < EVALUATION_INTERVAL_S and not is_urgent):
+            return False
+        counts = np.array([[self._checkout_count], [self._checkout_count - self._keyless_count], [self._unspent_count]])
+        if self._policy.allowance[0] < sharing.SHARED_DECISION_BURST:
+            self._saved = None
+        self._policy.add_checkouts(_STORE, counts[0], counts[1], counts[2], min(max(duration_s, 0.0), HOUR_S))
+        self._checkout_count = self._keyless_count = self._unspent_count = 0
+        self._counted_until_s = now_s
+        return True
+
+    def _start_plan(self, status: SharingStatus) -> None:
+        model, policy, now_s = self._model, self._policy, status.now_s
+        if model is None or self._observed_count < MIN_OBSERVED_CHECKOUT_COUNT or status.budget_left < status.min_cost:
+            return
+        checkout_count, _, keyed_count, _ = policy.traffic[:, 0].tolist()
+        cost = status.budget_left
+        if keyed_count < constants.MIN_UNSPENT_SHARE * checkout_count and status.keyless_budget_left >= status.min_cost:
+            cost = status.keyless_budget_left
+        offer_ids = {offer.number: offer.offer_id for offer in self._catalogue.offers if offer.is_active(now_s)}
+        numbers = np.fromiter(offer_ids, np.int64)
+        has_keyless_budget = np.array([status.keyless_budget_left >= cost])
+        if len(policy.start_plans(_STORE, model.get_demand(numbers), numbers, has_keyless_budget, now_s)):
+            self._offer_ids = [offer_ids[number] for number in policy.offers[0].tolist() if number != sharing.NO_OFFER]
+            self.cost, self._start_s, self._deadline_s = cost, now_s, float(policy.deadline_s[0])
+            self._build_queue(status)
+
+    def _build_queue(self, status: SharingStatus) -> None:
+        """Interleave what is left of the runs of active offers, so that all advance in proportion to their lengths."""
+        planned_ids = set(self._offer_ids)
+        offers = [each for each in self._catalogue.offers if each.offer_id in planned_ids]
+        ends_s = {offer.offer_id: offer.end_s or math.inf for offer in offers if offer.is_active(status.now_s)}
+        self._next_offer_end_s = min(ends_s.values(), default=math.inf)
+        positions = [
+            np.arange(status.shared_counts.get(offer_id, 0) + 0.5, length * (offer_id in ends_s)) / max(length, 1)
+            for offer_id, length in zip(self._offer_ids, self._policy.run_lengths[0].tolist(), strict=False)
+        ]
+        runs = np.repeat(np.arange(len(positions)), [len(each) for each in positions])
+        order = np.argsort(np.concatenate(positions), kind="stable")[::-1]
+        self._queue = [self._offer_ids[run] for run in runs[order].tolist()]
+        self._add_shared_decisions(sum(status.shared_counts.values()) - self._served_count, status)
+
+    def _add_shared_decisions(self, count: int, status: SharingStatus) -> None:
+        policy = self._policy
+        policy.remaining_count[0] = len(self._queue) + count
+        policy.add_shared_decisions(_STORE, np.array([count]), np.array([status.last_decision_s]))
+        self._served_count += count
+        self._seal_s, self._saved = float(policy.seal_s[0]), None
