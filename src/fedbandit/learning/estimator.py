@@ -1,6 +1,6 @@
 """From the evidence table to one model per segment."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -9,7 +9,8 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.panel import Request, plan_request
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
-from fedbandit.learning.estimation.fit import Fit, fit_chain, prepare_rows, select_offers
+from fedbandit.learning.estimation.fit import Fit, fit_chain
+from fedbandit.learning.estimation.rows import prepare_table, select_offers
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import Prior
 from fedbandit.privacy.budget import compute_cohort_noise_factor
@@ -29,8 +30,9 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     offers = select_offers(chain.catalogue, chain.now_s)
     if not len(offers.numbers):
         return None
-    rows = prepare_rows(table, offers, chain)
-    fit = fit_chain(rows, offers, chain, previous)
+    prepared = prepare_table(table, offers, chain, previous.prepared if previous else None)
+    rows = prepared.rows
+    fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
     request = plan_request(fit, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
     priors = build_priors(fit, request.resolved_share, chain.now_s)
     models = [SegmentModel(offers.numbers, prior, request.demand, request.download_interval_s) for prior in priors]

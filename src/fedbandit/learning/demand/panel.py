@@ -10,7 +10,8 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.value import compute_need, describe_market
 from fedbandit.learning.estimation import reporting
 from fedbandit.learning.estimation.evidence import ChainDescription
-from fedbandit.learning.estimation.fit import Fit, Rows
+from fedbandit.learning.estimation.fit import Fit
+from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.demand import MAX_RUN_LENGTH, MAX_SLOT_EXPONENT, Demand
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S

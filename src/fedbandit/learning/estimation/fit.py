@@ -10,14 +10,13 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray, sum_by_index
+from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
 from fedbandit.learning.estimation import cycles as cycle_fit
 from fedbandit.learning.estimation import reporting
 from fedbandit.learning.estimation.cycles import Cycles
-from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
+from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription
 from fedbandit.learning.estimation.paths import (
     Counts,
-    OfferPrior,
     Paths,
     choose_epoch_starts_s,
     create_paths,
@@ -25,50 +24,14 @@ from fedbandit.learning.estimation.paths import (
     fit_paths,
     move_to_epochs,
 )
+from fedbandit.learning.estimation.rows import Offers, PreparedTable, Rows
 from fedbandit.learning.estimation.smoother import Steps, linearize_counts
 from fedbandit.learning.estimation.structure import Cells, Structure, create_structure, fit_structure
-from fedbandit.learning.estimation.trust import compute_trust, number_groups
+from fedbandit.learning.estimation.trust import number_groups
 from fedbandit.learning.view import delay
-from fedbandit.learning.view.demand import MAX_RUN_LENGTH
-from fedbandit.learning.view.prior import center_log_values, get_initial_log_rates
-from fedbandit.privacy.budget import compute_noise_variance
-from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 COLD_PASS_COUNT = 6
-UPCOMING_S = DAY_S
-"""Offers that start within this time are in the model already, for the stores that are offline then."""
-
-
-class Offers(NamedTuple):
-    """The offers in the model, in ascending order of their numbers."""
-
-    numbers: IntArray
-    values: FloatArray
-    end_s: FloatArray
-    is_paused: FloatArray
-    window_classes: IntArray
-    prior: OfferPrior
-
-
-class Rows(NamedTuple):
-    """The usable rows of an evidence table, as columns. `stores` is `COHORT_STORE_INDEX` in a pooled row."""
-
-    stores: IndexArray
-    slot_ids: IntArray
-    segments: IndexArray
-    offers: IndexArray
-    times_s: FloatArray
-    age_bins: IndexArray
-    decisions: FloatArray
-    counts: FloatArray
-    count_variance: FloatArray
-    sums: FloatArray
-    sum_variance: FloatArray
-    store_counts: FloatArray
-    checkouts_per_day: FloatArray
-    keyless_shares: FloatArray
-    trust: FloatArray
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,60 +45,19 @@ class Fit:
     """By offer and bin of age."""
     refit_time_s: float = -np.inf
     refit_row_count: int = 0
+    prepared: PreparedTable | None = None
 
 
-def select_offers(catalogue: Catalogue, now_s: float) -> Offers:
-    offers = sorted(
-        (each for each in catalogue.offers if each.start_s < now_s + UPCOMING_S and (each.end_s or np.inf) > now_s),
-        key=lambda offer: offer.number,
-    )
-    values = np.array([offer.value for offer in offers])
-    prior_rates = np.array([getattr(offer, "prior_rate", None) for offer in offers], float)
-    starts_s = np.array([max(offer.start_s, catalogue.campaign_start_s) for offer in offers])
-    return Offers(
-        np.array([offer.number for offer in offers], np.int64),
-        values,
-        np.array([offer.end_s or np.inf for offer in offers]),
-        np.array([offer.is_paused for offer in offers], float),
-        delay.get_window_classes(np.array([offer.outcome_window_s for offer in offers])),
-        OfferPrior(get_initial_log_rates(values, prior_rates), center_log_values(values), starts_s),
-    )
-
-
-def prepare_rows(table: EvidenceTable, offers: Offers, chain: ChainDescription) -> Rows:
-    """Drop the rows of other offers, and those that no honest store could send."""
-    indexes = np.searchsorted(offers.numbers[:-1], table["offer_number"])
-    is_usable = (offers.numbers[indexes] == table["offer_number"]) & (table["decision_count"] > 0)
-    is_usable &= table["decision_count"] <= 2 * MAX_RUN_LENGTH * table["effective_store_count"]
-    table, indexes = table[is_usable], indexes[is_usable]
-    return Rows(
-        stores=table["store_index"].copy(),
-        slot_ids=table["slot_id"].copy(),
-        segments=table["segment_index"].copy(),
-        offers=indexes,
-        times_s=np.minimum(table["time_s"], chain.now_s),
-        age_bins=delay.get_delay_bins(table["wait_s"]),
-        decisions=table["decision_count"].copy(),
-        counts=table["noised_count"].copy(),
-        count_variance=table["noise_variance_factor"] * compute_noise_variance(table["count_cost"]),
-        sums=table["noised_sum"].copy(),
-        sum_variance=table["noise_variance_factor"] * compute_noise_variance(table["sum_cost"]),
-        store_counts=table["effective_store_count"].astype(float),
-        checkouts_per_day=table["checkouts_per_day"].astype(float),
-        keyless_shares=table["keyless_share"].astype(float),
-        trust=compute_trust(table, indexes, chain),
-    )
 
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
     fit = _start_fit(offers, len(chain.segment_store_counts), chain.now_s, previous)
-    is_trusted = rows.trust > 1e-3
+    is_trusted = rows.trust > 0.01
     if not is_trusted.any():
         return fit
-    rows = Rows(*(column[is_trusted] for column in rows))
-    epoch_start_s = choose_epoch_starts_s(rows.times_s.min(), chain.now_s)
+    epoch_start_s = choose_epoch_starts_s(rows.times_s.min(where=is_trusted, initial=np.inf), chain.now_s)
     fit = replace(fit, paths=move_to_epochs(fit.paths, epoch_start_s, chain.now_s))
-    row_count, epochs = len(rows.trust), fit.paths.find_epochs(rows.times_s)
+    row_count, epochs = int(rows.trust.sum()), fit.paths.find_epochs(rows.times_s)
     growth = abs(row_count - fit.refit_row_count) / (fit.refit_row_count + 1)
     is_refit_due = growth > constants.REFIT_GROWTH or (
         growth > 0 and chain.now_s - fit.refit_time_s > constants.REFIT_INTERVAL_S

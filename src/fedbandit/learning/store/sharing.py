@@ -117,7 +117,7 @@ class SharingPolicy:
         # Waits vary between stores, so that the chain can learn the delays. Early decisions have waited already.
         spread = constants.WAIT_SPREAD ** (2 * lottery.draw_wait_numbers(keys, slot_ids) - 1)
         wait_s = (demand.wait_s[order] * is_planned).max(axis=1) * spread
-        self.wait_s[stores] = np.minimum(wait_s / (1 + total / rate / (2 * wait_s)), lottery.MAX_WAIT_S)
+        self.wait_s[stores] = np.minimum(wait_s**2 / (wait_s + total / rate / 2 + 1e-9), lottery.MAX_WAIT_S)
         return stores[is_planned[:, 0]]
 
     def count_served(self, stores: IntArray) -> IntArray:

@@ -10,7 +10,7 @@ from fedbandit.learning.arrays import IntArray
 from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, MAX_VIEW_AGE_S, SharingPolicy, split_cost
 from fedbandit.learning.view.model import SegmentModel
-from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
 from fedbandit.simulation.customers import CustomerPools
@@ -24,6 +24,7 @@ REQUEST_BYTES = 4_000
 REQUEST_ROUND_TRIPS = 3
 RETRY_DELAY_S = 2.0
 ESTIMATOR_LATENCY_S = 1.5
+ESTIMATE_INTERVAL_SHARE = 0.15
 
 
 class FederatedLearner(Learner):
@@ -64,8 +65,7 @@ class FederatedLearner(Learner):
         self._pools.replace_customers(step.end_s - step.start_s)
         self._seal_increments(step)
         acknowledged = self._upload_increments(step)
-        if (step.decision_count.any() and step.online.any()) or not step.start_s:
-            self.coordinator.update_models(step.start_s)
+        self._update_models(step)
         self._download_views(step, acknowledged)
         self._make_shared_decisions(step)
         self.population.run_private_decisions(step)
@@ -132,6 +132,16 @@ class FederatedLearner(Learner):
         self._earliest_seal_s[stores] = self._arrival_s[stores] + DEFAULT_UPLOAD_INTERVAL_S
         self._arrival_s[stores] = np.inf
         return stores
+
+    def _update_models(self, step: Step) -> None:
+        """Skip the estimates that are too close to the last one to matter."""
+        coordinator, now_s = self.coordinator, step.start_s
+        is_due = now_s >= self._next_estimate_s or now_s in self._campaign.offer_start_s
+        if not now_s or (is_due and step.decision_count.any() and step.online.any()):
+            coordinator.update_models(now_s)
+            if coordinator.estimate is not None:
+                interval_s = min(ESTIMATE_INTERVAL_SHARE * coordinator.estimate.request.response_s, HOUR_S / 2)
+                self._next_estimate_s = now_s + self._settings.step_scale * interval_s * bool(len(coordinator.table))
 
     def _download_views(self, step: Step, acknowledged: IntArray) -> None:
         now_s, coordinator = step.start_s, self.coordinator
