@@ -142,7 +142,7 @@ def test_export_split_and_import_bring_an_outcome_to_the_printing_store(tmp_path
 @pytest.mark.parametrize(
     ("row", "expected_error"),
     [
-        ("{code}X,yes", "not 20 digits"),
+        ("{code}X,yes", "has 20 digits"),
         ("{typo},yes", "check digit"),
         ("{code},", "redeemed ''"),
         ("{code}", "redeemed ''"),

@@ -16,7 +16,9 @@ MAX_BLOCK_ENTRY_COUNT = 2**14
 TAG_LENGTH = 10
 """In hex digits."""
 _ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
-_DIGITS = {character: digit for digit, character in enumerate(_ALPHABET)} | {"O": 0, "I": 1, "L": 1}
+_CODE_PATTERN = re.compile(rf"[0-9A-TV-Z]{{{CODE_LENGTH}}}")
+_TO_PYTHON_DIGITS = str.maketrans(_ALPHABET + "OIL", "0123456789ABCDEFGHIJKLMNOPQRSTUV011")
+_DIGIT_PAIRS = [first + second for first in _ALPHABET for second in _ALPHABET]
 _FIELD_POLYNOMIAL = 0b100101
 """x^5 + x^2 + 1, which is primitive over GF(2)."""
 _ID_PATTERN = re.compile(rf"(t?)([0-9a-f]{{{2 * TAG_LENGTH}}})-(0|[1-9][0-9]{{0,4}})(:.+)?")
@@ -42,14 +44,11 @@ class Coupon(NamedTuple):
     def parse_code(cls, code: str) -> Self:
         """Ignore case and white space, and read O as 0, and I and L as 1. Raise `ValueError` for an invalid code."""
         characters = "".join(code.split()).upper()
-        if len(characters) != CODE_LENGTH or not _DIGITS.keys() >= set(characters):
-            raise ValueError(f"is not {CODE_LENGTH} digits and letters other than U")
-        digits = [_DIGITS[character] for character in characters]
-        if _compute_check_digit(digits[:-1]) != digits[-1]:
+        if not _CODE_PATTERN.fullmatch(characters):
+            raise ValueError(f"is not a coupon code, which has {CODE_LENGTH} digits and letters other than U")
+        number, check_digit = divmod(int(characters.translate(_TO_PYTHON_DIGITS), 32), 32)
+        if _compute_check_digit(number) != check_digit:
             raise ValueError("does not match its check digit, so a character is wrong")
-        number = 0
-        for digit in digits[:-1]:
-            number = number << 5 | digit
         number, entry_index = divmod(number, MAX_BLOCK_ENTRY_COUNT)
         return cls(f"{number >> 1:0{2 * TAG_LENGTH}x}", bool(number & 1), entry_index)
 
@@ -65,8 +64,8 @@ class Coupon(NamedTuple):
     @property
     def code(self) -> str:
         number = (int(self.tags, 16) << 1 | self.is_offline) * MAX_BLOCK_ENTRY_COUNT + self.entry_index
-        digits = [number >> shift & 31 for shift in range(5 * (CODE_LENGTH - 2), -1, -5)]
-        return "".join([_ALPHABET[digit] for digit in (*digits, _compute_check_digit(digits))])
+        number = number << 5 | _compute_check_digit(number)
+        return "".join([_DIGIT_PAIRS[number >> shift & 1023] for shift in range(5 * (CODE_LENGTH - 2), -1, -10)])
 
 
 def compute_store_tag(store_id: str) -> str:
@@ -82,11 +81,11 @@ def format_coupon_code(decision_id: str | None) -> str | None:
     return None if coupon is None else coupon.code
 
 
-def _compute_check_digit(digits: list[int]) -> int:
+def _compute_check_digit(number: int) -> int:
     """A checksum over GF(32) with distinct weights. It detects any one wrong digit, and any swap of two."""
     checksum = 0
-    for digit in digits:
-        checksum = (checksum ^ digit) << 1
+    for shift in range(5 * (CODE_LENGTH - 2), -1, -5):
+        checksum = (checksum ^ number >> shift & 31) << 1
         if checksum & 32:
             checksum ^= _FIELD_POLYNOMIAL
     return checksum

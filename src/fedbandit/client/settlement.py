@@ -13,7 +13,7 @@ from fedbandit.spreadsheets.text_cells import is_total_label
 
 logger = logging.getLogger(__name__)
 
-MAX_ROW_COUNT = 5_000_000
+MAX_ROW_COUNT = 2_000_000
 UNKNOWN_STORES_FILE_NAME = "unknown-stores.csv"
 _COLUMNS = (Column("coupon_code", ("coupon", "code", "barcode")), Column("redeemed", is_required=False))
 _BOOLEANS = dict.fromkeys(("true", "yes", "y", "1"), True) | dict.fromkeys(("false", "no", "n", "0"), False)
