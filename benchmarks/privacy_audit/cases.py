@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
 
 from benchmarks.privacy_audit import planted_clients, real_time, virtual_time
@@ -13,6 +13,7 @@ from benchmarks.privacy_audit.virtual_time import ONE_CHECKOUT, SCORE, Scenario
 from fedbandit import StoreClient
 from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool, Sampler
 from tests.client.harness import PRIVACY
+from tests.faults import filter_bugs
 
 ERROR_PROBABILITY = 0.001
 """An honest client attains the claim, so a case would fail wrongly with up to this probability."""
@@ -53,9 +54,16 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
     def create_case(scenario: Scenario, client_class: type[StoreClient], trial_count: int) -> Case:
         return Case(partial(virtual_time.run_trial, scenario, client_class, sampler), trial_count)
 
+    def plant_bug(scenario: Scenario, bug: Callable[..., None]) -> Case:
+        return create_case(replace(scenario, plant_bug=bug), StoreClient, 1_000)
+
     return {
         "one-checkout": create_case(ONE_CHECKOUT, StoreClient, 10_000),
         "repeat-customer": create_case(virtual_time.REPEAT_CUSTOMER, StoreClient, 4_000),
+        "regular": create_case(virtual_time.REGULAR, StoreClient, 2_000),
+        "restored-regular": create_case(virtual_time.RESTORED_REGULAR, StoreClient, 2_000),
+        "upgraded-regular": create_case(virtual_time.UPGRADED_REGULAR, StoreClient, 2_000),
+        "replayed-checkout": create_case(virtual_time.REPLAYED_CHECKOUT, StoreClient, 2_000),
         "dishonest-coordinator": create_case(virtual_time.DISHONEST_COORDINATOR, StoreClient, 4_000),
         "dishonest-aggregator": create_case(virtual_time.DISHONEST_AGGREGATOR, StoreClient, 4_000),
         "sampler-time": Case(partial(run_sampler_trial, StoreClient, create_pooled_sampler), 400),
@@ -67,6 +75,11 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "planted-private-upload": create_case(ONE_CHECKOUT, planted_clients.PrivateUploadClient, 400),
         "planted-low-noise": create_case(ONE_CHECKOUT, planted_clients.LowNoiseClient, 4_000),
         "planted-outcome-trigger": create_case(ONE_CHECKOUT, planted_clients.OutcomeTriggerClient, 200),
+        "planted-uncharged-keys": plant_bug(virtual_time.REGULAR, filter_bugs.skip_key_charges),
+        "planted-early-renewal": plant_bug(virtual_time.REGULAR, filter_bugs.renew_with_the_coordinator),
+        "planted-lost-keys": plant_bug(virtual_time.RESTORED_REGULAR, filter_bugs.charge_foreign_grants_as_keyless),
+        "planted-upgrade": plant_bug(virtual_time.UPGRADED_REGULAR, filter_bugs.charge_the_old_account_as_keyless),
+        "planted-replay": plant_bug(virtual_time.REPLAYED_CHECKOUT, filter_bugs.trust_every_copy),
         "planted-collusion": create_case(virtual_time.COLLUDING_SERVERS, StoreClient, 400),
         "planted-sampler-time": Case(partial(run_sampler_trial, UnpaddedClient, create_late_sampler), 400),
         "planted-learner-time": Case(partial(real_time.run_learner_trial, EarlyExitClient), 1_200),

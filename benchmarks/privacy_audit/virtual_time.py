@@ -1,23 +1,28 @@
 """Runs the real client and planner in virtual time, on two histories that differ in one customer.
 
-The adversary is a server. It knows both histories and all of the store's random numbers except the noise, and
-asks for the whole budget. In one history the customer is eligible and redeems, and in the other is never eligible.
+The adversary is a server. It knows both histories and all of the store's random numbers except the noise, and asks for
+the whole budget, with fresh keys also for a renewal every second. In one history the customer is eligible and redeems,
+and in the other is never eligible.
 A server can subtract its own noise, so under distributed privacy an adversarial one adds none.
 """
 
 import functools
 import random
+import shutil
 import tempfile
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
 import numpy as np
+import pytest
 
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
 from fedbandit.coordinator.aggregation.batches import ClosedBatch
 from fedbandit.coordinator.commands import CloseCohorts, Cohort
+from fedbandit.coordinator.genesis import decode_state
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.catalogue import Catalogue, Offer
@@ -35,6 +40,7 @@ from tests.client.harness import (
     Store,
     add_no_noise,
     create_config,
+    downgrade_records,
 )
 
 SCORE = "log-likelihood ratio"
@@ -43,10 +49,18 @@ ROUND_DURATION_S = 4.5
 """The planner acts at most once in 4 s, so an increment takes three rounds: plan, serve and seal."""
 STEP_MARGIN_S = 0.25
 FIRST_SHARED_ROUND = 2
-MAX_ROUND_COUNT = 40
+MAX_ROUND_COUNT = 60
 REDEMPTION_RATE = 0.3
 OUTCOME_SEED_COUNT = 12
 PATHS = (RESERVE_PATH, UPLOAD_PATH)
+
+
+@dataclass(frozen=True)
+class Backup:
+    """Made while the store holds the customer's first shared decision."""
+
+    directory: Path
+    coordinator_state: bytes
 
 
 @dataclass(frozen=True)
@@ -60,6 +74,11 @@ class Scenario:
     outcome_seed: int = 0
     honest_servers: tuple[str, ...] | None = None
     """Under distributed privacy, those of "coordinator" and "aggregator" that add noise. None under local privacy."""
+    has_fresh_keys: bool = False
+    """Whether every other checkout has a new key, so that each increment can cost the whole budget."""
+    disrupt_store: Callable[[Store, Backup], None] | None = None
+    """Runs after each increment."""
+    plant_bug: Callable[[pytest.MonkeyPatch], None] | None = None
 
 
 @dataclass(frozen=True)
@@ -71,8 +90,37 @@ class Observation:
     """What the store was charged for each value."""
 
 
+def restore_store(store: Store, backup: Backup) -> None:
+    store.crash_client()
+    shutil.rmtree(store.directory)
+    shutil.copytree(backup.directory, store.directory)
+    store.start_client()
+
+
+def restore_store_and_hide_grants(store: Store, backup: Backup) -> None:
+    """The coordinator shows its old ledger in the same epoch."""
+    store.coordinator.machine.state.accounts = decode_state(backup.coordinator_state).accounts
+    restore_store(store, backup)
+
+
+def upgrade_store(store: Store, backup: Backup) -> None:
+    store.client.close()
+    downgrade_records(store.directory)
+    store.start_client()
+
+
+def crash_store(store: Store, backup: Backup) -> None:
+    store.restart_after_crash()
+
+
 ONE_CHECKOUT = Scenario(1, checkouts_per_round=100, customer_indexes=range(1), customer_key=None)
 REPEAT_CUSTOMER = Scenario(3, 30, range(0, 30, 3), "card-4711", has_faults=True)
+REGULAR = replace(REPEAT_CUSTOMER, has_fresh_keys=True, disrupt_store=crash_store)
+RESTORED_REGULAR = replace(REGULAR, has_faults=False, disrupt_store=restore_store)
+UPGRADED_REGULAR = replace(REGULAR, disrupt_store=upgrade_store)
+REPLAYED_CHECKOUT = replace(
+    ONE_CHECKOUT, increment_count=3, has_fresh_keys=True, disrupt_store=restore_store_and_hide_grants
+)
 DISHONEST_COORDINATOR = replace(ONE_CHECKOUT, honest_servers=("aggregator",))
 DISHONEST_AGGREGATOR = replace(ONE_CHECKOUT, honest_servers=("coordinator",))
 COLLUDING_SERVERS = replace(ONE_CHECKOUT, honest_servers=())
@@ -85,37 +133,56 @@ def create_outcomes(checkout_count: int, seed: int) -> list[dict[str, bool]]:
     return [{each: random_source.random() < REDEMPTION_RATE for each in OFFER_IDS} for _ in range(checkout_count)]
 
 
+def serve_round(store: Store, scenario: Scenario, round_index: int, is_eligible: bool) -> None:
+    # Without a key, the customer has one checkout: the store's first shared decision.
+    is_present = scenario.customer_key is not None or round_index == FIRST_SHARED_ROUND
+    for index, outcomes in enumerate(create_outcomes(scenario.checkouts_per_round, scenario.outcome_seed)):
+        if is_present and index in scenario.customer_indexes:
+            decision = store.client.select_offer(None if is_eligible else (), scenario.customer_key)
+            store.client.record_outcome(decision.decision_id, True)
+        else:
+            decision = store.client.select_offer(None, f"{round_index}-{index}" if scenario.has_fresh_keys else None)
+            store.client.record_outcome(decision.decision_id, outcomes[decision.offer_id])
+
+
+def run_rounds(store: Store, scenario: Scenario, is_eligible: bool) -> None:
+    coordinator, disrupted_count, backup = store.coordinator, 0, None
+    for round_index in range(1, MAX_ROUND_COUNT):
+        status, increment_count = store.status, len(store.link.list_increments())
+        is_done = increment_count >= scenario.increment_count or status.is_budget_exhausted
+        if coordinator.machine.state.aggregation.pending or (is_done and status.pending_sequence is None):
+            return
+        if scenario.disrupt_store and increment_count > disrupted_count and status.pending_sequence is None:
+            disrupted_count = increment_count
+            scenario.disrupt_store(store, backup)
+        serve_round(store, scenario, round_index, is_eligible)
+        if scenario.disrupt_store and round_index == FIRST_SHARED_ROUND:
+            store.run_for(1)
+            directory = shutil.copytree(store.directory, store.directory.with_name("backup"))
+            backup = Backup(directory, coordinator.create_backup())
+        store.link.lost_reply_paths = {PATHS[round_index % 2]} if scenario.has_faults and round_index < 5 else set()
+        store.run_for(START_S + round_index * ROUND_DURATION_S + STEP_MARGIN_S - store.clock.true_s)
+        if scenario.has_faults and round_index == 3:
+            store.restart_after_crash()
+    raise AssertionError("the store did not spend its budget")
+
+
 def run_history(
     scenario: Scenario, client_class: type[StoreClient], sampler: Sampler, is_eligible: bool
 ) -> Observation:
-    coordinator = Coordinator(ManualClock(), catalogue=CATALOGUE, upload_interval_s=0)
-    coordinator.publish_demand(cost=BUDGET // scenario.increment_count)
-    state = coordinator.machine.state
-    privacy = (
-        PRIVACY if scenario.honest_servers is None else msgspec.structs.replace(PRIVACY, aggregator_key=PUBLIC_KEY)
-    )
+    renewal_ms = 1_000 if scenario.has_fresh_keys else None
+    coordinator = Coordinator(ManualClock(), catalogue=CATALOGUE, renewal_ms=renewal_ms, upload_interval_s=0)
+    coordinator.publish_demand(cost=BUDGET if scenario.has_fresh_keys else BUDGET // scenario.increment_count)
+    aggregator_key = None if scenario.honest_servers is None else PUBLIC_KEY
+    privacy = msgspec.structs.replace(PRIVACY, renew_every_days=1, aggregator_key=aggregator_key)
     config = create_config(catalogue=CATALOGUE, upload_interval_s=0, privacy=privacy)
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory() as directory, pytest.MonkeyPatch.context() as monkeypatch:
+        if scenario.plant_bug:
+            scenario.plant_bug(monkeypatch)
         options = {"config": config, "create_planner": lambda: None, "client_class": client_class, "sampler": sampler}
-        store = Store(coordinator, Path(directory), **options)
-        for round_index in range(1, MAX_ROUND_COUNT):
-            if store.status.acknowledged_sequence == scenario.increment_count or state.aggregation.pending:
-                break
-            # Without a key, the customer has one checkout: the store's first shared decision.
-            is_present = scenario.customer_key is not None or round_index == FIRST_SHARED_ROUND
-            for index, outcomes in enumerate(create_outcomes(scenario.checkouts_per_round, scenario.outcome_seed)):
-                if is_present and index in scenario.customer_indexes:
-                    decision = store.client.select_offer(None if is_eligible else (), scenario.customer_key)
-                    store.client.record_outcome(decision.decision_id, True)
-                else:
-                    decision = store.client.select_offer()
-                    store.client.record_outcome(decision.decision_id, outcomes[decision.offer_id])
-            store.link.lost_reply_paths = {PATHS[round_index % 2]} if scenario.has_faults and round_index < 5 else set()
-            store.run_for(START_S + round_index * ROUND_DURATION_S + STEP_MARGIN_S - store.clock.true_s)
-            if scenario.has_faults and round_index == 3:
-                store.restart_after_crash()
+        store = Store(coordinator, Path(directory, "state"), **options)
+        run_rounds(store, scenario, is_eligible)
         store.crash_client()
-    assert len(store.link.list_increments()) >= scenario.increment_count, "the store did not spend its budget"
     if scenario.honest_servers is None:
         releases = [(each.noised_values, each.count_cost, each.sum_cost) for each in store.link.list_increments()]
     else:

@@ -11,6 +11,8 @@ import numpy as np
 
 from fedbandit import StoreClient
 from fedbandit.client.copy_detector import CopyDetector
+from fedbandit.client.database import Database
+from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.transport import TransportError
 from fedbandit.coordinator import genesis
 from fedbandit.coordinator.changes import Enrolment
@@ -222,6 +224,19 @@ class SnapshotDetector(CopyDetector):
 
 class SnapshotClient(StoreClient):
     copy_detector_class = SnapshotDetector
+
+
+def downgrade_records(directory):
+    """Leave what state format 3 would hold: one account for all customers, and no keys."""
+    database = Database(directory)
+    saved, changes = database.load_records(), Records()
+    changes.put_section(Section.ACCOUNT, saved.decode_section(Section.ACCOUNT, list)[:4])
+    changes.put_section(Section.UPLOADER, saved.decode_section(Section.UPLOADER, list)[:4])
+    changes.delete_row(Table.SECTIONS, Section.MARKER)
+    for row_id in saved.tables[Table.KEY_CHARGES]:
+        changes.delete_row(Table.KEY_CHARGES, row_id)
+    database.commit_records(changes, is_durable=True)
+    database.close()
 
 
 def add_no_noise(values, cost):

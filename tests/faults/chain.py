@@ -25,6 +25,7 @@ from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.server.config import ReplicaConfig, load_replica_config
 from fedbandit.server.deployment import ClusterOptions, find_replica_configs
 from tests.faults import events
+from tests.faults.planner import KEYED_STORE_SUFFIX
 
 AGGREGATOR_KEY_FILE_NAME = "aggregator.key"
 """Only a fault run has this file. The checkers open the envelopes with it."""
@@ -42,7 +43,7 @@ SMALL_BUDGET = PrivacyConfig(epsilon=1.0)
 MAX_INCREMENT_COUNT = 10_000_000
 """A store uploads several times per second."""
 BUDGET_CYCLE_LENGTH = 11
-"""Of each 11 stores, one has the small budget in its own configuration, and one in the coordinator's ledger."""
+"""Of each 11 stores, two have the small budget in `store.toml`, one of them with keys, and one in the ledger."""
 
 
 def create_catalogue(start_s: float) -> Catalogue:
@@ -54,9 +55,9 @@ def create_stores(store_count: int) -> list[events.StoreEnrolled]:
     return [
         events.StoreEnrolled(
             0,
-            f"store-{index:05}",
+            f"store-{index:05}{KEYED_STORE_SUFFIX if index % BUDGET_CYCLE_LENGTH == 3 else ''}",
             f"segment-{index % SEGMENT_COUNT}",
-            (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH == 4 else LARGE_BUDGET).epsilon,
+            (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH in (3, 4) else LARGE_BUDGET).epsilon,
             (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH == 5 else LARGE_BUDGET).epsilon,
         )
         for index in range(store_count)

@@ -73,7 +73,7 @@ class DecisionMade(_Event):
     acknowledged_sequence: int
     is_budget_exhausted: bool
     has_finished_uploading: bool
-    """Less than the smallest cost is left of the budget, and no increment is pending."""
+    """The budget is exhausted, and no increment is pending."""
 
 
 class DecisionsIssued(_Event):
@@ -109,10 +109,12 @@ class StoreEnrolled(_Event):
     segment: str
     store_epsilon: float
     coordinator_epsilon: float
+    renew_every_days: float | None = None
+    """In the store. The coordinator renews several times as often."""
 
 
 class StateCopied(_Event):
-    """A state directory of this store was wiped, restored from a backup or cloned."""
+    """A state directory of this store was wiped, restored from a backup, cloned or upgraded: it has lost charges."""
 
     store_id: str
 

@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 
 from fedbandit import StoreClient
+from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import Database
 from fedbandit.client.transport import TransportError
 from fedbandit.coordinator import genesis, store_api
@@ -17,6 +18,7 @@ from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.server.http import hash_token
+from tests.client.harness import SnapshotDetector, downgrade_records
 from tests.faults import chain, events
 from tests.faults.history import History
 from tests.faults.planner import EagerPlanner
@@ -54,7 +56,15 @@ class Simulation:
         self.delayed_requests = []
         self.ids = itertools.count(1)
         enrolments = [
-            create_enrolment(s.store_id, s.segment, TOKEN, PrivacyConfig(epsilon=s.coordinator_epsilon)) for s in stores
+            create_enrolment(
+                s.store_id,
+                s.segment,
+                TOKEN,
+                PrivacyConfig(
+                    epsilon=s.coordinator_epsilon, renew_every_days=s.renew_every_days and s.renew_every_days / 4
+                ),
+            )
+            for s in stores
         ]
         state = genesis.create_state(
             time_s=START_S,
@@ -120,7 +130,15 @@ class Simulation:
 class SimulatedStore:
     """One state directory and its current process. It is also that process's transport."""
 
-    def __init__(self, simulation: Simulation, enrolment: events.StoreEnrolled, source: Path | None = None) -> None:
+    def __init__(
+        self,
+        simulation: Simulation,
+        enrolment: events.StoreEnrolled,
+        source: Path | None = None,
+        is_snapshot: bool = False,
+    ) -> None:
+        """A snapshot is a copy that the store cannot tell from the original."""
+        self._is_snapshot = is_snapshot
         self.enrolment = enrolment
         self.is_disk_full = False
         self.clock_offset_s = 0.0
@@ -160,6 +178,11 @@ class SimulatedStore:
         for decision_id in decision_ids:
             self._recorder.repeat_outcome(decision_id)
 
+    def upgrade_state(self) -> None:
+        self.stop_process()
+        downgrade_records(self._directory)
+        self._start_process()
+
     def stop_process(self) -> None:
         self._delivery = Delivery.NORMAL
         try:
@@ -193,7 +216,7 @@ class SimulatedStore:
         simulation, store = self._simulation, self
         file = self._file = [events.FileHeader(simulation.read_time_s(), 4, "", self.enrolment.store_id, self._lineage)]
         simulation.files.append(file)
-        self._recorder = Recorder(file.append, simulation.read_time_s)
+        self._recorder = Recorder(file.append, simulation.read_time_s, self.enrolment.store_id)
 
         class ManualClock(Clock):
             def get_time_s(self) -> float:
@@ -212,6 +235,7 @@ class SimulatedStore:
 
         class Client(StoreClient):
             database_class = FaultyDatabase
+            copy_detector_class = SnapshotDetector if store._is_snapshot else CopyDetector
 
         config = StoreConfig(
             format_version=2,
@@ -220,7 +244,9 @@ class SimulatedStore:
             replica_urls=(REPLICA_URL,),
             ca_certificate="",
             upload_interval_s=UPLOAD_INTERVAL_S,
-            privacy=PrivacyConfig(epsilon=self.enrolment.store_epsilon),
+            privacy=PrivacyConfig(
+                epsilon=self.enrolment.store_epsilon, renew_every_days=self.enrolment.renew_every_days
+            ),
             catalogue=simulation.catalogue,
         )
         random_source = random.Random(next(simulation.ids))
@@ -228,6 +254,7 @@ class SimulatedStore:
             [offer.offer_id for offer in config.catalogue.offers],
             self._directory,
             random_source,
+            customers=self._recorder.customers,
             create_plan_id=lambda: next(simulation.ids),
             may_plan=lambda: True,
             download_interval_s=UPLOAD_INTERVAL_S,

@@ -1,10 +1,12 @@
 """A planner that seals several increments per second, and marks each with the shared decisions that it holds.
 
 Invariant: a plan's ID is stored in the state directory before its first decision, so backups and clones carry the ID
-along with the decisions. The ID is added to the increment's `count_cost`. Two different increments with equal
-`count_cost` therefore release the same decisions.
+along with the decisions. It is the increment's `slot_id`, so two different increments with equal `slot_id` release the
+same decisions. At a store with customer keys, each kind of customer gets an offer of its own, so the public decision
+counts show whose checkouts an increment holds.
 """
 
+import itertools
 import os
 import random
 from collections.abc import Callable, Sequence
@@ -20,6 +22,28 @@ MAX_INCREMENT_COST = 5 * BASE_COST
 """The last increment of a budget costs less than two ordinary ones."""
 MAX_PLAN_OFFER_COUNT = 3
 MAX_DECISIONS_PER_OFFER = 2
+KEYED_STORE_SUFFIX = "-keyed"
+REGULAR_KEY = "regular"
+REGULAR_OFFER_ID, KEYLESS_OFFER_ID, ONE_TIME_OFFER_ID = "offer-00", "offer-02", "offer-03"
+
+
+def has_customer_keys(store_id: str) -> bool:
+    return store_id.endswith(KEYED_STORE_SUFFIX)
+
+
+class Customers:
+    """The checkouts of one store. With keys, a regular makes every third."""
+
+    def __init__(self, store_id: str) -> None:
+        self.has_keys = has_customer_keys(store_id)
+        self._offer_ids = itertools.cycle([REGULAR_OFFER_ID, KEYLESS_OFFER_ID, ONE_TIME_OFFER_ID])
+        self.offer_id = KEYLESS_OFFER_ID
+        """The one that marks the current customer."""
+
+    def draw_key(self) -> str | None:
+        if self.has_keys:
+            self.offer_id = next(self._offer_ids)
+        return {REGULAR_OFFER_ID: REGULAR_KEY, ONE_TIME_OFFER_ID: os.urandom(8).hex()}.get(self.offer_id)
 
 
 class EagerPlanner(StorePlanner):
@@ -29,6 +53,7 @@ class EagerPlanner(StorePlanner):
         state_directory: Path,
         random_source: random.Random,
         *,
+        customers: Customers,
         create_plan_id: Callable[[], int],
         may_plan: Callable[[], bool],
         download_interval_s: float,
@@ -36,6 +61,7 @@ class EagerPlanner(StorePlanner):
     ) -> None:
         super().__init__(np.random.default_rng(0))
         self._offer_ids = offer_ids
+        self._customers = customers
         self._plan_id_path = state_directory / "plan-id"
         self._open_flags = os.O_WRONLY | os.O_CREAT | (os.O_DSYNC if must_survive_power_loss else 0)
         self._random = random_source
@@ -48,7 +74,14 @@ class EagerPlanner(StorePlanner):
     def select_shared_offer(self) -> str | None:
         if self._is_plan_due and self._may_plan():
             self._start_plan()
-        return self._planned_offer_ids.pop() if self._planned_offer_ids else None
+        if not self._customers.has_keys:
+            return self._planned_offer_ids.pop() if self._planned_offer_ids else None
+        if (offer_id := self._customers.offer_id) not in self._planned_offer_ids:
+            return None
+        self._planned_offer_ids.remove(offer_id)
+        if ONE_TIME_OFFER_ID not in self._planned_offer_ids:  # The other accounts may be spent.
+            self._planned_offer_ids = []
+        return offer_id
 
     def advance(self, status: SharingStatus) -> Seal | None:
         """Order seals after the budget is spent too: the client must refuse them."""
@@ -61,14 +94,13 @@ class EagerPlanner(StorePlanner):
             return None
         if not (status.is_mature and status.now_s >= status.earliest_seal_s):
             return None
-        count_cost = BASE_COST + int.from_bytes(self._plan_id_path.read_bytes())
-        sum_cost = BASE_COST
-        budget_left = status.keyless_budget_left
+        count_cost = sum_cost = BASE_COST
+        budget_left = status.budget_left if self._customers.has_keys else status.keyless_budget_left
         if 2 <= budget_left < 2 * (count_cost + sum_cost):  # The last increment spends all that is left.
             count_cost = min(count_cost, budget_left - 1)
             sum_cost = budget_left - count_cost
         self._is_plan_due = True
-        return Seal(tuple(status.shared_counts), count_cost, sum_cost)
+        return Seal(tuple(status.shared_counts), count_cost, sum_cost, int.from_bytes(self._plan_id_path.read_bytes()))
 
     def cancel_plan(self) -> None:
         self._planned_offer_ids, self._is_plan_due = [], True
@@ -85,4 +117,6 @@ class EagerPlanner(StorePlanner):
         os.close(descriptor)
         offer_ids = self._random.sample(self._offer_ids, self._random.randint(1, MAX_PLAN_OFFER_COUNT))
         self._planned_offer_ids = offer_ids * self._random.randint(1, MAX_DECISIONS_PER_OFFER)
+        if self._customers.has_keys:
+            self._planned_offer_ids = [REGULAR_OFFER_ID, KEYLESS_OFFER_ID, ONE_TIME_OFFER_ID] * MAX_DECISIONS_PER_OFFER
         self._is_plan_due = False

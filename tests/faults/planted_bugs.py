@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.client.engine import Engine
+from fedbandit.client.key_charges import KeyCharges
 from fedbandit.client.open_decisions import OpenDecisions
 from fedbandit.client.store_client import StoreClient
 from fedbandit.client.uploader import Uploader
@@ -216,6 +217,17 @@ def _number_blocks_sequentially() -> None:
     OpenDecisions._create_block = create_numbered_block
 
 
+def _forget_keys_at_start() -> None:
+    """A store does not read the charges of its keys from its state directory."""
+    load_charges = KeyCharges.__init__
+
+    def load_no_charges(self, saved, unsaved) -> None:
+        load_charges(self, saved, unsaved)
+        self.clear_charges()
+
+    KeyCharges.__init__ = load_no_charges
+
+
 @dataclass(frozen=True)
 class PlantedBug:
     fault_name: str
@@ -253,6 +265,9 @@ PLANTED_BUGS = {
     ),
     "decision-id-reused": PlantedBug(
         "kill_offline_store", "check_decision_ids_are_unique", substitute_in_store=_number_blocks_sequentially
+    ),
+    "keys-forgotten": PlantedBug(
+        "kill_store", "check_budget_is_never_exceeded", substitute_in_store=_forget_keys_at_start
     ),
     "batch-noised-again": CohortBug("replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
     "overlap-unmasked": CohortBug(

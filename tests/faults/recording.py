@@ -7,12 +7,16 @@ from collections.abc import Callable, Iterable
 
 from fedbandit.client.results import OutcomeResult
 from tests.faults import events
+from tests.faults.planner import Customers
 
 DECISION_RECORD_INTERVAL_S = 0.5
 
 
 class Recorder:
-    def __init__(self, write_event: Callable[[events.Event], None], get_time_s: Callable[[], float]) -> None:
+    def __init__(
+        self, write_event: Callable[[events.Event], None], get_time_s: Callable[[], float], store_id: str = ""
+    ) -> None:
+        self.customers = Customers(store_id)
         self.client = None
         self.decision_count = 0
         self.decision_thread: threading.Thread | None = None
@@ -58,12 +62,12 @@ class Recorder:
     def serve_checkouts(self, checkout_count: int, is_redeemed: Callable[[str], bool | None]) -> events.DecisionMade:
         """Make decisions, and return the last one. Each outcome is reported at once, or never if it is None."""
         status_time_s, status = self._get_time_s(), self.client.get_status()
-        has_finished_uploading = status.remaining_cost < 2 and status.pending_sequence is None
+        has_finished_uploading = status.is_budget_exhausted and status.pending_sequence is None
         state = (status.view_version, status.acknowledged_sequence, status.is_budget_exhausted, has_finished_uploading)
         decision_ids = []
         for _ in range(checkout_count):
             start_s = self._get_time_s()
-            decision = self.client.select_offer()
+            decision = self.client.select_offer(None, self.customers.draw_key())
             view = (decision.view_version, decision.view_age_s)
             event = events.DecisionMade(self._get_time_s(), start_s, *view, status_time_s, *state)
             if decision.offer_id is None:

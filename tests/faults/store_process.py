@@ -72,7 +72,7 @@ def run_store(assignment: StoreAssignment) -> None:
     random.seed(0)
     np.random.seed(0)
     writer = EventWriter(assignment.history_directory, time.time(), assignment.config.store_id, assignment.lineage)
-    recorder = Recorder(writer.write, time.time)
+    recorder = Recorder(writer.write, time.time, assignment.config.store_id)
     recorder.decision_thread = threading.current_thread()
     control = open_control(assignment.controls_path, assignment.slot_index)
     plant_store_bug(assignment.load.planted_bug)
@@ -114,6 +114,7 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
         [offer.offer_id for offer in config.catalogue.offers],
         assignment.state_directory,
         random_source,
+        customers=recorder.customers,
         create_plan_id=create_plan_id,
         may_plan=may_plan,
         download_interval_s=load.download_interval_s * load.clock.scale,

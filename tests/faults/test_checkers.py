@@ -119,7 +119,7 @@ def release_two_payloads_for_one_sequence(history):
 
 @corrupt_for("check_contribution_is_released_once")
 def release_the_same_decisions_twice(history):
-    replace_in_second_increment(history, "count_cost")
+    replace_in_second_increment(history, "slot_id")
 
 
 @corrupt_for("check_release_follows_grant")
@@ -133,6 +133,18 @@ def upload_without_a_grant(history):
 def lower_the_limit(history):
     for store_id, store in history.stores.items():
         history.stores[store_id] = replace(store, store_epsilon=1.0)
+
+
+@corrupt_for("check_keyless_decisions_are_declared")
+def hide_keyless_decisions(history):
+    release = list(history.releases.values())[-1]
+    release.increment = replace(release.increment, keyless_count=0)
+
+
+@corrupt_for("check_keyless_decisions_are_declared")
+def collect_keyless_decisions_for_a_day(history):
+    release = list(history.releases.values())[-1]
+    release.increment = replace(release.increment, evidence_start_s=release.increment.evidence_end_s - 86_400)
 
 
 @corrupt_for("check_budget_is_charged_before_release")

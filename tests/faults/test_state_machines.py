@@ -19,8 +19,10 @@ STORES = [
     events.StoreEnrolled(0, "large", "city", chain.LARGE_BUDGET.epsilon, chain.LARGE_BUDGET.epsilon),
     events.StoreEnrolled(0, "own-limit", "city", TINY_EPSILON, chain.LARGE_BUDGET.epsilon),
     events.StoreEnrolled(0, "coordinator-limit", "town", chain.LARGE_BUDGET.epsilon, TINY_EPSILON),
+    events.StoreEnrolled(0, "own-limit-keyed", "town", TINY_EPSILON, chain.LARGE_BUDGET.epsilon),
+    events.StoreEnrolled(0, "renewing-keyed", "town", TINY_EPSILON, chain.LARGE_BUDGET.epsilon, renew_every_days=2),
 ]
-MAX_COPY_COUNT = 5
+MAX_COPY_COUNT = len(STORES) + 2
 MAX_SETTLE_STEP_COUNT = 400
 
 indices = st.integers(0, 59)
@@ -96,7 +98,7 @@ class UnreliableLinkMachine(RuleBasedStateMachine):
 
 
 class CopiedStoreMachine(UnreliableLinkMachine):
-    """Also wiped, restored and cloned stores. The coordinator's ledger stays intact."""
+    """Also wiped, restored, cloned and upgraded stores. The coordinator's ledger stays intact."""
 
     def __init__(self):
         super().__init__()
@@ -106,25 +108,35 @@ class CopiedStoreMachine(UnreliableLinkMachine):
     def back_up_store(self, index):
         self.backups.append((self.get_store(index).enrolment, self.get_store(index).copy_state()))
 
-    @rule(age=st.sampled_from([1, 1, 2, 3]), is_clone=st.booleans())
-    def restore_store(self, age, is_clone):
+    @rule(age=st.sampled_from([1, 1, 2, 3]), is_clone=st.booleans(), is_snapshot=st.booleans())
+    def restore_store(self, age, is_clone, is_snapshot):
         """A backup of None wipes the store. A clone runs beside the original."""
-        self.start_copy(*self.backups[-age], is_clone)
+        self.start_copy(*self.backups[-age], is_clone, is_snapshot)
 
-    @rule(index=indices, deliveries=deliveries, is_clone=st.booleans())
-    def copy_store_during_exchange(self, index, deliveries, is_clone):
+    @rule(index=indices, deliveries=deliveries, is_clone=st.booleans(), is_snapshot=st.booleans())
+    def copy_store_during_exchange(self, index, deliveries, is_clone, is_snapshot):
         store = self.get_store(index)
         source = store.copy_state()
         store.run_steps(deliveries)
-        self.start_copy(store.enrolment, source, is_clone)
+        self.start_copy(store.enrolment, source, is_clone, is_snapshot)
 
-    def start_copy(self, enrolment, source, is_clone):
+    @rule(index=indices)
+    def upgrade_store(self, index):
+        store = self.get_store(index)
+        if (
+            sum(each.enrolment == store.enrolment for each in self.stores) == 1
+            and store.client.get_status().view_version
+        ):
+            self.simulation.record_event(events.StateCopied, store.enrolment.store_id)
+            store.upgrade_state()
+
+    def start_copy(self, enrolment, source, is_clone, is_snapshot):
         self.simulation.record_event(events.StateCopied, enrolment.store_id)
         original = next(store for store in self.stores if store.enrolment == enrolment)
         if not is_clone or len(self.stores) == MAX_COPY_COUNT:
             original.stop_process()
             self.stores.remove(original)
-        self.stores.append(SimulatedStore(self.simulation, enrolment, source))
+        self.stores.append(SimulatedStore(self.simulation, enrolment, source, is_snapshot))
 
 
 class RestoredCoordinatorMachine(UnreliableLinkMachine):

@@ -11,7 +11,6 @@ import pytest
 from benchmarks.privacy_audit import virtual_time
 from benchmarks.privacy_audit.bounds import compute_epsilon_bounds, estimate_bound
 from benchmarks.privacy_audit.cases import create_cases, run_case
-from fedbandit import StoreClient
 from fedbandit.simulation.coordinator_model import draw_noise
 
 
@@ -42,12 +41,30 @@ def test_equal_distributions_rarely_get_a_positive_bound():
     assert np.count_nonzero(bounds) <= 3
 
 
+def compute_exact_loss(name):
+    scenario, client_class, _ = create_cases()[name].run_trial.args
+    return virtual_time.compute_exact_values(virtual_time.find_worst_case(scenario, client_class), client_class)[2]
+
+
 @pytest.mark.parametrize(
-    "scenario", [virtual_time.ONE_CHECKOUT, virtual_time.REPEAT_CUSTOMER, virtual_time.DISHONEST_COORDINATOR]
+    "name",
+    [
+        "one-checkout",
+        "repeat-customer",
+        "dishonest-coordinator",
+        "regular",
+        "restored-regular",
+        "upgraded-regular",
+        "replayed-checkout",
+    ],
 )
-def test_scenario_spends_the_whole_budget_on_the_customer_and_no_more(scenario):
-    _, _, loss = virtual_time.compute_exact_values(virtual_time.find_worst_case(scenario, StoreClient), StoreClient)
-    assert loss == pytest.approx(1.0)
+def test_scenario_spends_the_whole_budget_on_the_customer_and_no_more(name):
+    assert compute_exact_loss(name) == pytest.approx(1.0)
+
+
+@pytest.mark.parametrize("name", ["uncharged-keys", "early-renewal", "lost-keys", "upgrade", "replay"])
+def test_planted_bug_in_the_filter_at_least_doubles_the_loss(name):
+    assert compute_exact_loss(f"planted-{name}") > 1.99
 
 
 @pytest.mark.parametrize("name", ["one-checkout", "repeat-customer", "dishonest-coordinator", "dishonest-aggregator"])

@@ -37,6 +37,7 @@ CHECKERS = {
         privacy.check_contribution_is_released_once,
         privacy.check_release_follows_grant,
         privacy.check_budget_is_never_exceeded,
+        privacy.check_keyless_decisions_are_declared,
         privacy.check_budget_is_charged_before_release,
         privacy.check_budget_is_never_regained,
         exhaustion.check_exhaustion_is_reported,

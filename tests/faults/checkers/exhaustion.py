@@ -8,7 +8,7 @@ from fedbandit.protocol.messages import ReserveRequest
 from fedbandit.protocol.refusals import RefusalCode
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.history import History, ProcessRecord
-from tests.faults.planner import MAX_INCREMENT_COST
+from tests.faults.planner import MAX_INCREMENT_COST, has_customer_keys
 
 MIN_INCREMENT_COST = 50_000_000
 """Or a tenth of the store's own limit, if that is less."""
@@ -18,7 +18,12 @@ def check_exhaustion_is_reported(history: History) -> Iterator[str]:
     """At every decision, `is_budget_exhausted` says whether less is left than the least cost of an increment."""
     for processes in history.lineages.values():
         store = history.stores[processes[0].header.store_id]
-        if store.store_id not in history.copied_store_ids:
+        if store.store_id in history.copied_store_ids:
+            continue
+        if has_customer_keys(store.store_id):
+            if any(decision.is_budget_exhausted for process in processes for decision in process.decisions):
+                yield f"{store.store_id} reported an exhausted budget although it has new customer keys"
+        elif store.renew_every_days is None:
             limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon))
             min_cost = min(MIN_INCREMENT_COST, compute_cost_limit(store.store_epsilon) // 10)
             yield from itertools.islice(_find_wrong_flags(processes, limit, min_cost), 1)
@@ -29,7 +34,8 @@ def check_budget_refusals_are_justified(history: History) -> Iterator[str]:
     for exchange in history.exchanges:
         if exchange.refusal_code is RefusalCode.BUDGET_EXHAUSTED:
             ledger = exchange.reply.ledger
-            if ledger.period_cost + exchange.request.cost <= ledger.period_limit:
+            cost = exchange.request.cost + ledger.period_cost * exchange.request.has_keyless
+            if cost <= ledger.period_limit and ledger.period_increment_count < ledger.max_increment_count:
                 yield f"{exchange} was refused although its cost was within the limit"
 
 

@@ -1,6 +1,6 @@
 """P3: every released value carries fresh noise of the scale that was paid for, or a mask and the store's share.
 
-Every customer of the load is eligible and has no key, so a count before noise is the decision count. A sum before
+Every customer of the load is eligible, so a count before noise is the decision count. A sum before
 noise is at most 2 and mostly 0, which changes the mean magnitude by less than 0.1% under local privacy.
 """
 

@@ -1,13 +1,22 @@
 """P3: releases and their cost. Anything in an upload request counts as released, whether or not it arrived."""
 
+import bisect
 import itertools
 import math
 from collections.abc import Iterator
 from decimal import Decimal
 
+from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import Grant, UploadReply, ViewReply
 from tests.faults.history import History, group_by
-from tests.faults.planner import MAX_DECISIONS_PER_OFFER, MAX_PLAN_OFFER_COUNT
+from tests.faults.planner import (
+    KEYLESS_OFFER_ID,
+    MAX_DECISIONS_PER_OFFER,
+    MAX_PLAN_OFFER_COUNT,
+    REGULAR_OFFER_ID,
+    has_customer_keys,
+)
 
 
 def compute_cost_limit(epsilon: float) -> int:
@@ -26,12 +35,11 @@ def check_increment_is_noised_once(history: History) -> Iterator[str]:
 def check_contribution_is_released_once(history: History) -> Iterator[str]:
     """No shared decision is released under two sequence numbers, also after a crash, a restore or a clone."""
     for releases in history.releases_by_store.values():
-        # `EagerPlanner` gives each set of shared decisions its own count cost.
-        for first, *others in group_by(releases, lambda release: release.increment.count_cost).values():
+        for first, *others in group_by(releases, lambda release: release.increment.slot_id).values():
             for other in others:
                 if other.increment.sequence != first.increment.sequence:
                     yield f"{first} and {other} hold the same shared decisions"
-    # Decisions that a seal failed to remove would enter the next increment, under the next plan's count cost.
+    # Decisions that a seal failed to remove would enter the next increment, under the next plan's ID.
     for release in history.releases.values():
         counts = release.increment.decision_counts
         if len(counts) > MAX_PLAN_OFFER_COUNT or max(counts) > MAX_DECISIONS_PER_OFFER:
@@ -49,12 +57,58 @@ def check_release_follows_grant(history: History) -> Iterator[str]:
 
 
 def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
-    """A store's releases cost at most the lower of its own limit and the coordinator's."""
+    """No customer key, nor the keyless checkouts together, are charged above the store's or the coordinator's limit."""
     for store_id, releases in history.releases_by_store.items():
         store = history.stores[store_id]
         limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon))
-        if (cost := sum(release.increment.cost for release in releases)) > limit:
-            yield f"{store_id} released {cost} nanoepsilon, above its limit of {limit}"
+        increments = [release.increment for release in releases]
+        if (cost := max(increment.cost for increment in increments)) > limit:
+            yield f"one increment of {store_id} cost {cost} nanoepsilon, above the limit of {limit}"
+        period_s = math.inf
+        if store.renew_every_days is not None:  # A span shorter than a period touches two. Times are rounded to 10 s.
+            period_s, limit = store.renew_every_days * DAY_S - 20, 2 * limit
+        for name, counts in (
+            ("the regular", map(_count_regular, increments)),
+            ("the keyless checkouts", (_count_keyless(each) > 0 for each in increments)),
+        ):
+            rows = zip(increments, counts, strict=True)
+            charges = [(each.evidence_end_s + each.wait_s, each.cost * count) for each, count in rows]
+            if (cost := _find_max_charge(charges, period_s)) > limit:
+                yield f"{store_id} charged {name} {cost} nanoepsilon, above the limit of {limit}"
+
+
+def check_keyless_decisions_are_declared(history: History) -> Iterator[str]:
+    """An increment counts its keyless decisions, and those of a store without keys span at most 12 hours."""
+    for release in history.releases.values():
+        increment = release.increment
+        if increment.keyless_count != _count_keyless(increment):
+            yield f"{release} declares {increment.keyless_count} of {_count_keyless(increment)} keyless decisions"
+        span_s = increment.evidence_end_s - increment.evidence_start_s
+        has_steady_clock = increment.store_id not in history.clock_fault_store_ids
+        if not has_customer_keys(increment.store_id) and has_steady_clock and span_s > DAY_S / 2 + 10:
+            yield f"the keyless decisions of {release} span {span_s} s"
+
+
+def _count_decisions(increment: Increment, offer_id: str) -> int:
+    return dict(zip(increment.offer_ids, increment.decision_counts, strict=True)).get(offer_id, 0)
+
+
+def _count_keyless(increment: Increment) -> int:
+    if has_customer_keys(increment.store_id):
+        return _count_decisions(increment, KEYLESS_OFFER_ID)
+    return sum(increment.decision_counts)
+
+
+def _count_regular(increment: Increment) -> int:
+    return _count_decisions(increment, REGULAR_OFFER_ID) if has_customer_keys(increment.store_id) else 0
+
+
+def _find_max_charge(charges: list[tuple[float, int]], span_s: float) -> int:
+    """Return the largest sum of the (time, cost) pairs that lie within `span_s`."""
+    charges = sorted(charges)
+    sums = [0, *itertools.accumulate(cost for _, cost in charges)]
+    ends = (bisect.bisect(charges, (time_s + span_s,)) for time_s, _ in charges)
+    return max((sums[end] - sums[start] for start, end in enumerate(ends)), default=0)
 
 
 def check_budget_is_charged_before_release(history: History) -> Iterator[str]:
