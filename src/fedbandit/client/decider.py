@@ -5,6 +5,7 @@ budget, never on eligibility, and the planner is told nothing but public informa
 """
 
 import math
+import random
 import threading
 from collections.abc import Collection
 
@@ -71,6 +72,7 @@ class Decider:
         self._learner = StoreLearner.load(learner_state) if learner_state else StoreLearner(timeline.get_campaign_s())
         self.traffic = saved.decode_section(Section.TRAFFIC, Traffic) or Traffic()
         self._saved_checkout_count = self.traffic.checkout_count
+        self._holdout_random = random.Random(f"{store_id}/{self.traffic.checkout_count}")
         self.view = view
         self._offer_codes = OfferCodes(saved)
         self._apply_offers()
@@ -118,7 +120,7 @@ class Decider:
             now_s, offer_id, decisions = self._timeline.get_elapsed_s(), first.offer_id, [first]
             for _ in range(count - 1):  # Also without candidates, so that no block's size depends on eligibility.
                 candidates.pop(offer_id or "", None)
-                offer_id = next(iter(candidates), None) if is_shared else self._learner.select_offer(candidates)
+                offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates)
                 decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
             return [decision for decision in decisions if decision.offer_id is not None]
 
@@ -147,7 +149,8 @@ class Decider:
         with self._lock:
             campaign_s = self._timeline.get_campaign_s()
             self._advance_learner(campaign_s)
-            offers = [self._offers[offer_id] for offer_id in self._learner.get_ranking()]
+            ranking = self._public_ranking if self._is_holdout else self._learner.get_ranking()
+            offers = [self._offers[offer_id] for offer_id in ranking if offer_id in self._windows_s]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
 
     def describe_withholding(self) -> list[str]:
@@ -261,9 +264,9 @@ class Decider:
             self._update_active_offers(campaign_s)
         self.traffic.checkout_count += 1
         self.traffic.keyed_checkout_count += customer_key is not None
-        shared = None if is_private else self._draw_shared_decision(customer_key, now_s, campaign_s)
+        shared = None if is_private or self._is_holdout else self._draw_shared_decision(customer_key, now_s, campaign_s)
         is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
-        offer_id = shared.offer_id if shared and is_shared else self._learner.select_offer(eligible_offer_ids)
+        offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids)
         decision = self._add_decision(offer_id, now_s, is_shared)
         if shared is not None:
             shared.decision_id = decision.decision_id if is_shared else None
@@ -271,6 +274,12 @@ class Decider:
             self.traffic.keyless_shared_decision_count += customer_key is None
             self.traffic.shared_decision_count += 1
         return decision
+
+    def _select_private_offer(self, eligible_offer_ids: Collection[str] | None) -> str | None:
+        if not self._is_holdout:
+            return self._learner.select_offer(eligible_offer_ids)
+        offer_ids = [each for each in self._windows_s if eligible_offer_ids is None or each in eligible_offer_ids]
+        return self._holdout_random.choice(offer_ids) if offer_ids else None
 
     def _add_decision(self, offer_id: str | None, now_s: float, is_shared: bool) -> Decision:
         window_s = 0.0 if offer_id is None else self._windows_s[offer_id]
@@ -334,6 +343,9 @@ class Decider:
         rates = [1.0] * len(numbers) if prior is None else prior.mean_rate.tolist()
         values = {offer.offer_id: offer.value * rate for offer, rate in zip(catalogue.offers, rates, strict=True)}
         self._public_ranking = sorted(values, key=values.__getitem__, reverse=True)
+        self._is_holdout = catalogue.is_holdout
+        if self._is_holdout:
+            self._holdout_random.shuffle(self._public_ranking)
         learner_offers = [_convert_offer(offer) for offer in catalogue.offers]
         self._learner.set_offers(learner_offers, campaign_s, prior, catalogue.campaign_end_s or math.inf)
         self._offer_codes.set_offers(list(self._offers))
