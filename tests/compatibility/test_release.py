@@ -46,7 +46,7 @@ def check_values(actual, expected, keys=None):
 
 def check_backup_evidence(path, expected):
     rows = np.frombuffer(bytes(decode_state(decode_backup(path.read_bytes(), path)[1]).evidence), EVIDENCE_ROW_DTYPE)
-    assert len(rows) > 0
+    assert set(rows[["keyless_share", "wait_s", "slot_id"]].tolist()) == {(1, 0, 0)}
     assert {name: rows[name].tolist() for name in expected} == expected
 
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedbandit.coordinator import evidence
 from fedbandit.coordinator.changes import Enrolment, SetExcluded, UpsertOffers, UpsertStores
@@ -116,3 +117,15 @@ def test_view_does_not_grow_with_retired_offers(coordinator):
         sizes.append(len(encode_message(view)))
     assert view.checksum.row_count == 20 * 60
     assert sizes[-1] <= sizes[0] + 2 * 60 + 8  # Larger offer numbers and positions take more bytes.
+
+
+def test_rows_hold_the_conditions_of_their_increments(coordinator):
+    def upload_increment(store_id, row_count, mask=lambda increment: increment, **fields):
+        upload_rows(coordinator, store_id, row_count, mask=lambda increment: mask(replace(increment, **fields)))
+
+    upload_increment("0", 1, keyless_count=3, wait_s=45.0, slot_id=2**53)
+    upload_increment("1", 1, MASK, keyless_count=12, wait_s=10.0, slot_id=7)
+    upload_increment("2", 2, MASK, keyless_count=0, wait_s=30.0, slot_id=8)
+    merge_pending(coordinator, InMemoryAggregator())
+    rows = view_rows(coordinator.state.evidence)[["keyless_share", "wait_s", "slot_id"]]
+    assert rows.tolist() == [(0.25, 45, 2**53), (0.5, 20, 0), (0, 30, 8)]

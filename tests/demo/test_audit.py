@@ -41,7 +41,7 @@ def build_store(store_id, merged_position):
         ],
     )
     return audit.StoreEvidence(
-        history, StoreRecord(store_id, "north", None, False, 0, True, 1, 1, 1, COST, 0, COST, COST)
+        history, StoreRecord(store_id, "north", None, False, 0, True, 1, 1, 1, COST, 0, COST, COST, 1, 100, None)
     )
 
 

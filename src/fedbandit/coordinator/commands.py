@@ -129,6 +129,9 @@ class CohortRow(LoggedCommand, frozen=True):
     checkouts_per_day: int
     effective_store_count: float
     noise_variance_factor: float
+    keyless_share: float = 1.0
+    wait_s: float = 0.0
+    slot_id: int = 0
 
 
 class Cohort(LoggedCommand, frozen=True):

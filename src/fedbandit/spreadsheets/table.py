@@ -68,7 +68,9 @@ class Table:
         return results
 
 
-def read_table(path: Path, columns: Sequence[Column], encoding: str, max_row_count: int) -> Table:
+def read_table(
+    path: Path, columns: Sequence[Column], encoding: str, max_row_count: int, *, may_be_empty: bool = False
+) -> Table:
     """Read the rows below the first line that names every required column. Blank rows are skipped."""
     lines = io.StringIO(_read_text(path, encoding), newline=None).readlines()
     header_index, delimiter = _find_header(path, lines, columns)
@@ -101,7 +103,7 @@ def read_table(path: Path, columns: Sequence[Column], encoding: str, max_row_cou
             raise InputError(f"{path}, line {line_number}: more than the limit of {max_row_count:,} rows")
         cells += [""] * (titled_count - len(cells))
         table.rows.append(Row(line_number, {name: cells[index] for name, index in used.items()}))
-    if not table.rows:
+    if not (table.rows or may_be_empty):
         raise InputError(f"{path}: no rows below the header on line {header_line_number}")
     return table
 

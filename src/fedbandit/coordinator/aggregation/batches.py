@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account
-from fedbandit.coordinator.commands import Cohort, CohortRow, DropIncrements, MergeCohorts
+from fedbandit.coordinator.commands import Cohort, CohortRow, DropIncrements, Merge, MergeCohorts
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.learning.cohorts import pool_cohort_rows
 from fedbandit.learning.evidence import create_evidence_table
@@ -137,8 +137,23 @@ def _describe_rows(members: Sequence[tuple[Account, PendingIncrement]], layout: 
             *(np.rint(column).astype(np.int64).tolist() for column in integer_columns),
             pooled["effective_store_count"].tolist(),
             pooled["noise_variance_factor"].tolist(),
+            *_pool_conditions([pending.merge for _, pending in members], layout),
         )
     )
+
+
+def _pool_conditions(merges: Sequence[Merge], layout: CohortLayout) -> tuple[list[float], list[float], list[int]]:
+    """Return each row's mean `keyless_share` and `wait_s` over its decisions, and its members' `slot_id`, or 0."""
+    rows, row_counts = layout.member_rows, [len(merge.offer_ids) for merge in merges]
+    weights = np.concatenate([merge.decision_counts for merge in merges]) + 1e-9
+    keyless_shares, waits_s = (
+        np.bincount(rows, weights * np.repeat(values, row_counts)) / np.bincount(rows, weights)
+        for values in ([merge.keyless_share for merge in merges], [merge.wait_ms / 1000 for merge in merges])
+    )
+    member_slots, slots = np.repeat([merge.slot_id for merge in merges], row_counts), np.zeros(len(waits_s), np.int64)
+    slots[rows] = member_slots
+    slots[np.bincount(rows, slots[rows] != member_slots) > 0] = 0
+    return keyless_shares.tolist(), waits_s.tolist(), slots.tolist()
 
 
 def _unmask_cohorts(cohorts: Sequence[Cohort], mask_sums: Sequence[bytes]) -> tuple[Cohort, ...]:
