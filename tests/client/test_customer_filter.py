@@ -5,6 +5,7 @@ import itertools
 import math
 import random
 import shutil
+import threading
 from collections import Counter
 
 import pytest
@@ -12,7 +13,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedbandit import TerminalClient
 from fedbandit.client import key_charges
+from fedbandit.client.agent.server import AgentServer
 from fedbandit.client.audit import read_releases
 from fedbandit.client.database import FILE_NAME
 from fedbandit.client.key_charges import KeyCharges
@@ -21,9 +24,20 @@ from fedbandit.client.traffic import Traffic
 from fedbandit.coordinator.changes import SetBudgets
 from fedbandit.learning.store_planner import Seal
 from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.messages import RESERVE_PATH
 from fedbandit.protocol.store_config import PrivacyConfig
-from tests.client.harness import BUDGET, STORE_ID, Coordinator, FixedPlanner, ManualClock, Store, create_config
+from tests.client.harness import (
+    BUDGET,
+    STORE_ID,
+    Coordinator,
+    FixedPlanner,
+    ManualClock,
+    SnapshotClient,
+    Store,
+    create_config,
+)
+from tests.waiting import wait_until
 
 RENEWAL_MS = 28 * 86_400_000
 RENEWING_CONFIG = create_config(privacy=PrivacyConfig(epsilon=1.0, renew_every_days=28))
@@ -143,6 +157,27 @@ def test_store_with_a_lower_limit_than_the_demand_shares(coordinator, tmp_path, 
         store.serve_customers(1)
         store.run_for(1)
     assert (store.status.acknowledged_sequence, store.status.epsilon_spent) == (1, epsilon)
+
+
+def test_sealed_increment_stays_in_a_store_that_lowered_its_limit(tmp_path):
+    store = open_store(tmp_path)
+    store.link.lost_reply_paths = {RESERVE_PATH}
+    release_round(store)
+    store.client.close()
+    lowered = open_store(tmp_path, store.coordinator, config=create_config(privacy=PrivacyConfig(epsilon=0.5)))
+    lowered.skip_time(601)
+    assert (list_sums(lowered), [release.state for release in read_releases(tmp_path)]) == ([], ["refused"])
+
+
+def test_snapshot_drops_its_decisions_if_the_coordinator_was_restored(coordinator, tmp_path):
+    ledger_backup, store = coordinator.create_backup(), open_store(tmp_path / "state", coordinator)
+    serve_round(store)
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "snapshot")
+    coordinator.restore_backup(ledger_backup)
+    snapshot = open_store(tmp_path / "snapshot", coordinator, client_class=SnapshotClient)
+    snapshot.skip_time(601)
+    assert (snapshot.status.shared_decision_count, list_sums(snapshot)) == (4, [])
 
 
 def test_increment_limit_is_reported_and_the_operator_can_raise_it(coordinator, tmp_path):
@@ -326,6 +361,20 @@ def test_private_checkouts_make_a_rule_on_earlier_offers_safe(tmp_path):
     for is_private in (False, True):
         one, other = (release_values(tmp_path / f"{is_private}-{each}", each, is_private) for each in (False, True))
         assert (one == other) == is_private
+
+
+def test_private_checkout_of_a_terminal_takes_no_shared_decision(store):
+    with AgentServer(store.client, "127.0.0.1", 0, None, None) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with TerminalClient(server.url, timeout_s=60) as terminal:
+            wait_until(lambda: terminal.get_status().is_connected)
+            terminal.select_offer(is_private=True)
+            terminal.select_offers(2, is_private=True)
+            terminal.select_offer()
+        server.shutdown()
+    assert (store.status.decision_count, store.status.shared_decision_count) == (3, 1)
+    with pytest.raises(InputError, match="is_private"):
+        store.client.select_offer(is_private="no")
 
 
 def test_keys_are_stored_only_as_hashes_that_expire_with_the_period(tmp_path):

@@ -39,8 +39,8 @@ class _Account(msgspec.Struct, array_like=True):
     """The sum of `period_cost` over the earlier periods."""
     ledger_period_index: int | None = None
     """The coordinator's period at the first charge in this one."""
-    seal_margin: int = 0
-    """The least that is left in an account that the latest increment was charged to."""
+    max_sealed_cost: int = 0
+    """The highest total, with common costs, of an account that the latest increment was charged to."""
 
 
 class Accountant:
@@ -57,7 +57,7 @@ class Accountant:
             account.is_filtered, account.common_cost = True, account.period_cost
             account.closed_cost = account.lifetime_cost - account.period_cost
             account.ledger_period_index = self.ledger_period_index if account.period_cost else None
-            account.seal_margin = self._own_limit - self.period_cost
+            account.max_sealed_cost = self.period_cost
         self._update_budgets()
 
     @property
@@ -84,8 +84,8 @@ class Accountant:
 
     @property
     def is_overdrawn(self) -> bool:
-        """True if another copy of this store may have spent the budget that the latest increment was charged to."""
-        return self._account.seal_margin < 0
+        """True if a foreign grant or a lower configured limit has left the latest increment without budget."""
+        return self._account.max_sealed_cost > self._own_limit
 
     @property
     def ledger_period_index(self) -> int:
@@ -136,7 +136,7 @@ class Accountant:
         if None in key_hashes:
             account.keyless_cost += cost
             max_cost = max(max_cost, account.keyless_cost)
-        account.seal_margin = self._own_limit - self.common_cost - max_cost
+        account.max_sealed_cost = self.common_cost + max_cost
         account.lifetime_cost += cost
         self._record_charge()
 
@@ -150,7 +150,7 @@ class Accountant:
         account.lifetime_cost += cost or 0
         cost = self._own_limit if cost is None else cost
         account.common_cost += cost
-        account.seal_margin -= cost
+        account.max_sealed_cost += cost
         self._record_charge()
 
     def adopt_ledger(self, ledger: Ledger) -> None:

@@ -75,5 +75,5 @@ class CopyDetector:
         self._is_deletion_due = False
 
     def _read_marker(self, name: str) -> _Marker:
-        status = (self._directory / name).stat()
+        status = (self._directory / name).lstat()
         return _Marker(name, status.st_ino, status.st_ctime_ns)

@@ -76,11 +76,15 @@ class KeyCharges:
             return
         added = [np.frombuffer(charge.key_hashes, _HASH_DTYPE) for charge in charges]
         counts = [len(key_hashes) for key_hashes in added]
-        key_hashes = np.concatenate([self._columns[0], *added])
-        costs = np.concatenate([self._columns[1], np.repeat([charge.cost for charge in charges], counts)])
-        order = np.argsort(key_hashes, kind="stable")  # Linear in a few sorted runs.
-        key_hashes = key_hashes[order]
-        starts = np.flatnonzero(np.append(True, key_hashes[1:] != key_hashes[:-1]))
-        self._columns = key_hashes[starts].data, np.add.reduceat(costs[order], starts).data
+        added_hashes, positions = np.unique(np.concatenate(added), return_inverse=True)
+        added_costs = np.zeros(len(added_hashes), np.int64)
+        np.add.at(added_costs, positions, np.repeat([charge.cost for charge in charges], counts))
+        key_hashes, costs = map(np.asarray, self._columns)
+        indexes = np.searchsorted(key_hashes, added_hashes)
+        is_new = indexes == np.searchsorted(key_hashes, added_hashes, side="right")
+        key_hashes = np.insert(key_hashes, indexes[is_new], added_hashes[is_new])
+        costs = np.insert(costs, indexes[is_new], 0)
+        costs[np.searchsorted(key_hashes, added_hashes)] += added_costs
+        self._columns = key_hashes.data, costs.data
         self._row_count += len(charges)
         self._charge_count += sum(counts)

@@ -166,7 +166,7 @@ class Uploader:
         """Adopt `version` and `ledger`. Return True if another copy may have released the shared decisions."""
         progress = self._progress
         self._accountant.adopt_ledger(ledger)
-        is_new_epoch, is_restored = version.epoch > self.epoch, version.epoch > self.epoch > 0
+        is_new_epoch, is_restored = version.epoch > self.epoch, version.epoch > max(self.epoch, 1)
         if progress.is_copy and is_restored:  # The ledger may have lost the other copy's grants.
             self._accountant.charge_foreign_grants(None)
         progress.version, progress.is_copy = version, False

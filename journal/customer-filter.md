@@ -1,0 +1,71 @@
+# The per-customer filter
+
+## Problem
+
+The store's ledger summed the costs of all increments, as if every customer were in each. At ε = 1 a store uploaded once.
+The filter charges each key only for the increments that hold it. What had to be decided was where keys live, what happens
+when they are lost, and how a copy of the state is recognized.
+
+## Where the charges live
+
+| Option | Result |
+|---|---|
+| Bloom filter | Holds one bit per key, but costs differ between increments |
+| Counting Bloom filter of fixed size | About 4 MB for 350,000 keys at 1% false positives, touched at random, so every store pays it: 48 GB for a fleet of 12,000. Estimated, not built |
+| Sorted 32-bit hashes with costs; one appended row per increment | Chosen. 12 bytes of memory per key and 4 of disk per charge, so a quiet store pays nothing. At 350,000 keys, 0.008% of new customers collide |
+
+The first merge sorted everything again: 16 ms per seal at 350,000 keys, close to a step's padding of 20 ms. Inserting by
+binary search takes 4 ms. Hashing and the look-up add up to 3 µs to a keyed decision, on a loaded machine.
+
+## Restored directories
+
+A restored directory released the same decisions with new noise, 12 times when the coordinator had no ledger.
+
+| Option | Result |
+|---|---|
+| Shared decisions never outlive the process | Safe against any disk copy. But a plan that waits days for redemptions never finishes in a store that reboots nightly, so such stores would report nothing |
+| Save the noise with the decisions | Equal noise on different subsets of decisions can be subtracted away. Worse than the fault |
+| The database file's inode | Survives `cp backup store.sqlite3` |
+| A marker file's inode and change time, replaced at each seal | Chosen. No copy of files can set a change time, and a database restored alone names a deleted marker. The new marker is created before the commit and the old one deleted after it, so a crash never looks like a copy |
+
+A snapshot of the file system carries the marker. For it the ledger remains, and any store drops its unreleased decisions
+when the epoch changes, since the ledger may then be incomplete.
+
+A copy has also lost the keys charged since. Ending its budget outright would be safe against a lying coordinator, but one
+recursive `chown` across the chain would then end all sharing for good, and a wipe cannot be recognized anyway. So a copy
+trusts the ledger if the epoch is unchanged, and ends its budget otherwise.
+
+Release 0.1.0 has no marker, so its unreleased shared decisions become local-only at the upgrade.
+
+## Finding foreign grants
+
+The release compared the ledger's highest digest, and took the larger of the two lifetime costs. Both miss cases: a store's
+own sealed cost hides an equal foreign one, and a foreign grant can lie below an own sequence number. That was harmless
+for one shared account, and is not when the two increments hold different keys. The store now tracks the part of the
+ledger's total that it can explain, and charges the rest to everybody.
+
+Wrong first version: a restored store charged the foreign cost to its old, expired period, then renewed at once, and a
+regular paid twice in the original's new period. A foreign grant now restarts the period. For a similar reason a period
+starts at its renewal and not on a grid: the coordinator could otherwise delay one renewal until just before the next.
+
+## Rules that depend on earlier offers
+
+"Never the same coupon twice" cost a median loss of 3.2, because one outcome changes the private offers of many others, and
+so their later eligibility.
+
+| Option | Result |
+|---|---|
+| A second list that binds only private decisions | Safe, but shared decisions break the rule |
+| Such a checkout takes its shared decision and contributes (0, 0) | Safe, but returning customers dilute the counts, and the contributing share is known only through heavy noise |
+| `is_private=True`: the checkout is skipped | Chosen. The flag becomes public, so it must follow from visits alone |
+
+## Keyless checkouts
+
+An increment takes them for 12 hours from the first. A restart ends that span, because a reboot can hide its downtime.
+Ten keyless visits within the span are still guessed in 200 of 200 trials: without a key the store cannot tell them apart.
+
+## Stores on the release
+
+They cannot decode the new model, and show an error only after a refused request. Refusing everything would keep recalls
+from them, and serving everything would tell them nothing. They get a view when their catalogue is outdated, and otherwise
+a refusal that asks for the upgrade. While refused they seal nothing, which also saves their customers' budgets.
