@@ -11,6 +11,8 @@ import numpy as np
 
 from fedbandit import StoreClient
 from fedbandit.client.copy_detector import CopyDetector
+from fedbandit.client.database import Database
+from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.transport import TransportError
 from fedbandit.coordinator import genesis
 from fedbandit.coordinator.changes import Enrolment
@@ -18,7 +20,7 @@ from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates, T
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.operator_commands import apply_change
 from fedbandit.coordinator.store_api import PARSERS, answer_request
-from fedbandit.learning.store.planner import Discard, Seal
+from fedbandit.learning.store.planner import Discard, Seal, StorePlanner
 from fedbandit.learning.view.demand import Demand
 from fedbandit.learning.view.model import SegmentModel, encode_model
 from fedbandit.learning.view.prior import create_default_prior
@@ -227,6 +229,30 @@ class SnapshotDetector(CopyDetector):
 
 class SnapshotClient(StoreClient):
     copy_detector_class = SnapshotDetector
+
+
+def downgrade_records(directory):
+    """Leave what state format 3 would hold: one account for all customers, and no keys."""
+    database = Database(directory)
+    saved, changes = database.load_records(), Records()
+    changes.put_section(Section.ACCOUNT, saved.decode_section(Section.ACCOUNT, list)[:4])
+    changes.put_section(Section.UPLOADER, saved.decode_section(Section.UPLOADER, list)[:4])
+    changes.delete_row(Table.SECTIONS, Section.MARKER)
+    for row_id in saved.tables[Table.KEY_CHARGES]:
+        changes.delete_row(Table.KEY_CHARGES, row_id)
+    database.commit_records(changes, is_durable=True)
+    database.close()
+
+
+def limit_increment_cost(client_class, max_cost):
+    """Return `client_class` with the product's planner, which then spends at most `max_cost` on an increment."""
+
+    class LimitedPlanner(StorePlanner):
+        def advance(self, status):
+            budgets = {name: min(getattr(status, name), max_cost) for name in ("budget_left", "keyless_budget_left")}
+            return super().advance(replace(status, **budgets))
+
+    return type(client_class.__name__, (client_class,), {"planner_class": LimitedPlanner})
 
 
 def add_no_noise(values, cost):

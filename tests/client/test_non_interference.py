@@ -20,7 +20,7 @@ from fedbandit.client.key_charges import KeyCharges
 from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_config import PrivacyConfig
-from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, ManualClock, Store, create_config
+from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, ManualClock, Store, create_config, limit_increment_cost
 
 CUSTOMER_KEYS = ("ann", "bob", "cy")
 NEW_KEY = "new"
@@ -78,14 +78,14 @@ def observe_history(directory, script, get_secret, client_class=StoreClient, cos
         return [1] * len(values)
 
     coordinator = Coordinator(ManualClock(), upload_interval_s=0, renewal_ms=round(PERIOD_DAYS * DAY_S * 1000))
-    coordinator.publish_demand(cost)
+    coordinator.publish_demand()
     store = Store(
         coordinator,
         directory / "state",
         config=create_config(upload_interval_s=0, privacy=PrivacyConfig(epsilon=1.0, renew_every_days=PERIOD_DAYS)),
         create_planner=lambda: None,
         sampler=record_values,
-        client_class=client_class,
+        client_class=limit_increment_cost(client_class, cost),
     )
     statuses, outcomes, checkout_indexes = [], [], itertools.count()
     for round_index, (customer_keys, event, duration_s) in enumerate(script):

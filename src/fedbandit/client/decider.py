@@ -5,6 +5,7 @@ budget, never on eligibility, and the planner is told nothing but public informa
 """
 
 import math
+import random
 import threading
 from collections.abc import Collection
 
@@ -68,6 +69,7 @@ class Decider:
         self._learner = StoreLearner.load(learner_state) if learner_state else StoreLearner(timeline.get_campaign_s())
         self.traffic = saved.decode_section(Section.TRAFFIC, Traffic) or Traffic()
         self._saved_checkout_count = self.traffic.checkout_count
+        self._holdout_random = random.Random(f"{store_id}/{self.traffic.checkout_count}")
         self.view = view
         self._offer_codes = OfferCodes(saved)
         self._keyless_count = self._unspent_count = 0
@@ -125,9 +127,7 @@ class Decider:
             now_s, offer_id, decisions = self._timeline.get_elapsed_s(), first.offer_id, [first]
             for _ in range(count - 1):  # Also without candidates, so that no block's size depends on eligibility.
                 candidates.pop(offer_id or "", None)
-                offer_id = (
-                    next(iter(candidates), None) if is_shared else self._learner.ranking.select_best_offer(candidates)
-                )
+                offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates)
                 decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
             return [decision for decision in decisions if decision.offer_id is not None]
 
@@ -155,7 +155,8 @@ class Decider:
         with self._lock:
             campaign_s = self._timeline.get_campaign_s()
             self._advance_learner(campaign_s)
-            offers = [self._offers[offer_id] for offer_id in self._learner.ranking.sort_offers()]
+            ranking = self._public_ranking if self._is_holdout else self._learner.ranking.sort_offers()
+            offers = [self._offers[offer_id] for offer_id in ranking]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
 
     def describe_withholding(self) -> list[str]:
@@ -264,14 +265,9 @@ class Decider:
             self._advance_learner(campaign_s)
         self.traffic.checkout_count += 1
         self.traffic.keyed_checkout_count += customer_key is not None
-        shared = None if is_private else self._draw_shared_decision(customer_key, now_s, campaign_s)
+        shared = None if is_private or self._is_holdout else self._draw_shared_decision(customer_key, now_s, campaign_s)
         is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
-        if shared and is_shared:
-            offer_id: str | None = shared.offer_id
-        elif eligible_offer_ids is None:
-            offer_id = self._learner.ranking.leader_id
-        else:
-            offer_id = self._learner.ranking.select_best_offer(eligible_offer_ids)
+        offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids)
         decision = self._add_decision(offer_id, now_s, is_shared)
         if shared is not None:
             shared.decision_id = decision.decision_id if is_shared else None
@@ -279,6 +275,13 @@ class Decider:
             self.traffic.keyless_shared_decision_count += customer_key is None
             self.traffic.shared_decision_count += 1
         return decision
+
+    def _select_private_offer(self, eligible_offer_ids: Collection[str] | None) -> str | None:
+        if not self._is_holdout:
+            ranking = self._learner.ranking
+            return ranking.leader_id if eligible_offer_ids is None else ranking.select_best_offer(eligible_offer_ids)
+        offer_ids = [each for each in self._windows_s if eligible_offer_ids is None or each in eligible_offer_ids]
+        return self._holdout_random.choice(offer_ids) if offer_ids else None
 
     def _add_decision(self, offer_id: str | None, now_s: float, is_shared: bool) -> Decision:
         decision_id = self._open.add_checkout(offer_id, now_s, self._max_window_s)
@@ -348,6 +351,7 @@ class Decider:
         is_unchanged = (
             self._applied is not None
             and self._applied[0] is catalogue
+            and not catalogue.is_holdout
             and self._applied[1] is model
             and self._active_since_s <= campaign_s < self._active_until_s
         )
@@ -363,6 +367,9 @@ class Decider:
         self._learner.set_offers(catalogue, model, campaign_s)
         prior_values = self._learner.prior_values
         self._public_ranking = sorted(prior_values, key=prior_values.__getitem__, reverse=True)
+        self._is_holdout = catalogue.is_holdout
+        if self._is_holdout:
+            self._holdout_random.shuffle(self._public_ranking)
         self._all_windows_s = {offer.offer_id: max(offer.outcome_window_s, self._min_window_s) for offer in offers}
         self._windows_s = {offer_id: self._all_windows_s[offer_id] for offer_id in prior_values}
         self._max_window_s = max(self._windows_s.values(), default=0.0)

@@ -49,6 +49,7 @@ class StoreClient:
     uploader_class: type[Uploader] = Uploader
     database_class: type[Database] = Database
     copy_detector_class: type[CopyDetector] = CopyDetector
+    planner_class: type[StorePlanner] = StorePlanner
     noise_pool_class: type[NoisePool] = NoisePool
 
     def __init__(
@@ -71,7 +72,7 @@ class StoreClient:
         def create_planner(state: bytes | None) -> StorePlanner:
             if planner is not None:
                 return planner
-            default_planner = StorePlanner(generator, config.min_download_interval_s, config.store_id)
+            default_planner = self.planner_class(generator, config.min_download_interval_s, config.store_id)
             if state:
                 default_planner.restore_state(state)
             return default_planner

@@ -18,7 +18,7 @@ INACTIVE = -math.inf
 
 
 class Ranking:
-    """Counts decisions and redemptions, and keeps the offer with the highest index. An inactive offer has the value 0."""
+    """Counts decisions and redemptions, and keeps the highest index. An inactive offer has the value 0."""
 
     def __init__(self, offer_ids: list[str], table: FloatArray, values: FloatArray) -> None:
         self._offer_ids, self._values = offer_ids, values.tolist()
