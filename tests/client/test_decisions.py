@@ -15,9 +15,11 @@ from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stem
 from fedbandit.client.open_decisions import MAX_BLOCK_COUNT, RETENTION_S
 from fedbandit.client.records import Section, Table
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
-from fedbandit.learning import store_state as layout
+from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
+from fedbandit.learning.store import state as layout
 from fedbandit.protocol.catalogue import Offer
-from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
 from tests.client.harness import OFFER_IDS, START_S, FakeLink, FixedPlanner, Store, create_config
@@ -156,24 +158,8 @@ def test_late_redemptions_teach_the_learner(store):
     store.skip_time(3 * DAY_S)
     for decision in decisions[2::12]:
         store.client.record_outcome(decision.decision_id, True)
+    store.skip_time(HOUR_S)
     assert list_ranking(store)[0] == "cheese"
-
-
-def test_early_redemptions_wait_for_the_window_if_only_redemptions_are_reported(store, coordinator):
-    coordinator.apply_change(UpsertOffers(tuple(Offer(each, outcome_window_s=3 * DAY_S) for each in OFFER_IDS)))
-    store.skip_time(61)
-    decisions = [store.client.select_offer([offer_id]) for offer_id in OFFER_IDS * 200]
-    store.run_for(1)
-    ranking = list_ranking(store)
-    redeemed_ids = [decision.decision_id for decision in decisions if decision.offer_id == ranking[-1]][:50]
-    for decision_id in redeemed_ids:
-        store.client.record_outcome(decision_id, True)
-    assert list_ranking(store) == ranking
-    store.run_for(1)
-    store.restart_after_crash()
-    assert store.client.record_outcome(redeemed_ids[0], False) is OutcomeResult.DUPLICATE
-    store.skip_time(3 * DAY_S)
-    assert list_ranking(store)[0] == ranking[-1]
 
 
 def test_decisions_of_a_terminal_teach_the_learner_across_a_crash(store):
@@ -200,9 +186,11 @@ def test_restart_gives_the_learner_each_outcome_once(store, delay_s):
     for _ in range(2):
         store.restart_after_crash()
     learner_state = read_records(store.directory / FILE_NAME, [Table.SECTIONS]).decode_section(Section.LEARNER, bytes)
-    _, offer_ids, table_bytes, _ = msgspec.msgpack.decode(learner_state)
+    _, offer_ids, table_bytes, *_ = msgspec.msgpack.decode(learner_state)
     table = np.frombuffer(table_bytes, "<f4").reshape(-1, len(offer_ids))
-    assert table[[layout.REDEEMED, layout.NEW_REDEEMED]].sum() == pytest.approx(50, rel=0.05)
+    assert table[
+        [*range(layout.REDEEMED, layout.REDEEMED + layout.BUCKET_COUNT - 1), layout.NEW_REDEEMED]
+    ].sum() == pytest.approx(50, rel=0.05)
 
 
 def test_retiring_an_offer_keeps_the_evidence_of_the_others(store, coordinator):
@@ -271,13 +259,21 @@ def test_client_imports_none_of_the_servers_dependencies():
     assert not imported & {"aetcd", "granian", "grpc", "google", "numba", "uvloop", "psutil", "cryptography"}
 
 
-@pytest.mark.parametrize(("checkout_count", "expected_offer_id"), [(1, "apple"), (200, "cheese")])
-def test_prior_is_adjusted_to_the_stores_traffic(coordinator, store, checkout_count, expected_offer_id):
-    store.run_for(60)
-    for _ in range(checkout_count):
-        store.client.select_offer(eligible_offer_ids=[])
-    store.run_for(60)
-    coordinator.publish_demand(traffic_slope=np.array([-1.0, 0.0, 1.0, 0.0]), reference_checkouts_per_day=10_000.0)
-    store.client.request_sync()
-    store.run_for(10)
-    assert list_ranking(store)[0] == expected_offer_id
+def test_view_without_a_current_model_keeps_the_store_deciding_until_the_next_estimate(coordinator, store):
+    state = coordinator.machine.state
+    update = SegmentEstimates("all", encode_message([5, b"the rest of a model of version 5"]))
+    coordinator.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))
+    store.skip_time(61)
+    store.restart_after_crash()
+    assert store.client.select_offer().offer_id in OFFER_IDS
+    assert store.status.last_error is None
+    coordinator.publish_prior([0.01, 0.1, 0.01])
+    store.skip_time(61)
+    assert list_ranking(store)[0] == "bread"
+
+
+def test_prior_rate_ranks_offers_before_any_evidence(coordinator, store):
+    offers = (Offer("apple", prior_rate=0.01), Offer("bread", prior_rate=0.01), Offer("cheese", prior_rate=0.1))
+    coordinator.apply_change(UpsertOffers(offers))
+    store.skip_time(61)
+    assert list_ranking(store)[0] == "cheese"

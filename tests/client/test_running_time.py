@@ -50,7 +50,7 @@ def create_slow_store(directory, slow_part, running_time_s, *, catalogue, downlo
 
     class SlowPlanner(StorePlanner):
         def set_model(self, model, catalogue):
-            run_part("learner")  # The learner is refreshed immediately after this call.
+            run_part("learner" if model else None)  # The learner is refreshed immediately after this call.
             super().set_model(model, catalogue)
 
         def cancel_plan(self):

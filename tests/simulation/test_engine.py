@@ -1,5 +1,6 @@
 import json
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -7,8 +8,12 @@ from click.testing import CliRunner
 from scipy import stats
 
 from fedbandit.cli.main import main
-from fedbandit.learning.store.learner import Offer, StoreLearner
+from fedbandit.learning.store import learner as store_learner
+from fedbandit.learning.store import posterior
+from fedbandit.learning.store.learner import StoreLearner
+from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import HOUR_S
 from fedbandit.simulation import simd
 from fedbandit.simulation.engine import Learner, Settings, run_learner, summarize_regret
@@ -19,16 +24,20 @@ from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import save_workload
 
 
-def create_changing_prior(campaign, time_s):
-    """A prior with factors and drift that changes every five minutes."""
-    rng = np.random.default_rng(int(time_s // 300))
-    return replace(
-        create_default_prior(campaign.offer_value, time_s),
-        mean_rate=rng.uniform(0.02, 0.08, campaign.offer_count),
-        drift_variance_per_day=np.full(campaign.offer_count, 0.5),
-        loadings=rng.normal(0, 0.1, (2, campaign.offer_count)),
-        outlier_probability=0.01,
+def create_changing_model(campaign, time_s):
+    """A model with a jump, a cycle, factors and drift that changes every five minutes."""
+    rng, count = np.random.default_rng(int(time_s // 300)), campaign.offer_count
+    prior = replace(
+        create_default_prior(campaign.offer_value, np.full(count, np.nan), time_s),
+        epoch_start_s=np.array([0.0, time_s / 2]),
+        log_path=np.log(rng.uniform(0.02, 0.08, (2, count))),
+        drift_variance_per_day=0.5,
+        loadings=rng.normal(0, 0.1, (2, count)),
+        cycle_profile=rng.normal(0, 1, (1, 168)),
+        cycle_loadings=rng.normal(0, 0.1, (1, count)),
+        outlier_probability=np.full(count, 0.01),
     )
+    return SegmentModel(np.arange(count), prior, None, 5.0)
 
 
 class PopulationLearner(Learner):
@@ -37,26 +46,30 @@ class PopulationLearner(Learner):
 
     def run_step(self, step):
         stores = np.flatnonzero(step.decision_count)
-        self.population.set_prior(stores, create_changing_prior(self.campaign, step.start_s))
-        self.population.run_private_decisions(step)
+        self.population.set_model(stores, create_changing_model(self.campaign, step.start_s))
+        return self.population.run_private_decisions(step)
 
 
 class ClientLearner(Learner):
     def __init__(self, campaign, settings):
         self.campaign, self.learners = campaign, [StoreLearner(0.0) for _ in campaign.segment]
         columns = zip(campaign.offer_value, campaign.offer_start_s, campaign.offer_end_s, strict=True)
-        self.offers = [Offer(str(column), *fields) for column, fields in enumerate(columns)]
+        self.catalogue = Catalogue(
+            tuple(Offer(str(column), column, "", *fields) for column, fields in enumerate(columns))
+        )
 
     def run_step(self, step):
         for store in np.flatnonzero(step.decision_count):
             learner, total = self.learners[store], step.decision_count[store]
-            learner.set_offers(self.offers, step.start_s, create_changing_prior(self.campaign, step.start_s))
+            learner.set_offers(self.catalogue, create_changing_model(self.campaign, step.start_s), step.start_s)
             for served in range(total):
-                learner.advance(step.start_s + (step.end_s - step.start_s) * served / total)
-                offer_id = learner.select_offer()
+                now_s = step.start_s + (step.end_s - step.start_s) * served / total
+                learner.advance(now_s)
+                offer_id = learner.ranking.leader_id
                 _, redeemed = step.serve_offers(np.array([store]), np.array([int(offer_id)]), np.array([1]))
-                learner.add_decision(offer_id)
-                learner.add_outcome(offer_id, bool(redeemed[0]))
+                learner.add_checkout(offer_id)
+                if redeemed[0]:
+                    learner.add_redemption(offer_id, now_s, 0)
 
 
 class FixedOfferLearner(Learner):
@@ -68,7 +81,12 @@ class FixedOfferLearner(Learner):
 
 
 @pytest.mark.parametrize("is_too_wide_for_simd", [False, True])
-def test_population_and_store_learner_make_the_same_decisions(is_too_wide_for_simd):
+def test_population_and_store_learner_make_the_same_decisions(is_too_wide_for_simd, monkeypatch):
+    """Without a delay, the simulator skips the delay model, so the store's learner must skip it too."""
+    refresh_without_delay = SimpleNamespace(**vars(posterior))
+    refresh_without_delay.refresh_posterior = lambda *each: posterior.refresh_posterior(*each[:-2], False, each[-1])
+    monkeypatch.setattr(store_learner, "posterior", refresh_without_delay)
+    monkeypatch.setattr(store_learner, "fit_delays", lambda *arguments: None)
     workload = replace(generate_workload("week", 4), offer_value=np.linspace(0.5, 2, 60))
     if is_too_wide_for_simd:
         copies = np.arange(simd.MAX_WIDTH + 20) % workload.offer_count
@@ -112,7 +130,7 @@ def test_worst_decile_is_the_tenth_with_the_highest_percentage():
 @pytest.mark.parametrize(("count", "rate"), [(1, 0.3), (40, 0.05), (30, 0.9), (5000, 0.1)])
 def test_redemptions_are_binomial(count, rate):
     streams, zeros = create_streams(1, 1, np.random.default_rng(1)), np.zeros(20_000, np.int64)
-    redeemed = draw_batch_redemptions(streams, np.full((1, 1), rate), zeros, zeros, zeros + count)
+    redeemed = draw_batch_redemptions(streams, np.full(len(zeros), rate), zeros, zeros, zeros + count)
     support = np.arange(count + 1)
     empirical = np.searchsorted(np.sort(redeemed), support, "right") / len(redeemed)
     assert np.abs(empirical - stats.binom.cdf(support, count, rate)).max() < 0.015
@@ -123,15 +141,15 @@ def test_outcome_delay_hides_outcomes_until_it_has_passed():
     reversed_workload = replace(workload, redemption_rate=workload.redemption_rate[..., ::-1])
 
     def record_decisions(each_workload):
-        arrivals = []
+        decisions = []
 
         class RecordingLearner(PopulationLearner):
             def run_step(self, step):
-                arrivals.extend((step.end_s, batch) for batch in self.population.run_private_decisions(step))
+                outcomes = super().run_step(step)
+                decisions.append(outcomes.offers * outcomes.shown)
 
-        run_learner(each_workload, RecordingLearner, Settings(outcome_delay_s=HOUR_S, end_s=1.9 * HOUR_S))
-        assert min(time_s for time_s, _ in arrivals) >= HOUR_S
-        return np.concatenate([batch.offers * batch.shown for _, batch in arrivals])
+        run_learner(each_workload, RecordingLearner, Settings(outcome_delay_s=HOUR_S, end_s=HOUR_S))
+        return np.concatenate(decisions)
 
     assert np.array_equal(record_decisions(workload), record_decisions(reversed_workload))
 

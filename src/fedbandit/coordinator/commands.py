@@ -57,8 +57,8 @@ class Merge(LoggedCommand, frozen=True, tag=2):
 
     @property
     def mean_wait_ms(self) -> int:
-        """From the middle of the decisions' time span to the seal."""
-        return self.wait_ms + (self.evidence_end_ms - self.evidence_start_ms) // 2
+        """From the middle of the decisions' time span to the seal. It is 0 before increment format 3."""
+        return 0 if self.keyless_count is None else self.wait_ms + (self.evidence_end_ms - self.evidence_start_ms) // 2
 
 
 class Tick(LoggedCommand, frozen=True, tag=3):

@@ -14,7 +14,7 @@ from fedbandit.coordinator.publication_policy import PublicationPolicy
 from fedbandit.learning.estimation.evidence import EVIDENCE_DTYPE, ChainDescription, create_evidence_table
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimator import estimate_models
-from fedbandit.learning.view.demand import compute_store_key
+from fedbandit.learning.view.demand import MAX_WAIT_S, compute_store_key
 from fedbandit.learning.view.model import encode_model
 from fedbandit.server.channel import Channel
 
@@ -34,6 +34,8 @@ class JobRunner:
         start_s = time.process_time()
         rows = self._evidence.apply_update(job.evidence)
         columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name in (EVIDENCE_DTYPE.names or ())}
+        # An increment of release 0.1.0 has neither field. It was sealed after its outcome windows had closed.
+        columns["wait_s"] = np.where((rows["slot_id"] == 0) & (rows["wait_s"] == 0), MAX_WAIT_S, rows["wait_s"])
         if (names := [segment.name for segment in job.segments]) != self._segment_names:
             self._segment_names, self._fit = names, None
         new_keys = np.fromiter(map(compute_store_key, job.new_store_ids), np.uint64)
