@@ -33,17 +33,20 @@ def draw_noise(costs: FloatArray, rng: np.random.Generator) -> IntArray:
     return rng.geometric(success_probability) - rng.geometric(success_probability)
 
 
-class CoordinatorModel:
+def build_catalogue(campaign: Campaign, settings: Settings) -> Catalogue:
     """Offer numbers are the workload's offer indexes."""
+    columns = zip(campaign.offer_value, np.maximum(campaign.offer_start_s, 0), campaign.offer_end_s, strict=True)
+    offers = (
+        Offer(str(number), number, "", value, start_s, end_s, settings.outcome_window_s)
+        for number, (value, start_s, end_s) in enumerate(columns)
+        if start_s < end_s
+    )
+    return Catalogue(tuple(offers), 0.0, campaign.duration_s)
 
+
+class CoordinatorModel:
     def __init__(self, campaign: Campaign, settings: Settings, rng: np.random.Generator) -> None:
-        columns = zip(campaign.offer_value, np.maximum(campaign.offer_start_s, 0), campaign.offer_end_s, strict=True)
-        offers = (
-            Offer(str(number), number, "", value, start_s, end_s, settings.outcome_window_s)
-            for number, (value, start_s, end_s) in enumerate(columns)
-            if start_s < end_s
-        )
-        self._catalogue = Catalogue(tuple(offers), 0.0, campaign.duration_s)
+        self._catalogue = build_catalogue(campaign, settings)
         self._segment_store_counts = np.bincount(campaign.segment)
         keys = [compute_store_key(f"{settings.seed}-{store}") for store in range(campaign.store_count)]
         self.store_keys = np.array(keys, np.uint64)
@@ -81,7 +84,7 @@ class CoordinatorModel:
             budget_end_s,
             self._is_aggregated,
         )
-        if estimate := estimate_models(self.table, chain, self.estimate and self.estimate.fit):
+        if estimate := estimate_models(self.table, chain, self.estimate.fit if self.estimate else None):
             self.estimate = estimate
             self.view_number += 1
             self.view_bytes = VIEW_OVERHEAD_BYTES + len(encode_model(estimate.models[0]))

@@ -152,12 +152,16 @@ def move_columns(tables: FloatArray, source_columns: IntArray, initial_column: F
                 tables[store, row, column] = value
 
 
+def hash_kernel_sources() -> str:
+    """A kernel closes over this hash, because numba's cache key covers closure variables but not other files."""
+    sources = map(inspect.getsource, (*_LEARNING_MODULES, layout, delay, compilation, outcomes, simd))
+    return hashlib.sha256("".join(sources).encode()).hexdigest()
+
+
 @functools.cache
 def compile_decision_loop(width: int) -> Callable[[StoreArrays, StepArrays, int, int, StoreConstants], None]:
     """Return the kernel that serves a range of stores. `width` is as for `view_table`."""
-    # numba's cache key covers closure variables but not callees in other files.
-    sources = map(inspect.getsource, (*_LEARNING_MODULES, layout, delay, compilation, outcomes, simd))
-    source_hash = hashlib.sha256("".join(sources).encode()).hexdigest()
+    source_hash = hash_kernel_sources()
 
     @compile_kernel
     def run_decisions(

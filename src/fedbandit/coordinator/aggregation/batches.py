@@ -115,7 +115,7 @@ def _sum_cohorts(batch: ClosedBatch, layout: CohortLayout, sampler: Sampler) -> 
 
 def _describe_rows(members: Sequence[tuple[Account, PendingIncrement]], layout: CohortLayout) -> tuple[CohortRow, ...]:
     merges = [pending.merge for _, pending in members]
-    member_columns = {
+    member_columns: dict[str, list[float]] = {
         "store_index": [account.index for account, _ in members],
         "slot_id": [merge.slot_id for merge in merges],
         "time_s": [pending.evidence_ms / 1000 for _, pending in members],

@@ -1,52 +1,37 @@
-"""The centralized learner's step: explore for the chain, decide per store, track drift, refit the prior."""
+"""The centralized learner's step: probe for the chain, decide in each store, record the outcomes, and refit."""
 
-import functools
-import itertools
-from typing import Any
+from dataclasses import replace
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedbandit.learning import store_state as layout
-from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
-from fedbandit.learning.index import DEFAULT_TUNING, compute_index
-from fedbandit.learning.prior import DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY, Prior
-from fedbandit.learning.store_fit import linearize_likelihood
-from fedbandit.learning.traffic_effect import compute_traffic_offset
-from fedbandit.protocol.clock import DAY_S, HOUR_S
-from fedbandit.simulation.compilation import compile_kernel
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.demand.value import compute_need, describe_market
+from fedbandit.learning.estimation.fit import Fit, select_offers
+from fedbandit.learning.estimator import build_priors
+from fedbandit.learning.view import delay
+from fedbandit.learning.view.demand import Demand
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.simulation.coordinator_model import build_catalogue
 from fedbandit.simulation.engine import Learner, Settings, Step
-from fedbandit.simulation.learners.centralized.drift import DriftFilter
-from fedbandit.simulation.learners.centralized.hierarchy import Evidence, Hierarchy
-from fedbandit.simulation.parallel import run_store_ranges
+from fedbandit.simulation.learners.centralized.delays import estimate_reported_shares, interpolate_shares
+from fedbandit.simulation.learners.centralized.fit import RawFit
+from fedbandit.simulation.learners.centralized.records import Records
 from fedbandit.simulation.population import Outcomes, StorePopulation
+from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
 from fedbandit.simulation.workload import Campaign
 
-REFIT_GROWTH = 0.15  # The new outcomes that make a refit due, as a share of those since the last new offer or alarm.
-MAX_REFIT_INTERVAL_S = 4 * HOUR_S
-CONTENDER_REACH = 0.5  # In standard deviations between stores, added to an offer's upper bound.
-TARGET_ERROR_SHARE = 0.5  # The target error variance of a segment mean, over the variance between stores.
-MIN_TARGET_VARIANCE = 0.01
-PROBE_INFORMATION_GROWTH = 0.5  # The probes of one step, over the posterior's size.
-MAX_TRIALS_PER_HORIZON = 0.01  # No offer is probed whose posterior's size exceeds this share of the decisions left.
-MODEL_ERROR_VARIANCE = 2e-4  # Added to the error variance of a segment mean when drift is measured.
-COMMON_SHIFT_RESIDUAL_VARIANCE = 0.01  # Bounds one offer's weight in the change that is common to all.
-SETTLING_S = 1800.0  # An offer's outcomes measure drift only this long after its first ones.
-MONITORING_SCALE = 0.005  # Each offer's share of the checkouts, times the square root of the chain's checkouts per day.
-MONITORING_SCALE_AFTER_ALARM = 0.06  # One large jump makes further ones likely.
-MAX_MONITORING_DEVIANCE = 9.2  # Bounds the factor by which a suspected rise multiplies that share, to 100.
-MAX_MONITORING_SHARE = 0.001
-TRACKING_LAG_DAYS = 0.2  # The chain-wide drift of this long is assumed to be missing from the shifted evidence.
-ALARM_DRIFT_VARIANCE = 0.2  # The drift that an alarm counts as, which freezes the active offers' store variances.
-EVIDENCE_ROWS = (
-    layout.REDEEMED,
-    layout.EXPOSURE,
-    layout.LOG_RATE,
-    layout.RATE,
-    layout.OUTLIER_VARIANCE,
-    layout.MISFIT_VARIANCE,
-    layout.PENDING,
-)
+UPDATE_GROWTH = 0.05
+"""The new checkouts that make an update due, as a share of those since the offers last changed."""
+MAX_UPDATE_CHECKOUT_COUNT = 60.0
+"""By store."""
+PROBE_ROUND_COUNT = 2
+"""A step stands for this many rounds of the product's demand, which a learner without links can repeat at once."""
+PROBE_SCALE = 1.0
+MONITORING_SCALE = 1.0
+RUN_REDEMPTIONS = 1.0
+PENDING_SCALE = 1.0
 
 
 class CentralizedLearner(Learner):
@@ -54,208 +39,163 @@ class CentralizedLearner(Learner):
         self._campaign, self._settings = campaign, settings
         self._rng = np.random.default_rng([settings.seed, 2])
         self._population = StorePopulation(campaign, settings, records_outcomes=True)
-        # `_track_drift` moves the evidence. If a refit moved it too, the next refit would move the mean again.
-        self._population.tuning = self._population.tuning._replace(carry_over=0.0)
-        labels, self._segment = np.unique(campaign.segment, return_inverse=True)
-        self._members = [np.flatnonzero(campaign.segment == label) for label in labels]
-        self._sorted_stores = np.concatenate(self._members)
-        bounds = itertools.accumulate(map(len, self._members), initial=0)
-        self._spans = list(itertools.starmap(slice, itertools.pairwise(bounds)))
-        self._hierarchy = Hierarchy(self._spans, campaign.offer_value, self._rng)
-        self._shape = shape = len(labels), campaign.offer_count
-        # Change that is common to all offers, to one offer in all segments, and to one offer in one segment.
-        self._offer_filter = DriftFilter((1, shape[1]))
-        self._drift_filters = {(0, 1): DriftFilter((1, 1)), (0,): self._offer_filter, (): DriftFilter(shape)}
-        self._pending_probes = np.zeros(shape)
-        self._decision_count = np.zeros(campaign.store_count)
-        self._active = np.zeros(campaign.offer_count, bool)
-        self._outcomes_since_change = self._outcomes_since_refit = 0
-        self._refit_time_s, self._alarm_time_s = 0.0, -np.inf
-        self._drift_variance, self._store_drift_variance = np.zeros((2, campaign.offer_count))
-        self._store_drift_per_day = DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY
+        self._catalogue = build_catalogue(campaign, settings)
+        _, segments, self._segment_store_counts = np.unique(campaign.segment, return_inverse=True, return_counts=True)
+        order = np.argsort(segments, kind="stable")
+        self._members, self._positions = np.split(order, self._segment_store_counts.cumsum()[:-1]), np.argsort(order)
+        self._records = Records(segments[order])
+        self._queue = RedemptionQueue()
+        self._is_delayed = settings.outcome_delay_s + settings.redemption_delay_s > 0
+        self._reported_shares = np.ones(delay.BIN_COUNT)
+        self._columns = np.full(campaign.offer_count, -1)
+        self.raw_fit: RawFit | None = None
+        self._checkout_count = self._new_checkout_count = self._settled_checkout_count = self._probe_count = 0
+        self._first_checkout_s = np.inf
+        self._probe_shares = np.zeros(0)
 
     def run_step(self, step: Step) -> None:
-        if not step.decision_count.any():
-            self._track_drift([], step)
+        if not (checkout_count := int(step.decision_count.sum())):
             return
-        if (step.active & ~self._active).any():
-            self._outcomes_since_change = 0
-        self._active = step.active
-        self._decision_count += step.decision_count
-        demand = self._compute_demand(step)
-        self._publish_priors(step, demand > 0)
-        self._run_probes(step, demand)
+        self._first_checkout_s = min(self._first_checkout_s, step.start_s)
+        self._checkout_count += checkout_count
+        self._receive_reports(step.start_s)
+        has_new_offers = not np.array_equal(step.active, self._columns >= 0)
+        threshold = min(UPDATE_GROWTH * self._settled_checkout_count, MAX_UPDATE_CHECKOUT_COUNT * len(self._positions))
+        if has_new_offers or self._new_checkout_count >= threshold:
+            if self.raw_fit:
+                self.raw_fit.update_fit(self._estimate_reported_shares(step.start_s), step.start_s)
+            if self.raw_fit is None or has_new_offers:
+                self.raw_fit, threshold = self._select_offers(step), 0
+            self._publish_models(self.raw_fit, step, max(threshold, checkout_count))
+            self._settled_checkout_count += self._new_checkout_count
+            self._new_checkout_count = 0
+        assert self.raw_fit
+        self._new_checkout_count += checkout_count
+        self._run_probes(step)
         outcomes = self._population.run_private_decisions(step)
-        self._track_drift(outcomes, step)
-
-        outcome_count = sum(int(batch.shown.sum()) for batch in outcomes)
-        self._outcomes_since_change += outcome_count
-        self._outcomes_since_refit += outcome_count
-        has_grown = self._outcomes_since_refit > REFIT_GROWTH * self._outcomes_since_change
-        if has_grown or step.end_s - self._refit_time_s >= MAX_REFIT_INTERVAL_S:
-            self._refit_time_s, self._outcomes_since_refit = step.end_s, 0
-            self._refit_hierarchy()
+        assert outcomes
+        self._record_outcomes(step, outcomes, self.raw_fit.walks)
 
     def get_statistics(self) -> dict[str, float]:
-        hierarchy = self._hierarchy
+        if self.raw_fit is None:
+            return {}
+        structure = self.raw_fit.walks.structure
         return {
-            "store_variance": float(np.median(hierarchy.store_variance)),
-            "outlier_probability": hierarchy.outlier_probability,
-            "level_variance": float(hierarchy.loadings[0, 0] ** 2),
-            "factor_variance": float((hierarchy.loadings[1:] ** 2).sum(axis=0).mean()),
-            "traffic_slope_variance": float((hierarchy.traffic_slope**2).mean()),
-            "store_drift_variance_per_day": self._store_drift_per_day,
-            "drift_variance_per_day": self._offer_filter.drift_variance_per_day,
+            "shared_decision_percent": 100 * self._probe_count / self._checkout_count,
+            "level_variance": structure.level_variance,
+            "store_variance": float(np.median(structure.store_variance)),
+            "factor_variance": float((structure.loadings**2).sum(axis=0).mean()),
+            "drift_variance_per_day": self.raw_fit.walks.paths.dynamics.drift_per_day,
         }
 
-    def _get_mean_variance(self) -> FloatArray:
-        filters = self._drift_filters
-        variance: FloatArray = self._hierarchy.mean_variance + filters[(0,)].variance + filters[()].variance
-        return variance
+    def _select_offers(self, step: Step) -> RawFit:
+        self._records.select_offers(self._columns[step.active])
+        self._columns = np.where(step.active, step.active.cumsum() - 1, -1)
+        self._settled_checkout_count = self._new_checkout_count = 0
+        catalogue = Catalogue(tuple(offer for offer in self._catalogue.offers if step.active[offer.number]))
+        return RawFit(self._records, select_offers(catalogue, step.start_s), step.start_s, self.raw_fit)
 
-    def _get_spread(self) -> FloatArray:
-        """Return each offer's variance between the stores of a segment, without the store level."""
-        spread: FloatArray = self._hierarchy.store_variance + (self._hierarchy.loadings[1:] ** 2).sum(axis=0)
-        return spread
+    def _record_outcomes(self, step: Step, outcomes: Outcomes, fit: Fit) -> None:
+        stores, columns = self._positions[outcomes.stores], self._columns[outcomes.offers]
+        middle_s = np.array((step.start_s + step.end_s) / 2)
+        cycle = np.exp(fit.cycles.get_log_factors(middle_s, np.arange(len(fit.offers.numbers))))
+        self._records.add_decisions((step.start_s, step.end_s), stores, columns, outcomes.shown, cycle)
+        if self._is_delayed:
+            stores, offers = (np.repeat(each, outcomes.redeemed) for each in (stores, outcomes.offers))
+            decision_s = self._rng.uniform(step.start_s, step.end_s, len(stores))
+            report_s = decision_s + draw_delays_s(len(stores), self._settings, self._rng)
+            self._queue.add_redemptions(Redemptions(stores, offers, decision_s, report_s))
+        else:
+            steps = np.full(len(stores), self._records.step_count - 1)
+            self._records.add_redemptions(stores, columns, outcomes.redeemed, steps)
 
-    def _measure_traffic(self, now_s: float) -> tuple[FloatArray, float]:
-        """Return each store's checkouts per day so far, and their geometric mean."""
-        checkouts_per_day = (self._decision_count + 0.5) * DAY_S / now_s
-        return checkouts_per_day, float(np.exp(np.log(checkouts_per_day).mean()))
+    def _receive_reports(self, now_s: float) -> None:
+        if reports := self._queue.take_redemptions(now_s):
+            timeline, columns = self._records.timeline, self._columns[reports.offers]
+            steps = np.searchsorted(timeline.span_s[:, 0], reports.decision_s, "right") - 1
+            np.add.at(timeline.report_counts, (steps, delay.get_delay_bins(reports.report_s - reports.decision_s)), 1.0)
+            stores, columns, steps = (each[columns >= 0] for each in (reports.stores, columns, steps))
+            self._records.add_redemptions(stores, columns, np.ones_like(stores), steps)
 
-    def _compute_demand(self, step: Step) -> FloatArray:
-        """Return, per segment and offer, the probes that are worth their regret to the whole segment."""
-        campaign, variance, spread = self._campaign, self._get_mean_variance(), self._get_spread()
-        rate = np.minimum(np.exp(self._hierarchy.log_mean), layout.MAX_RATE)
-        remaining_s = np.maximum(campaign.offer_end_s - self._settings.outcome_delay_s - step.start_s, 0.0)
-        horizon = np.outer(np.bincount(self._segment, self._decision_count) / step.end_s, remaining_s)
-        trials = 1 / (variance * rate)
-        bound = compute_index(rate * trials, trials, self._pending_probes, horizon, DEFAULT_TUNING)
-        best_value = (rate * campaign.offer_value)[:, step.active].max(axis=1, keepdims=True)
-        is_contender = campaign.offer_value * bound * np.exp(CONTENDER_REACH * np.sqrt(spread)) > best_value
-        target_variance = np.maximum(TARGET_ERROR_SHARE * spread, MIN_TARGET_VARIANCE)
-        is_imprecise = (trials + self._pending_probes) * rate * target_variance < 1
-        is_affordable = trials < MAX_TRIALS_PER_HORIZON * horizon
-        return np.where(is_contender & is_imprecise & is_affordable & step.active, PROBE_INFORMATION_GROWTH * trials, 0)
+    def _estimate_reported_shares(self, now_s: float) -> FloatArray:
+        """Return, by step, the share of its redemptions that has been reported."""
+        timeline = self._records.timeline
+        if not self._is_delayed:
+            return np.ones(len(timeline.span_s))
+        window_class = int(delay.get_window_classes(np.array(self._settings.outcome_window_s)))
+        age_s = now_s - timeline.span_s
+        self._reported_shares = estimate_reported_shares(timeline.report_counts, age_s[:, 1], window_class)
+        fractions = np.linspace(0, 1, 33)[1::2]
+        return np.asarray(interpolate_shares(self._reported_shares, age_s @ [fractions, 1 - fractions]).mean(axis=1))
 
-    def _publish_priors(self, step: Step, is_probed: BoolArray) -> None:
-        hierarchy, variance = self._hierarchy, self._get_mean_variance()
-        level_variance = float(hierarchy.loadings[0, 0] ** 2)
-        mean_rate = np.exp(hierarchy.log_mean + 0.5 * (self._get_spread() + level_variance))
-        checkouts_per_day, reference_checkouts_per_day = self._measure_traffic(step.end_s)
-        for segment, stores in enumerate(self._members):
-            prior = Prior(
-                time_s=step.start_s,
-                mean_rate=mean_rate[segment],
-                mean_variance=variance[segment],
-                store_variance=hierarchy.store_variance + self._store_drift_variance,
-                drift_variance_per_day=np.full(self._shape[1], self._offer_filter.drift_variance_per_day),
-                loadings=hierarchy.loadings[1:],
-                level_variance=level_variance,
-                store_drift_variance_per_day=self._store_drift_per_day,
-                outlier_probability=hierarchy.outlier_probability,
-                pending_variance=variance[segment] * is_probed[segment],
-                traffic_slope=hierarchy.traffic_slope if hierarchy.traffic_slope.any() else None,
-                reference_checkouts_per_day=reference_checkouts_per_day,
-            )
-            self._population.set_traffic_priors(stores, prior, checkouts_per_day[stores])
+    def _publish_models(self, raw_fit: RawFit, step: Step, interval_checkout_count: float) -> None:
+        fit = raw_fit.combine_paths()
+        resolved_share = self._plan_probes(raw_fit, fit, step, interval_checkout_count)
+        zeros = np.zeros(len(resolved_share))
+        no_demand = Demand(0.0, 0.0, 0, 0, 0.0, zeros, zeros, zeros)
+        for stores, prior in zip(self._members, build_priors(fit, resolved_share, step.start_s), strict=True):
+            self._population.set_model(stores, SegmentModel(fit.offers.numbers, prior, no_demand, 0.0))
 
-    def _run_probes(self, step: Step, demand: FloatArray) -> None:
-        """Spread `demand` over random checkouts, and add a few probes of every offer to detect sudden change."""
-        decisions_per_day = self._decision_count.sum() * DAY_S / step.end_s
-        scale = MONITORING_SCALE_AFTER_ALARM if np.isfinite(self._alarm_time_s) else MONITORING_SCALE
-        # In proportion to the likelihood ratio of a rise: a real one is confirmed soon, and a false one costs little.
-        likelihood_ratio = np.exp(np.minimum(self._offer_filter.rise_deviance[0], MAX_MONITORING_DEVIANCE) / 2)
-        monitoring_share = np.minimum(scale * likelihood_ratio / np.sqrt(decisions_per_day), MAX_MONITORING_SHARE)
-        probes = []
-        for segment, stores in enumerate(self._members):
-            cumulative = np.cumsum(step.decision_count[stores])
-            expected = demand[segment] + step.active * monitoring_share * cumulative[-1]
-            offers = self._rng.permutation(np.repeat(np.arange(len(expected)), self._rng.poisson(expected)))
-            checkouts = self._rng.choice(cumulative[-1], min(len(offers), cumulative[-1]), replace=False)
-            probes.append([stores[np.searchsorted(cumulative, checkouts, "right")], offers[: len(checkouts)]])
-        stores, offers = np.hstack(probes)
-        self._population.run_shared_decisions(step, stores, offers, np.ones_like(stores))
-
-    def _track_drift(self, outcomes: list[Outcomes], step: Step) -> None:
-        """Estimate shared change from new outcomes, and move the means and all stores' evidence by it."""
-        tables, hierarchy = self._population.state.tables, self._hierarchy
-        score, information, prior_information = np.zeros((3, *self._shape))
-        for stores, offers, shown, redeemed in outcomes:
-            columns = self._population.columns[offers]
-            variance = tables[stores, layout.LOG_VARIANCE, columns]
-            expected = shown * tables[stores, layout.RATE, columns]
-            weight = 1 / (1 + expected * variance)
-            cells = self._segment[stores], offers
-            prior_share = variance / (hierarchy.store_variance[offers] + hierarchy.mean_variance[cells])
-            np.add.at(score, cells, weight * (redeemed - expected))
-            np.add.at(information, cells, weight * expected)
-            np.add.at(prior_information, cells, weight * expected * np.minimum(prior_share, 1))
-        # An error of the segment mean looks like drift to the extent that predictions rest on that mean.
-        mean_error = len(self._members) * (hierarchy.mean_variance + MODEL_ERROR_VARIANCE)
-        is_settled = step.start_s >= self._campaign.offer_start_s.clip(0) + self._settings.outcome_delay_s + SETTLING_S
-        discount = is_settled / (1 + mean_error * prior_information**2 / (information + 1e-9))
-        score, information = score * discount, information * discount
-        total_shift = np.zeros(self._shape)
-        for axes, drift_filter in self._drift_filters.items():
-            # No single offer may decide the change that is common to all.
-            weight = 1 / (1 + COMMON_SHIFT_RESIDUAL_VARIANCE * information.sum(axis=0)) if 1 in axes else 1.0
-            shift = drift_filter.estimate_shift(
-                (weight * score).sum(axis=axes, keepdims=True),
-                (weight * information).sum(axis=axes, keepdims=True),
-                (step.end_s - step.start_s) * is_settled.any(),
-            )
-            score, information = score - information * np.expm1(shift), information * np.exp(shift)
-            total_shift += shift * (is_settled & step.active)
-        hierarchy.log_mean += total_shift
-        days = step.active * (step.end_s - step.start_s) / DAY_S
-        self._drift_variance += days * (self._offer_filter.drift_variance_per_day + self._store_drift_per_day)
-        self._store_drift_variance += days * self._store_drift_per_day
-        if any(drift_filter.has_alarm for drift_filter in self._drift_filters.values()):
-            self._alarm_time_s, self._outcomes_since_change = step.end_s, 0
-            self._drift_variance += step.active * ALARM_DRIFT_VARIANCE
-        if total_shift.any():
-            self._population.shift_evidence(total_shift, self._segment)
-
-    def _refit_hierarchy(self) -> None:
-        offers, tables = self._population.offers, self._population.state.tables
-
-        rows: NDArray[Any] = np.empty((len(EVIDENCE_ROWS), len(tables), len(offers)), np.float32)
-        run_store_ranges(functools.partial(_gather_rows, tables, self._sorted_stores, rows), len(tables))
-        redeemed, exposure, log_rate, rate, outlier_variance, misfit_variance, pending_count = rows
-        likelihood = linearize_likelihood(redeemed, exposure, log_rate, rate)
-        lag_variance = TRACKING_LAG_DAYS * self._offer_filter.drift_variance_per_day
-        evidence = Evidence(
-            redeemed,
-            exposure,
-            *likelihood,
-            outlier_variance=outlier_variance,
-            misfit_variance=misfit_variance,
-            had_alarm=self._population.state.vectors[self._sorted_stores, layout.ALARM_COUNT] > 0,
-            traffic_offset=compute_traffic_offset(*self._measure_traffic(self._refit_time_s))[self._sorted_stores],
-            drift_variance=self._drift_variance[offers],
-            untracked_variance=self._store_drift_variance[offers] + lag_variance,
-            spans_jump=bool((self._campaign.offer_start_s[offers] < self._alarm_time_s).any()),
+    def _plan_probes(self, raw_fit: RawFit, fit: Fit, step: Step, interval_checkout_count: float) -> FloatArray:
+        """Set each offer's share of the next checkouts. Return the share of its mean's error that they remove."""
+        now_s, offers, store_counts = step.start_s, fit.offers, self._segment_store_counts
+        # The rate of the first hours would overstate that of whole days.
+        checkouts_per_s = self._checkout_count / (step.end_s - self._first_checkout_s)
+        wait_s = float(np.interp(0.5, self._reported_shares, delay.BIN_END_S)) * self._is_delayed
+        wait_s = min(wait_s, now_s - self._first_checkout_s)
+        response_s = interval_checkout_count / checkouts_per_s + wait_s
+        remaining_s = np.clip(
+            np.minimum(offers.end_s, self._campaign.duration_s) - now_s - wait_s, 0, constants.STORE.max_horizon_s
         )
-        self._hierarchy.refit(evidence, offers)
-        self._pending_probes[:, offers] = [pending_count[span].sum(axis=0) for span in self._spans]
-        self._store_drift_per_day = DAY_S * measure_store_drift(self._population.state.vectors)
+        columns = np.arange(len(remaining_s))
+        log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), columns)
+        market = describe_market(
+            fit, log_rate, np.ones(len(columns)), checkouts_per_s * store_counts / store_counts.sum()
+        )
+        self._rate = rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=store_counts), 1.0)
+        information = rate / np.maximum(1 - rate, constants.STORE.min_dispersion)
+        self_learning_s = constants.SELF_LEARNING_COUNT * store_counts.sum() / (checkouts_per_s * float(rate.mean()))
 
+        probe_counts, resolved_share = np.zeros((2, len(columns)))
+        for paths, per_decision in (
+            (fit.paths, information * raw_fit.retention),
+            (raw_fit.walks.paths, information),
+        ):
+            deficit, variance = np.zeros(len(columns)), paths.offer_variance
+            for _ in range(PROBE_ROUND_COUNT):
+                after = replace(fit, paths=replace(paths, offer_variance=variance / (1 + variance * deficit)))
+                need = compute_need(
+                    after, market, per_decision / PROBE_SCALE**-2, remaining_s, self_learning_s, response_s
+                )
+                deficit = deficit + need.deficit
+            probe_counts = np.maximum(probe_counts, deficit / per_decision)
+            resolved_share = np.maximum(resolved_share, deficit * variance / (1 + deficit * variance))
+        shares = probe_counts / (response_s * checkouts_per_s)
+        served = self._records.timeline.decisions[-3:].sum(axis=0)
+        private_shares = (
+            np.maximum(served / (served.sum() + 1) - self._probe_shares, 0)
+            if len(self._probe_shares) == len(served)
+            else 0
+        )
+        shares += np.maximum(
+            MONITORING_SCALE * need.monitoring_rate / PROBE_SCALE / information / checkouts_per_s - private_shares, 0
+        )
+        self._probe_shares = shares / max(shares.sum(), 1.0)
+        return PENDING_SCALE * resolved_share / max(shares.sum(), 1.0)
 
-@compile_kernel
-def _gather_rows(tables: FloatArray, stores: IntArray, rows: NDArray[np.float32], first: int, end: int) -> None:
-    """Copy the `EVIDENCE_ROWS` of `stores[first:end]` to `rows`, with the new outcomes added to the first two."""
-    for position in range(first, end):
-        table = tables[stores[position]]
-        for index, row in enumerate(EVIDENCE_ROWS):
-            for column in range(rows.shape[2]):
-                rows[index, position, column] = table[row, column]
-        for column in range(rows.shape[2]):
-            rows[0, position, column] += table[layout.NEW_REDEEMED, column]
-            rows[1, position, column] += table[layout.NEW_EXPOSURE, column]
-
-
-def measure_store_drift(vectors: FloatArray) -> float:
-    """Pool the stores' own drift measurements, which exclude the change that `shift_evidence` has removed."""
-    variation, weight = vectors[:, layout.BLOCK_VARIATION_PER_S].sum(), vectors[:, layout.BLOCK_WEIGHT].sum()
-    return max(float(variation + DEFAULT_STORE_DRIFT_VARIANCE_PER_DAY / DAY_S) / float(weight + 1), 0.0)
+    def _run_probes(self, step: Step) -> None:
+        """Cut the checkouts of the stores, in a random order, into one range per offer. A store gives at most one run."""
+        probe_counts = self._rng.poisson(self._probe_shares * step.decision_count.sum())
+        run_length = max(RUN_REDEMPTIONS / self._rate.mean(), 2 * probe_counts.sum() / len(self._positions))
+        stores, offers = self._rng.permutation(len(self._positions)), self._rng.permutation(len(probe_counts))
+        store_ends = np.minimum(step.decision_count[stores], int(run_length) + 1).cumsum()
+        offer_ends = probe_counts[offers].cumsum()
+        if offer_ends[-1] > store_ends[-1]:
+            offer_ends = offer_ends * store_ends[-1] // offer_ends[-1]
+        ends: IntArray = np.union1d(store_ends[store_ends < offer_ends[-1]], offer_ends)
+        ends = ends[ends > 0]
+        numbers = np.flatnonzero(step.active)[offers[np.searchsorted(offer_ends, ends)]]
+        shown, _ = self._population.run_shared_decisions(
+            step, stores[np.searchsorted(store_ends, ends)], numbers, np.diff(ends, prepend=0)
+        )
+        self._probe_count += int(shown.sum())
