@@ -27,7 +27,7 @@ def estimate_reported_shares(report_counts: FloatArray, min_age_s: FloatArray, w
     log_likelihood = (weight * earlier) @ np.log(_GRID_RATIO) + (weight * within) @ np.log1p(-_GRID_RATIO)
     expected = _GRID_RATIO @ delay.normalize_log_weights(log_likelihood + delay.compute_log_prior(window_class))
     ratio = (earlier + PARAMETRIC_REPORT_COUNT * expected) / (earlier + within + PARAMETRIC_REPORT_COUNT)
-    return np.maximum(np.append(np.cumprod(ratio[::-1])[::-1], 1.0), 1e-9)
+    return np.asarray(np.maximum(np.append(np.cumprod(ratio[::-1])[::-1], 1.0), 1e-9))
 
 
 def interpolate_shares(shares: FloatArray, age_s: FloatArray) -> FloatArray:

@@ -14,7 +14,7 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
 from fedbandit.learning.estimation import cycles
-from fedbandit.learning.estimation.fit import Fit, Offers, _start_fit
+from fedbandit.learning.estimation.fit import Fit, _start_fit
 from fedbandit.learning.estimation.paths import (
     Counts,
     Paths,
@@ -23,6 +23,7 @@ from fedbandit.learning.estimation.paths import (
     fit_paths,
     move_to_epochs,
 )
+from fedbandit.learning.estimation.rows import Offers
 from fedbandit.learning.estimation.smoother import linearize_counts
 from fedbandit.learning.estimation.structure import Cells, fit_structure
 from fedbandit.learning.store.state import MAX_RATE
@@ -34,6 +35,7 @@ REFIT_GROWTH = 0.2
 """The new evidence that makes a refit of the structure and the cycles due, as a share of the earlier evidence."""
 REFIT_INTERVAL_S = 12 * HOUR_S
 MIN_CELL_REDEMPTIONS = 0.02
+OFFSET_STORE_COUNT = 20.0
 WALK_NOISE = 1e-5
 LEVEL_OFFER_VARIANCE = 0.01
 """Bounds one offer's weight in the change that is common to all."""
@@ -85,10 +87,9 @@ class RawFit:
         counts.observed[epochs] = [bucket.redeemed for bucket in records.buckets]
         counts.exposure[epochs] = correction * self._infer_stores(correction * old_shape[epochs], mean_rate) / mean_rate
         cells = self._tables[:, :, :offer_count]
-        information, score = (
-            np.array([cells[span, row].sum(axis=0) for span in self._spans])
-            for row in (posteriors.INFORMATION, posteriors.SCORE)
-        )
+        sums = np.array([self._tables[span].sum(axis=0) for span in self._spans])[:, :, :offer_count]
+        information, score = sums[:, posteriors.INFORMATION], sums[:, posteriors.SCORE]
+        offset = self._compute_factor_offset(sums[:, posteriors.RATE] / mean_rate, score)
         chain_rate = np.exp(self.means.paths.offer[0])
         records.weigh_new_steps(cells[:, posteriors.RATE], chain_rate)
 
@@ -105,6 +106,7 @@ class RawFit:
         change = (exposure * old_shape).sum(axis=0) / (exposure * np.exp(walks.log_rate - walks.log_rate[-1])).sum(
             axis=0
         )
+        change *= np.exp(offset)
         common_change = np.average(np.log(change), axis=0, weights=information + 1e-9)
         means = self.means.paths
         means = replace(means, offer=means.offer + common_change)
@@ -131,6 +133,19 @@ class RawFit:
                 rates = tables[:, posteriors.RATE, :offer_count].astype(np.float32)
                 expected[:, segment] += np.einsum("bsk,sk->bk", exposures, rates)
         return expected
+
+    def _compute_factor_offset(self, ratio_sums: FloatArray, score: FloatArray) -> FloatArray:
+        """Return, by segment and offer, the effect of the mean of the stores' factors, which should be 0.
+
+        Moving it into the means is parameter expansion (Liu, Rubin and Wu, 1998). Without it they hardly converge.
+        """
+        structure, store_counts = self.walks.structure, np.bincount(self._records.segments)[:, None]
+        log_ratio = np.log(ratio_sums / store_counts / (1 - structure.zero_probability))
+        log_ratio -= structure.store_variance * score / store_counts
+        directions = np.vstack([np.ones(score.shape[1]), structure.loadings])
+        offset = log_ratio @ np.linalg.pinv(directions) @ directions
+        common = np.average(offset, axis=0, weights=store_counts[:, 0])
+        return np.asarray(common + (offset - common) * store_counts / (store_counts + OFFSET_STORE_COUNT))
 
     def _refit_structure(self, mean_rate: FloatArray) -> None:
         structure, segments = self.walks.structure, self._records.segments

@@ -7,7 +7,8 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.demand.value import compute_need, describe_market
-from fedbandit.learning.estimation.fit import Fit, select_offers
+from fedbandit.learning.estimation.fit import Fit
+from fedbandit.learning.estimation.rows import select_offers
 from fedbandit.learning.estimator import build_priors
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.demand import Demand
@@ -184,7 +185,7 @@ class CentralizedLearner(Learner):
         return PENDING_SCALE * resolved_share / max(shares.sum(), 1.0)
 
     def _run_probes(self, step: Step) -> None:
-        """Cut the checkouts of the stores, in a random order, into one range per offer. A store gives at most one run."""
+        """Cut one run of checkouts from each store, in a random order, into one range per offer."""
         probe_counts = self._rng.poisson(self._probe_shares * step.decision_count.sum())
         run_length = max(RUN_REDEMPTIONS / self._rate.mean(), 2 * probe_counts.sum() / len(self._positions))
         stores, offers = self._rng.permutation(len(self._positions)), self._rng.permutation(len(probe_counts))
