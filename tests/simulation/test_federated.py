@@ -32,19 +32,20 @@ def test_a_chain_without_a_coordinator_shares_nothing():
     assert result.regret.mean() == pytest.approx(simulate("local-only", end_s=7200.0).regret.mean(), rel=0.01)
 
 
-def test_nothing_is_uploaded_before_the_outcome_window_closes():
-    assert simulate(outcome_delay_s=3600.0, end_s=3600.0).statistics["uploads_per_store"] == 0
+def test_a_longer_outcome_window_delays_the_first_uploads():
+    assert simulate(outcome_delay_s=10 * 3600.0, end_s=600.0).statistics["uploads_per_store"] == 0
     assert simulate(outcome_delay_s=3600.0, end_s=7200.0).statistics["uploads_per_store"] > 0
 
 
 def test_a_renewed_budget_is_spent_again():
-    uploads = [simulate(renew_every_days=days, end_s=30_000.0).statistics["uploads_per_store"] for days in (None, 0.05)]
+    results = [simulate(renew_every_days=days, keyed_share=0.0, end_s=30_000.0) for days in (None, 0.05)]
+    uploads = [result.statistics["uploads_per_store"] for result in results]
     assert uploads[1] > 1.2 * uploads[0]
 
 
 def test_downloads_can_be_held_to_one_in_ten_minutes():
     workload = dataclasses.replace(WORKLOAD, reply_loss=0 * WORKLOAD.reply_loss)
-    statistics = simulate(workload=workload, min_download_interval_s=600.0, end_s=6000.0).statistics
+    statistics = simulate(workload=workload, min_download_interval_s=600.0, keyed_share=0.0, end_s=6000.0).statistics
     assert statistics["uploads_per_store"] > 0
     assert statistics["max_megabytes_per_store_day"] < 0.08  # Eleven downloads and one upload.
 

@@ -4,7 +4,8 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
-from numba.extending import intrinsic, register_jitable
+import numpy as np
+from numba.extending import intrinsic, overload, register_jitable
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -20,6 +21,10 @@ def compile_kernel(function: Function) -> Function:
 def register_callee(function: Function) -> Function:
     """Let kernels call `function`, which stays plain Python for every other caller."""
     return cast(Function, register_jitable(**CALLEE_OPTIONS)(function))
+
+
+# numba has `abs` only for scalars.
+overload(abs)(lambda values: (lambda values: np.abs(values)) if isinstance(values, numba.types.Array) else None)
 
 
 def _borrow_arrays(typing_context: Any, fields: Any) -> Any:

@@ -114,7 +114,7 @@ class StorePlanner:
         self._model: SegmentModel | None = None
         self._catalogue = Catalogue()
         self._has_new_model = False
-        self._offer_ids: list[str] = []
+        self._plan_offer_ids: list[str] = []
         self._queue: list[str] = []
         """The plan's remaining decisions, last first."""
         self._open_count = self._served_count = 0
@@ -138,13 +138,13 @@ class StorePlanner:
         now_s, has_new_model = status.now_s, self._has_new_model
         self._has_new_model = False
         has_new_checkouts = self._count_checkouts(status, is_urgent=has_new_model)
-        if not self._offer_ids:
+        if not self._plan_offer_ids:
             if any(status.shared_counts.values()):
                 return Discard()
             self.cost = status.budget_left
             if has_new_checkouts and status.view_age_s <= sharing.MAX_VIEW_AGE_S:
                 self._start_plan(status)
-            if not self._offer_ids:
+            if not self._plan_offer_ids:
                 return None
         if status.budget_left < self.cost or now_s < self._start_s - HOUR_S:  # The budget fell, or the clock was ahead.
             self.cancel_plan()
@@ -161,13 +161,13 @@ class StorePlanner:
             return None
         if now_s < max(self._seal_s, status.earliest_seal_s):
             return None
-        offer_ids = tuple(offer_id for offer_id in self._offer_ids if status.shared_counts.get(offer_id))
+        offer_ids = tuple(offer_id for offer_id in self._plan_offer_ids if status.shared_counts.get(offer_id))
         self.cancel_plan()
         return Seal(offer_ids, *split_cost(self.cost), int(self._policy.slot_id[0]))
 
     def cancel_plan(self) -> None:
         self._policy.end_plans(_STORE)
-        self._offer_ids, self._queue, self._open_count, self._served_count, self._saved = [], [], 0, 0, None
+        self._plan_offer_ids, self._queue, self._open_count, self._served_count, self._saved = [], [], 0, 0, None
 
     def draw_download_delay_s(self, now_s: float) -> float:
         """Return the time until the next download. Call it once after each download."""
@@ -181,10 +181,10 @@ class StorePlanner:
             policy = self._policy
             saved = _SavedPlanner(
                 2,
-                self._offer_ids,
+                self._plan_offer_ids,
                 False,
                 float(policy.allowance[0]),
-                policy.run_lengths[0, : len(self._offer_ids)].tolist(),
+                policy.run_lengths[0, : len(self._plan_offer_ids)].tolist(),
                 self._served_count,
                 self.cost,
                 self._start_s,
@@ -199,7 +199,7 @@ class StorePlanner:
     def restore_state(self, data: bytes) -> None:
         """Continue from a `dump`."""
         saved, policy = decode_message(data, _SavedPlanner), self._policy
-        self._offer_ids = saved.offer_ids[: len(saved.run_lengths)]
+        self._plan_offer_ids = saved.offer_ids[: len(saved.run_lengths)]
         self._served_count, self.cost, self._start_s = saved.served_count, saved.cost, saved.start_s
         self._deadline_s = policy.deadline_s[0] = saved.deadline_s
         policy.allowance[0], policy.wait_s[0], policy.slot_id[0] = saved.allowance, saved.wait_s, saved.slot_id
@@ -241,23 +241,25 @@ class StorePlanner:
         numbers = np.fromiter(offer_ids, np.int64)
         has_keyless_budget = np.array([status.keyless_budget_left >= cost])
         if len(policy.start_plans(_STORE, model.get_demand(numbers), numbers, has_keyless_budget, now_s)):
-            self._offer_ids = [offer_ids[number] for number in policy.offers[0].tolist() if number != sharing.NO_OFFER]
+            self._plan_offer_ids = [
+                offer_ids[number] for number in policy.offers[0].tolist() if number != sharing.NO_OFFER
+            ]
             self.cost, self._start_s, self._deadline_s = cost, now_s, float(policy.deadline_s[0])
             self._build_queue(status)
 
     def _build_queue(self, status: SharingStatus) -> None:
         """Interleave what is left of the runs of active offers, so that all advance in proportion to their lengths."""
-        planned_ids = set(self._offer_ids)
+        planned_ids = set(self._plan_offer_ids)
         offers = [each for each in self._catalogue.offers if each.offer_id in planned_ids]
         ends_s = {offer.offer_id: offer.end_s or math.inf for offer in offers if offer.is_active(status.now_s)}
         self._next_offer_end_s = min(ends_s.values(), default=math.inf)
         positions = [
             np.arange(status.shared_counts.get(offer_id, 0) + 0.5, length * (offer_id in ends_s)) / max(length, 1)
-            for offer_id, length in zip(self._offer_ids, self._policy.run_lengths[0].tolist(), strict=False)
+            for offer_id, length in zip(self._plan_offer_ids, self._policy.run_lengths[0].tolist(), strict=False)
         ]
         runs = np.repeat(np.arange(len(positions)), [len(each) for each in positions])
         order = np.argsort(np.concatenate(positions), kind="stable")[::-1]
-        self._queue = [self._offer_ids[run] for run in runs[order].tolist()]
+        self._queue = [self._plan_offer_ids[run] for run in runs[order].tolist()]
         self._add_shared_decisions(sum(status.shared_counts.values()) - self._served_count, status)
 
     def _add_shared_decisions(self, count: int, status: SharingStatus) -> None:
