@@ -85,3 +85,12 @@ def test_invalid_configuration_names_the_cause(old_text, new_text, expected_mess
     (tmp_path / "store.toml").write_text(STORE_TOML.replace(old_text, new_text))
     with pytest.raises(ConfigurationError, match=expected_message):
         load_toml(tmp_path / "store.toml", StoreConfig)
+
+
+def test_increment_of_format_2_is_keyless_and_format_3_declares_its_count():
+    fields = ["s1", 1, bytes(16), 1, 9, 0, 5, 600, ["a", "b"], [7, 8], bytes(16), b""]
+    old, new = (decode_message(encode_message(each), Increment) for each in ([2, *fields], [3, *fields, 4, 20.0, 9]))
+    assert [(each.keyless_count, each.wait_s, each.slot_id) for each in (old, new)] == [(15, 0, 0), (4, 20, 9)]
+    for appended in ([16, 0.0, 0], [0, float("nan"), 0], [0, -1.0, 0], [0, 0.0, 2**53 + 1]):
+        with pytest.raises(ProtocolError):
+            decode_message(encode_message([3, *fields, *appended]), Increment)
