@@ -1,4 +1,4 @@
-"""Model-checks start_rules.pml with Spin. The rules must hold, and each weaker variant must violate an assertion."""
+"""Checks the models with Spin. The rules must hold, and each weaker variant must violate an assertion."""
 
 import argparse
 import re
@@ -11,13 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-MODEL_PATH = Path(__file__).with_name("start_rules.pml")
-
 
 class Case(NamedTuple):
     replica_count: int
     max_term: int
     weakening: str | None = None
+    model_name: str = "start_rules"
+    faulty_name: str | None = None
+    """The member whose disk is lost, in a model whose members differ."""
 
 
 LONG_CASES = [Case(5, 3)]
@@ -35,6 +36,18 @@ CASES = [
         Case(5, 2, weakening)
         for weakening in ("ADMISSION_KEEPS_TERM", "ONLY_BEST_LOG", "NO_TERM_SKIP", "SKIP_ONLY_REPORTED_TERMS")
     ),
+    *(Case(3, 2, None, "fencing", faulty_name) for faulty_name in "BC"),
+    *(
+        Case(3, 2, weakening, "fencing", "B")
+        for weakening in (
+            "NO_MARKER",
+            "IGNORE_REMOVED_LOG",
+            "FENCE_IN_ONE_LOG",
+            "IGNORE_PENDING_PROMOTION",
+            "REJOIN_WITHOUT_THIRD",
+            "CAMPAIGN_BEFORE_REPLAY",
+        )
+    ),
 ]
 
 
@@ -42,8 +55,11 @@ def run_verifier(case: Case) -> str:
     macros = [f"-DREPLICA_COUNT={case.replica_count}", f"-DMAX_TERM={case.max_term}"]
     if case.weakening:
         macros.append(f"-DWEAK_{case.weakening}")
+    if case.faulty_name:
+        macros.append(f"-DFAULTY={case.faulty_name}")
+    model_path = Path(__file__).with_name(f"{case.model_name}.pml")
     with tempfile.TemporaryDirectory() as directory:
-        subprocess.run(["spin", *macros, "-a", shutil.copy(MODEL_PATH, directory)], cwd=directory, check=True)
+        subprocess.run(["spin", *macros, "-a", shutil.copy(model_path, directory)], cwd=directory, check=True)
         subprocess.run(["gcc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"], cwd=directory, check=True)
         return subprocess.run(["./pan", "-m100000", "-w26"], cwd=directory, capture_output=True, text=True).stdout
 
@@ -60,7 +76,8 @@ def check_case(case: Case) -> bool:
     is_expected = result == ("violated" if case.weakening else "holds")
     state_count = "".join(re.findall(r"(\S+) states, stored", output))
     print(
-        f"{'ok  ' if is_expected else 'FAIL'} {case.replica_count} replicas, {case.max_term} terms, "
+        f"{'ok  ' if is_expected else 'FAIL'} {case.model_name}, {case.replica_count} replicas, {case.max_term} terms, "
+        f"{f'disk of {case.faulty_name}, ' if case.faulty_name else ''}"
         f"{case.weakening or 'all rules'}: {result} ({state_count} states, {time.monotonic() - start_s:.0f} s)",
         flush=True,
     )

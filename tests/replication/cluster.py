@@ -11,10 +11,12 @@ from pathlib import Path
 
 import msgspec
 import psutil
+import pytest
 
 from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.certificates import create_authority, issue_peer_certificate, write_bundle
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, find_etcd
+from fedbandit.replication.etcd.wal import read_raft_state
 from fedbandit.replication.lifecycle import initialize_data_directory
 from fedbandit.replication.log import LogUnavailableError
 from tests.waiting import wait_for_processes, wait_until
@@ -46,7 +48,7 @@ class Deployment:
     def __init__(self, directory, member_count, **settings):
         self.directory = directory
         self.host = "127.{}.{}.{}".format(*(random.SystemRandom().randrange(1, 255) for _ in range(3)))
-        self.settings = {"cluster_id": "test", "grace_period_s": 1.0, **settings}
+        self.settings = {"cluster_id": "test", "grace_period_s": 1.0, "fence_delay_s": 3600.0, **settings}
         self._ports = iter(range(20_000, 32_000))
         self.authority = authority = create_authority("test")
         write_bundle(directory / "ca.pem", [authority.certificate])
@@ -154,6 +156,14 @@ class Cluster(Deployment):
             expected = dict(self.acknowledged)
             (entries,) = retry_until(lambda name=name: [self.call(name, "read")], self.describe)
             assert expected.items() <= dict(entries).items(), f"{name} lost acknowledged records\n{self.describe()}"
+
+    def assert_unavailable(self, name):
+        for arguments in (["read"], ["append", "refused"]):
+            with pytest.raises(LogUnavailableError):
+                self.call(name, *arguments)
+
+    def read_state(self, name):
+        return read_raft_state(self.directory / name / "etcd")
 
     def wait_for_leader(self):
         def find_leader():

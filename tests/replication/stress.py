@@ -21,6 +21,7 @@ from tests.replication.cluster import Cluster
 
 DISK_FAULTS = ("intact", "old", "empty", "corrupt")
 SLOW_RECOVERY_S = 15
+FENCE_DELAY_S = 1.0
 
 
 class FaultInjector:
@@ -77,8 +78,21 @@ class FaultInjector:
                 process.resume()
 
     def inject_fault(self):
-        count = self.generator.choice([1, 1, 2, len(self.names)])
-        names = self.generator.sample(self.names, count)
+        """A third of the faults happen while another replica is down, before, during or after its fence."""
+        if self.generator.random() > 1 / 3:
+            return self.inject_single_fault(self.names)
+        absent_name, *names = self.generator.sample(self.names, len(self.names))
+        print(f"{time.strftime('%X')} {absent_name} is down", flush=True)
+        self.cluster.kill(absent_name)
+        time.sleep(self.generator.uniform(0, 8 * FENCE_DELAY_S))
+        fault = self.inject_single_fault(names)
+        time.sleep(self.generator.uniform(0, 3))
+        self.cluster.start(absent_name)
+        return f"{fault}, one down"
+
+    def inject_single_fault(self, running_names):
+        count = self.generator.choice([1, 1, 2, len(running_names)])
+        names = self.generator.sample(running_names, count)
         action = self.generator.choice([*DISK_FAULTS, *DISK_FAULTS, "kill etcd", "pause etcd", "pause"])
         print(f"{time.strftime('%X')} {action}: {names}", flush=True)
         if action not in DISK_FAULTS:
@@ -88,7 +102,7 @@ class FaultInjector:
         if self.generator.random() < 0.4:
             # A second crash interrupts the recovery or the replacement.
             time.sleep(self.generator.uniform(0.4, 2))
-            self.restart(self.generator.sample(self.names, self.generator.randint(1, len(self.names))), "intact")
+            self.restart(self.generator.sample(running_names, self.generator.randint(1, len(running_names))), "intact")
         return f"restart with {action} disk"
 
 
@@ -108,7 +122,8 @@ def append_continuously(cluster, name, stopped, conflicts):
 @click.option("--etcd-path")
 def main(members, seed, duration, etcd_path):
     generator, stopped, conflicts, recovery_times = random.Random(seed), threading.Event(), [], defaultdict(list)
-    with tempfile.TemporaryDirectory() as path, closing(Cluster(Path(path), members, etcd_path=etcd_path)) as cluster:
+    settings = {"etcd_path": etcd_path, "fence_delay_s": FENCE_DELAY_S}
+    with tempfile.TemporaryDirectory() as path, closing(Cluster(Path(path), members, **settings)) as cluster:
         cluster.initialize()
         cluster.start(*cluster.members)
         cluster.assert_acknowledged_records()

@@ -9,15 +9,17 @@ from fedbandit.replication.supervisor.messages import Report
 from fedbandit.replication.supervisor.start_rules import (
     TERM_STRIDE,
     CoordinateColdStart,
+    RejoinVoter,
     RequestAdmission,
     StartMembers,
     Wait,
+    find_fence_partner,
     plan_cold_start,
     plan_start,
 )
 
 
-def create_report(name, index, members="abc", voters=None, latest_voters=None, **fields):
+def create_report(name, index, members="abc", voters=None, latest_voters=None, previous_voters="", **fields):
     """A member's ID is the code point of its name. An `index` of None is an empty disk."""
     state = RaftState(
         member_id=ord(name),
@@ -26,6 +28,8 @@ def create_report(name, index, members="abc", voters=None, latest_voters=None, *
         commit_index=index,
         committed_voter_ids=frozenset(map(ord, voters or members)),
         latest_voter_ids=frozenset(map(ord, latest_voters or voters or members)),
+        previous_voter_ids=frozenset(map(ord, previous_voters)),
+        is_removed=name not in (latest_voters or members) and name in (voters or members),
     )
     fields.setdefault("reachable_names", frozenset(members) - {name})
     fields.setdefault("epoch", 1)
@@ -87,6 +91,42 @@ def test_learner_removed_member_and_uncommitted_promotion_are_not_chosen():
             for name, index in [("a", 8), ("b", 5), ("c", 9)]
         ]
         assert choose_members(*reports) == StartMembers(("a", "b"))
+
+
+def test_two_replicas_start_alone_only_if_both_logs_prove_the_fence():
+    fenced = create_report("a", 9, voters="ab", previous_voters="ab")
+    plan = choose_members(fenced, create_report("b", 7, voters="ab", previous_voters="ab"))
+    assert plan == StartMembers(("a", "b"), (TERM_STRIDE, 2 * TERM_STRIDE))
+    for other in (
+        create_report("b", None),
+        create_report("b", 5, previous_voters="abc"),
+        create_report("b", 6, voters="ab", previous_voters="abc"),
+        create_report("b", 10, voters="ab", latest_voters="abc", previous_voters="ab"),
+        create_report("c", 7, voters="ab", previous_voters="ab"),
+    ):
+        assert "show the third as fenced" in choose_members(fenced, other).reason
+
+
+def test_sole_log_of_a_fenced_pair_rebuilds_the_other_voter():
+    others = create_report("b", None), create_report("c", 5)
+    assert choose_members(create_report("a", 9, voters="ab"), *others) == RejoinVoter("a", ord("b"))
+    assert isinstance(choose_members(create_report("a", 9, voters="ab", latest_voters="abc"), *others), Wait)
+
+
+def test_records_that_only_a_removed_member_has_block_the_start():
+    removed = create_report("c", 9, latest_voters="ab")
+    assert "Force a start from c" in choose_members(create_report("a", 8), create_report("b", 5), removed).reason
+    assert choose_members(removed, create_report("a", 9, voters="ab"), create_report("b", 5)).names == ("a", "b")
+
+
+def test_only_a_stopped_or_wholly_unreachable_third_replica_is_fenced():
+    local = create_report("a", None, is_running=True, voter_id=1)
+    connected = create_report("b", None, is_running=True, voter_id=2)
+    isolated = create_report("b", None, is_running=True, voter_id=2, reachable_names=frozenset("a"))
+    assert find_fence_partner(local, [isolated]) is isolated
+    assert find_fence_partner(local, [connected, create_report("c", 5)]) is connected
+    for peers in ([], [connected], [connected, create_report("c", None, is_running=True)], [create_report("c", 5)]):
+        assert find_fence_partner(local, peers) is None
 
 
 def test_partial_partition_selects_connected_members():

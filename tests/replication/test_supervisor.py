@@ -6,7 +6,6 @@ import time
 import msgspec
 import pytest
 
-from fedbandit.replication.etcd.wal import read_raft_state
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.start_rules import TERM_STRIDE
@@ -14,31 +13,21 @@ from tests.replication.cluster import write_etcd_wrapper
 from tests.waiting import wait_until
 
 
-def read_state(cluster, name):
-    return read_raft_state(cluster.directory / name / "etcd")
-
-
-def assert_unavailable(cluster, name):
-    for arguments in (["read"], ["append", "refused"]):
-        with pytest.raises(LogUnavailableError):
-            cluster.call(name, *arguments)
-
-
 def test_leader_is_killed_paused_and_loses_only_its_etcd(create_cluster):
     cluster = create_cluster(3)
     leader = cluster.wait_for_leader()
-    member_id = read_state(cluster, leader).member_id
+    member_id = cluster.read_state(leader).member_id
     cluster.kill(leader)
     cluster.append(next(iter(cluster.processes)))
     cluster.start(leader)
     cluster.assert_acknowledged_records()
-    assert read_state(cluster, leader).member_id == member_id
+    assert cluster.read_state(leader).member_id == member_id
 
     leader = cluster.wait_for_leader()
     (etcd,) = cluster.get_etcd_processes(leader)
     etcd.suspend()
     cluster.append(next(name for name in cluster.members if name != leader))
-    assert_unavailable(cluster, leader)
+    cluster.assert_unavailable(leader)
     etcd.resume()
     cluster.assert_acknowledged_records()
 
@@ -61,7 +50,7 @@ def test_old_disk_cannot_form_a_quorum_with_a_lagging_member(create_cluster):
 
     cluster.start("b", "c")
     cluster.wait_for_detail("b", "Start or reconnect a.")
-    assert_unavailable(cluster, "b")
+    cluster.assert_unavailable("b")
     assert cluster.get_etcd_processes("b") == cluster.get_etcd_processes("c") == []
     cluster.start("a")
     cluster.assert_acknowledged_records()
@@ -81,7 +70,7 @@ def test_five_replicas_start_without_one_and_never_reuse_a_term(create_cluster):
     cluster.start("c")
     cluster.assert_acknowledged_records()
     # Every term that the absent replica may have won with a forgotten vote is skipped.
-    assert read_state(cluster, "c").term > 2 * TERM_STRIDE
+    assert cluster.read_state("c").term > 2 * TERM_STRIDE
     cluster.start("a")
     cluster.assert_acknowledged_records()
 
@@ -89,14 +78,14 @@ def test_five_replicas_start_without_one_and_never_reuse_a_term(create_cluster):
 def test_empty_disk_is_replaced_and_a_disk_with_the_removed_id_is_replaced_again(create_cluster):
     cluster = create_cluster(3)
     cluster.kill("c")
-    member_ids = [read_state(cluster, "c").member_id]
+    member_ids = [cluster.read_state("c").member_id]
     disk_copies = [cluster.save_disk("c"), cluster.save_disk("c")]
     cluster.wipe_disk("c")
     cluster.append("a", 3)
     cluster.save_snapshot("a")
     cluster.start("c")
     cluster.assert_acknowledged_records()
-    member_ids.append(read_state(cluster, "c").member_id)
+    member_ids.append(cluster.read_state("c").member_id)
 
     for names, restore_disk in zip(["c", "abc"], disk_copies, strict=True):
         cluster.kill(*names)
@@ -104,7 +93,7 @@ def test_empty_disk_is_replaced_and_a_disk_with_the_removed_id_is_replaced_again
         cluster.start(*names)
         cluster.append("c")
         cluster.assert_acknowledged_records()
-        member_ids.append(read_state(cluster, "c").member_id)
+        member_ids.append(cluster.read_state("c").member_id)
     assert len(set(member_ids)) == 4
 
 
@@ -129,13 +118,13 @@ def test_corrupt_disk_is_replaced(create_cluster, damage):
     wait_until(lambda: record in (member_directory / "snap/db").read_bytes())
     cluster.append("c")
     cluster.kill("c")
-    member_id = read_state(cluster, "c").member_id
+    member_id = cluster.read_state("c").member_id
     path = next(member_directory.glob("wal/*.wal" if damage == "wal" else "snap/db"))
     content = path.read_bytes()
     path.write_bytes(content.replace(record, record.upper()) if damage == "record" else b"x" * 16384 + content[16384:])
     cluster.start("c")
     cluster.assert_acknowledged_records()
-    assert read_state(cluster, "c").member_id != member_id
+    assert cluster.read_state("c").member_id != member_id
 
 
 def test_empty_disks_never_restart_from_the_genesis(create_cluster):
@@ -146,13 +135,13 @@ def test_empty_disks_never_restart_from_the_genesis(create_cluster):
     initialize_data_directory(cluster.get_configuration("a"), b"[]")  # A copy from before the first start.
     cluster.start(*"abc")
     cluster.wait_for_detail("a", "the disks of b, c are empty or damaged")
-    assert_unavailable(cluster, "a")
+    cluster.assert_unavailable("a")
 
 
 def test_forced_start_keeps_the_records_and_excludes_the_old_epoch(create_cluster):
     cluster = create_cluster(3)
     cluster.kill(*"abc")
-    survivor = max("ab", key=lambda name: read_state(cluster, name).last_entry)
+    survivor = max("ab", key=lambda name: cluster.read_state(name).last_entry)
     configuration = cluster.get_configuration(survivor)
     _, *entries = asyncio.run(read_log_offline(configuration))
     assert cluster.acknowledged.items() <= {entry.position: entry.record.decode() for entry in entries}.items()
@@ -175,9 +164,9 @@ def test_log_of_a_learner_can_be_read_for_a_forced_start(create_cluster):
     while not (cluster.directory / "c/etcd-socket").exists() or not cluster.get_etcd_processes("c"):
         time.sleep(0.001)
     cluster.processes["c"].suspend()
-    wait_until(lambda: (state := read_state(cluster, "c")) and state.commit_index > max(cluster.acknowledged) + 6)
+    wait_until(lambda: (state := cluster.read_state("c")) and state.commit_index > max(cluster.acknowledged) + 6)
     cluster.kill(*"abc")
-    state = read_state(cluster, "c")
+    state = cluster.read_state("c")
     assert state.member_id not in state.latest_voter_ids
     _, *entries = asyncio.run(read_log_offline(cluster.get_configuration("c")))
     assert cluster.acknowledged.items() <= {entry.position: entry.record.decode() for entry in entries}.items()
@@ -208,7 +197,7 @@ def test_serving_replica_stops_when_it_sees_a_newer_epoch(create_cluster):
     cluster.start("a")
     for name in "bc":
         cluster.wait_for_detail(name, "Restart this replica")
-    assert_unavailable(cluster, "b")
+    cluster.assert_unavailable("b")
 
 
 def test_replica_of_another_cluster_is_refused(create_cluster):
@@ -234,16 +223,16 @@ def test_replica_moves_to_a_new_address_and_the_cluster_grows(create_cluster):
     cluster.kill("a", "b")
     cluster.append("e")
     cluster.assert_acknowledged_records()
-    assert len(read_state(cluster, "e").latest_voter_ids) == 5
+    assert len(cluster.read_state("e").latest_voter_ids) == 5
 
 
 def test_terminated_leader_transfers_leadership(create_cluster):
     cluster = create_cluster(3, election_timeout_s=2.0, request_timeout_s=10.0)
     leader = cluster.wait_for_leader()
-    term = read_state(cluster, leader).term
+    term = cluster.read_state(leader).term
     cluster.terminate(leader)
     # After an election timeout instead, the stopped member would not have seen the next term.
-    assert read_state(cluster, leader).term > term
+    assert cluster.read_state(leader).term > term
     cluster.start(leader)
     cluster.append(leader)
     cluster.assert_acknowledged_records()

@@ -82,11 +82,14 @@ class ReplicationConfiguration(
     listen_peer_port: Port | None = None
     listen_control_port: Port | None = None
     election_timeout_s: Annotated[float, msgspec.Meta(ge=0.1, le=50)] = DEFAULT_ELECTION_TIMEOUT_S
-    """At least ten round trips between replicas. The heartbeat interval is a tenth of it."""
+    """At least ten round trips between replicas. A leader is replaced if it answers no probe for half of this time."""
     request_timeout_s: Seconds = 6.0
     """Longest wait for etcd, which needs several fsyncs on a slow disk. A change of leader fails a request sooner."""
     grace_period_s: Seconds = 5.0
     """How long a start without a running quorum waits for all replicas before it accepts a majority plus one."""
+
+    fence_delay_s: Seconds = 15.0
+    """How long one of three replicas is down before it is fenced. When it returns after that, it copies the log."""
 
     def __post_init__(self) -> None:
         names = [member.name for member in self.members]
@@ -118,6 +121,11 @@ class ReplicationConfiguration(
     def probe_timeout_s(self) -> float:
         """Longest wait for what needs no disk: a connection to a supervisor, its report, or an election."""
         return max(2.0, 4 * self.election_timeout_s)
+
+    @property
+    def raft_timeout_s(self) -> float:
+        """etcd's own election timeout, which must exceed the slowest fsync. etcd allows at most 50 s."""
+        return min(50.0, 4 * self.election_timeout_s)
 
     def resolve_paths(self, base_directory: Path) -> Self:
         """Return a copy whose relative paths start at `base_directory`."""

@@ -5,6 +5,7 @@ etcd itself waits several seconds for a proposal that it forwarded to a failed l
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
@@ -18,7 +19,7 @@ from fedbandit.replication.log import LogUnavailableError
 BUSY_POLL_INTERVAL_S = 0.025
 IDLE_POLL_INTERVAL_S = 0.5
 # Longer than etcd's internal request timeout at the default election timeout.
-READ_INDEX_RECOVERY_S = 8.0
+READ_INDEX_RECOVERY_S = 10.0
 
 _CALL_ERRORS = (GRPCError, StreamTerminatedError, OSError)
 _EMPTY_WRITE = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=b"absent"))
@@ -27,6 +28,7 @@ _EMPTY_WRITE = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=b"a
 class EtcdClient:
     def __init__(self, socket_path: str, timeout_s: float, on_change: Callable[[], None] = lambda: None) -> None:
         self._channel = Channel(path=socket_path)
+        self.socket_path = socket_path
         self.timeout_s = timeout_s
         self._on_change = on_change
         self._open_calls: set[asyncio.Task[Any]] = set()
@@ -39,6 +41,9 @@ class EtcdClient:
         self.term = 0
         self.is_learner = False
         self.has_space_alarm = False
+        self.has_applied_all = False
+        """Whether the member has applied every entry that it knows to be committed."""
+        self.last_slow_call_s = -math.inf
         self._monitor_task = asyncio.create_task(self._monitor_leader())
 
     @property
@@ -112,6 +117,9 @@ class EtcdClient:
     async def remove_member(self, member_id: int) -> None:
         await self._call_method("Cluster/MemberRemove", rpc.MemberRemoveRequest(ID=member_id))
 
+    async def update_member(self, member_id: int, peer_urls: Sequence[str]) -> None:
+        await self._call_method("Cluster/MemberUpdate", rpc.MemberUpdateRequest(ID=member_id, peerURLs=peer_urls))
+
     async def move_leader(self, member_id: int) -> None:
         await _await_reply(self._start_call("Maintenance/MoveLeader", rpc.MoveLeaderRequest(targetID=member_id)))
         await self.refresh_status()
@@ -130,7 +138,7 @@ class EtcdClient:
     async def _call_method(self, name: str, request: Any) -> Any:
         call = self._start_call(name, request)
         self._open_calls.add(call)
-        timer = asyncio.get_running_loop().call_later(BUSY_POLL_INTERVAL_S, self._has_slow_call.set)
+        timer = asyncio.get_running_loop().call_later(BUSY_POLL_INTERVAL_S, self._record_slow_call)
         try:
             return await _await_reply(call)
         except LogUnavailableError:
@@ -141,6 +149,10 @@ class EtcdClient:
             self._open_calls.remove(call)
             if not self._open_calls:
                 self._has_slow_call.clear()
+
+    def _record_slow_call(self) -> None:
+        self.last_slow_call_s = time.monotonic()
+        self._has_slow_call.set()
 
     async def _monitor_leader(self) -> None:
         while True:
@@ -157,10 +169,11 @@ class EtcdClient:
         try:
             status = await _await_reply(self._start_call("Maintenance/Status", rpc.StatusRequest()))
         except LogUnavailableError:
-            self.leader_id = 0
+            self.leader_id, self.has_applied_all = 0, False
         else:
             self.member_id, self.is_learner = status.header.member_id, status.isLearner
             self.leader_id, self.term = status.leader, status.raftTerm
+            self.has_applied_all = status.raftAppliedIndex >= status.raftIndex
             self.has_space_alarm = any("NOSPACE" in error for error in status.errors)
         if (self.leader_id, self.term) != previous:
             self._read_index_recovery_time = time.monotonic() + READ_INDEX_RECOVERY_S

@@ -37,8 +37,8 @@ _COMMON_SETTINGS = {
     "ETCD_QUOTA_BACKEND_BYTES": "-1",
     # The Raft log since the last Raft snapshot stays in memory and is replayed at a start.
     "ETCD_SNAPSHOT_COUNT": "2000",
-    # The write-ahead log makes a write durable. Each commit of the database costs two more fsyncs.
-    "ETCD_BACKEND_BATCH_INTERVAL": "1s",
+    # The write-ahead log makes a write durable. A commit of the database blocks all requests for two more fsyncs.
+    "ETCD_BACKEND_BATCH_INTERVAL": "10s",
     "ETCD_MAX_SNAPSHOTS": "2",
     "ETCD_MAX_WALS": "2",
     # The check refuses to add a member while another is down. `membership` enforces its own rules.
@@ -69,7 +69,6 @@ def build_member_settings(
 ) -> dict[str, str]:
     """`joined_peer_urls` lists a running cluster that has just added this member. A member with data ignores it."""
     peer_urls = joined_peer_urls or {member.name: member.peer_url for member in configuration.members}
-    election_timeout_ms = round(configuration.election_timeout_s * 1000)
     # etcd 3.6 knows both names of this setting, and exits if both are set.
     experimental_prefix = "EXPERIMENTAL_" if version < EtcdVersion(3, 7) else ""
     return {
@@ -81,8 +80,8 @@ def build_member_settings(
         "ETCD_INITIAL_CLUSTER": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "ETCD_INITIAL_CLUSTER_STATE": "existing" if joined_peer_urls else "new",
         "ETCD_INITIAL_CLUSTER_TOKEN": get_cluster_token(configuration.cluster_id, epoch),
-        "ETCD_ELECTION_TIMEOUT": str(election_timeout_ms),
-        "ETCD_HEARTBEAT_INTERVAL": str(election_timeout_ms // 10),
+        "ETCD_ELECTION_TIMEOUT": str(round(configuration.raft_timeout_s * 1000)),
+        "ETCD_HEARTBEAT_INTERVAL": str(round(configuration.election_timeout_s * 100)),
         "ETCD_PEER_CLIENT_CERT_AUTH": "true",
         "ETCD_PEER_TRUSTED_CA_FILE": os.path.abspath(configuration.ca_path),
         "ETCD_PEER_CERT_FILE": os.path.abspath(configuration.certificate_path),

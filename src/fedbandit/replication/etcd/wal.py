@@ -13,10 +13,10 @@ from typing import Any
 
 import google_crc32c
 import msgspec
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.message import DecodeError
 
 from fedbandit.replication.checksums import DamagedDataError
+from fedbandit.replication.etcd.protobuf import define_message
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
@@ -37,33 +37,16 @@ class _ChangeType(IntEnum):
     REMOVE = 1
 
 
-def _define_message(name: str, /, **field_types: type) -> Any:
-    """Return a proto2 message class whose fields are numbered from 1. A `list` is a repeated uint64."""
-    descriptor = descriptor_pb2.FieldDescriptorProto
-    file = descriptor_pb2.FileDescriptorProto(name=name)
-    message = file.message_type.add(name=name)
-    for number, (field_name, field_type) in enumerate(field_types.items(), start=1):
-        message.field.add(
-            name=field_name,
-            number=number,
-            type=descriptor.TYPE_BYTES if field_type is bytes else descriptor.TYPE_UINT64,
-            label=descriptor.LABEL_REPEATED if field_type is list else descriptor.LABEL_OPTIONAL,
-        )
-    pool = descriptor_pool.DescriptorPool()
-    pool.Add(file)
-    return message_factory.GetMessageClass(pool.FindMessageTypeByName(name))
-
-
-_Record = _define_message("Record", type=int, crc=int, data=bytes)
-_Metadata = _define_message("Metadata", member_id=int)
-_Entry = _define_message("Entry", type=int, term=int, index=int, data=bytes)
-_HardState = _define_message("HardState", term=int, vote=int, commit=int)
-_SnapshotRecord = _define_message("SnapshotRecord", index=int, term=int)
-_ConfChange = _define_message("ConfChange", id=int, type=int, member_id=int, context=bytes)
-_SnapshotFile = _define_message("SnapshotFile", crc=int, data=bytes)
-_Snapshot = _define_message("Snapshot", data=bytes, metadata=bytes)
-_SnapshotMetadata = _define_message("SnapshotMetadata", conf_state=bytes)
-_ConfState = _define_message("ConfState", voters=list)
+_Record = define_message("Record", type=int, crc=int, data=bytes)
+_Metadata = define_message("Metadata", member_id=int)
+_Entry = define_message("Entry", type=int, term=int, index=int, data=bytes)
+_HardState = define_message("HardState", term=int, vote=int, commit=int)
+_SnapshotRecord = define_message("SnapshotRecord", index=int, term=int)
+_ConfChange = define_message("ConfChange", id=int, type=int, member_id=int, context=bytes)
+_SnapshotFile = define_message("SnapshotFile", crc=int, data=bytes)
+_Snapshot = define_message("Snapshot", data=bytes, metadata=bytes)
+_SnapshotMetadata = define_message("SnapshotMetadata", conf_state=bytes)
+_ConfState = define_message("ConfState", voters=list)
 
 
 class RaftState(msgspec.Struct, frozen=True, kw_only=True):
@@ -75,6 +58,10 @@ class RaftState(msgspec.Struct, frozen=True, kw_only=True):
     committed_voter_ids: frozenset[int]
     latest_voter_ids: frozenset[int]
     """The voters once every membership change in this log has committed."""
+    previous_voter_ids: frozenset[int] = frozenset()
+    """The voters before the last membership change since the snapshot. Empty in a report of an earlier release."""
+    is_removed: bool = False
+    """Whether this log holds the removal of its own member."""
 
 
 @dataclass(slots=True)
@@ -158,6 +145,10 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
         commit_index=commit_index,
         committed_voter_ids=_compute_voters(conf_state, [change for index, change in changes if index <= commit_index]),
         latest_voter_ids=_compute_voters(conf_state, [change for _, change in changes]),
+        previous_voter_ids=_compute_voters(conf_state, [change for _, change in changes[:-1]]),
+        is_removed=any(
+            (change.type, change.member_id) == (_ChangeType.REMOVE, replay.member_id) for _, change in replay.changes
+        ),
     )
 
 

@@ -23,8 +23,8 @@ _TRANSPORT_ERRORS = (OSError, EOFError, msgspec.DecodeError, UnicodeDecodeError)
 class ControlTransport:
     def __init__(self, configuration: ReplicationConfiguration) -> None:
         self._configuration = configuration
-        self._client_context = _create_context(configuration, ssl.PROTOCOL_TLS_CLIENT)
-        self._server_context = _create_context(configuration, ssl.PROTOCOL_TLS_SERVER)
+        self._client_context = create_tls_context(configuration, ssl.PROTOCOL_TLS_CLIENT)
+        self._server_context = create_tls_context(configuration, ssl.PROTOCOL_TLS_SERVER)
         self._server_context.num_tickets = 0
         self._proposal_connections: dict[Member, asyncio.Task[asyncio.StreamWriter | None]] = {}
 
@@ -119,7 +119,7 @@ class ControlTransport:
             raise LogUnavailableError(f"its (protocol version, cluster_id, name) is {expected}, not {received}")
 
 
-def _create_context(configuration: ReplicationConfiguration, protocol: ssl._SSLMethod) -> ssl.SSLContext:
+def create_tls_context(configuration: ReplicationConfiguration, protocol: ssl._SSLMethod) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED

@@ -8,8 +8,10 @@ import logging
 import secrets
 import shutil
 import socket
+import ssl
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,7 +21,8 @@ from fedbandit.replication.certificates import read_validity
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
-from fedbandit.replication.etcd.client import EtcdClient
+from fedbandit.replication.etcd.client import BUSY_POLL_INTERVAL_S, EtcdClient
+from fedbandit.replication.etcd.http_api import EtcdMember, PeerPort
 from fedbandit.replication.etcd.process import (
     EtcdProcess,
     build_member_settings,
@@ -30,6 +33,7 @@ from fedbandit.replication.etcd.process import (
 from fedbandit.replication.etcd.versions import EtcdVersion, read_etcd_version, validate_upgrade
 from fedbandit.replication.etcd.wal import RaftState, advance_hard_state, list_wal_files, read_raft_state
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor.control import create_tls_context
 from fedbandit.replication.supervisor.messages import Report
 
 logger = logging.getLogger(__name__)
@@ -50,6 +54,8 @@ class LocalMember:
         self.epoch = identity.epoch if identity else 0
         self.client: EtcdClient | None = None
         self.start_token = secrets.token_hex(8)
+        self.tls = create_tls_context(configuration, ssl.PROTOCOL_TLS_CLIENT)
+        self.suspected_leader_id = 0
         self.has_served = False
         self.failure_count = 0
         self.last_failure = ""
@@ -59,6 +65,8 @@ class LocalMember:
         self._must_stop = False
         self._is_closed = False
         self._raft_state: RaftState | None = None
+        self._start_state: RaftState | None = None
+        """Of the running member, when it started. None if it joined."""
         self._marker: BootstrapMarker | None = None
         self._wal_signature: object = None
         self._host_problem = "the data directory has not been read yet"
@@ -79,6 +87,7 @@ class LocalMember:
     def get_report(self, reachable_names: frozenset[str]) -> Report:
         client = self.client
         is_usable = client is None and self.failure_count < MAX_FAILURE_COUNT
+        has_leader = client is not None and client.leader_id not in (0, self.suspected_leader_id)
         return Report(
             name=self.configuration.name,
             epoch=self.epoch,
@@ -86,12 +95,44 @@ class LocalMember:
             reachable_names=reachable_names,
             start_token=self.start_token,
             is_running=client is not None,
-            voter_id=client.member_id if client and client.leader_id and not client.is_learner else 0,
+            voter_id=client.member_id if client and has_leader and not client.is_learner else 0,
             is_leader=client is not None and client.is_leader,
             raft_state=self._raft_state if is_usable else None,
             marker=self._marker if is_usable else None,
             host_problem=self._host_problem,
         )
+
+    def get_leader_client(self) -> EtcdClient:
+        if self.client is None or not self.client.is_leader:
+            raise LogUnavailableError("it is not the leader")
+        return self.client
+
+    async def wait_for_members(self) -> list[EtcdMember]:
+        """Wait until etcd has replayed the committed membership changes in the log with which it started."""
+        process, state = self._process, self._start_state
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self.configuration.request_timeout_s):
+                while process and process.get_exit_code() is None:
+                    with suppress(LogUnavailableError):
+                        members = await self._get_peer_port().read_members()
+                        voter_ids = {member.id for member in members if not member.is_learner}
+                        if state is None or voter_ids == state.committed_voter_ids:
+                            return members
+                    await asyncio.sleep(BUSY_POLL_INTERVAL_S)
+        raise LogUnavailableError("its etcd member has not applied the membership in its log")
+
+    async def start_first_campaign(self, term: int) -> None:
+        client, state = self.client, self._start_state
+        if client and state:
+            await self.wait_for_members()
+            await self.start_campaign(client, state.member_id, term)
+
+    async def start_campaign(self, client: EtcdClient, member_id: int, term: int) -> None:
+        """The lock keeps the request from reaching a later process, which may still replay its log."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self.configuration.probe_timeout_s), self._lock:
+                if client is self.client:
+                    await self._get_peer_port().start_campaign(member_id, term)
 
     async def wait_for_change(self) -> None:
         self._changed.clear()
@@ -158,6 +199,7 @@ class LocalMember:
         async with self._lock:
             await self._require_token(start_token)
             self.start_token = secrets.token_hex(8)
+            self._start_state = None if joined_peer_urls else self._raft_state
             await asyncio.to_thread(self._prepare_disk, joined_peer_urls is not None)
             settings = build_member_settings(
                 self.configuration, self._etcd_version, self.epoch, self._listen_ip, joined_peer_urls
@@ -174,6 +216,10 @@ class LocalMember:
             await self._stop_process()
             await asyncio.to_thread(self._reset_directory, epoch)
             self.epoch = epoch
+
+    def _get_peer_port(self) -> PeerPort:
+        _, port = get_peer_listen_address(self.configuration)
+        return PeerPort(self._listen_ip, port, self.configuration.local_member.host, self.tls)
 
     async def _require_token(self, start_token: str) -> None:
         if self._process is None:

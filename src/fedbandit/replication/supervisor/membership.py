@@ -1,11 +1,11 @@
-"""The leader's part in admitting a stopped member.
+"""The leader's part in admitting a stopped member, and in fencing an absent one.
 
 Invariant: a voter is removed only from an odd number of voters, so the size of a quorum never shrinks.
 """
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -46,25 +46,55 @@ async def _commit_barrier_after(client: EtcdClient, previous_term: int) -> int:
     raise LogUnavailableError(f"no barrier committed in a term after {previous_term}")
 
 
+async def fence_member(client: EtcdClient, follower_id: int) -> None:
+    """Reduce three voters to the leader and `follower_id`, so that both hold every later commit."""
+    removal, etcd_members = await _finish_removal(client)
+    voters = {item.ID: item for item in etcd_members if not item.isLearner}
+    absent_ids = voters.keys() - {client.member_id, follower_id}
+    if len(voters) != len(absent_ids) + 2 or len(absent_ids) > 1:
+        raise LogUnavailableError("the membership changed before the fence")
+    for member_id in absent_ids:
+        await _remove_member(client, removal, member_id)
+    # This changes nothing, but a log with a later membership change proves that the removal is committed.
+    await client.update_member(client.member_id, voters[client.member_id].peerURLs)
+
+
+def name_peer_urls(members: Sequence[Member], peer_urls: Mapping[int, str]) -> dict[str, str]:
+    """Replace each member ID by the configured name of its address, or by a placeholder."""
+    names = {member.peer_url: member.name for member in members}
+    return {names.get(url, f"@{member_id:x}"): url for member_id, url in peer_urls.items()}
+
+
 async def _replace_member(client: EtcdClient, members: Sequence[Member], member: Member) -> Join:
-    # A removal is recorded first and completed before the next, so that two supervisors cannot both remove a voter.
-    removal = await client.read(store.REMOVAL_KEY)
-    etcd_members = await client.list_members()
-    if pending := [item for item in etcd_members if removal and removal.value == b"%d" % item.ID]:
-        await client.remove_member(pending[0].ID)
-        etcd_members.remove(pending[0])
+    removal, etcd_members = await _finish_removal(client)
     if previous := _find_previous_member(etcd_members, members, member):
         if client.member_id == previous.ID:
             raise LogUnavailableError("its own address is not among its members; restart it")
         voter_count = sum(not item.isLearner for item in etcd_members)
         if not previous.isLearner and voter_count % 2 == 0:
             raise LogUnavailableError("another replica is being replaced or added, and must finish first")
-        if not await client.compare_and_put(store.REMOVAL_KEY, removal, b"%d" % previous.ID):
-            raise LogUnavailableError("another replacement began at the same time")
-        await client.remove_member(previous.ID)
-    names = {item.peer_url: item.name for item in members}
+        await _remove_member(client, removal, previous.ID)
     etcd_members = await client.add_learner(member.peer_url)
-    return Join({names.get(item.peerURLs[0], f"@{item.ID:x}"): item.peerURLs[0] for item in etcd_members})
+    return Join(name_peer_urls(members, {item.ID: item.peerURLs[0] for item in etcd_members}))
+
+
+async def _finish_removal(client: EtcdClient) -> tuple[Any, list[Any]]:
+    """Return the record of the last removal, and the members after it.
+
+    A removal is recorded first and completed before the next, so that two supervisors cannot both remove a voter.
+    """
+    removal = await client.read(store.REMOVAL_KEY)
+    etcd_members = await client.list_members()
+    if pending := [item for item in etcd_members if removal and removal.value == b"%d" % item.ID]:
+        await client.remove_member(pending[0].ID)
+        etcd_members.remove(pending[0])
+    return removal, etcd_members
+
+
+async def _remove_member(client: EtcdClient, previous_removal: Any, member_id: int) -> None:
+    if not await client.compare_and_put(store.REMOVAL_KEY, previous_removal, b"%d" % member_id):
+        raise LogUnavailableError("another replacement began at the same time")
+    await client.remove_member(member_id)
 
 
 def _find_previous_member(etcd_members: list[Any], members: Sequence[Member], member: Member) -> Any | None:

@@ -4,6 +4,7 @@ import msgspec
 
 from fedbandit.replication.configuration import Member
 from fedbandit.replication.data_directory import BootstrapMarker
+from fedbandit.replication.etcd.http_api import EtcdMember
 from fedbandit.replication.etcd.wal import RaftState
 
 PROTOCOL_VERSION = 2
@@ -25,7 +26,7 @@ class Report(Message, frozen=True, kw_only=True):
     """Changes with every `Stop` and every start, which invalidates earlier permissions to start."""
     is_running: bool = False
     voter_id: int = 0
-    """The member's ID while it is a running voter that knows a leader; otherwise 0."""
+    """The member's ID while it is a running voter that knows a leader and does not suspect it; otherwise 0."""
     is_leader: bool = False
     raft_state: RaftState | None = None
     """Of a stopped member. None if its disk is empty or damaged."""
@@ -50,6 +51,36 @@ class RaiseTerm(Message, frozen=True):
 
 class Start(Message, frozen=True):
     start_token: str
+
+
+class Rejoin(Message, frozen=True):
+    """Start without data, under the ID that the running members have for this replica's address."""
+
+    start_token: str
+    peer_urls: dict[str, str]
+
+
+class GetMembers(Message, frozen=True):
+    """Wait until the member has applied the membership with which it started. The reply is `Members`."""
+
+
+class Members(Message, frozen=True):
+    members: list[EtcdMember]
+
+
+class Campaign(Message, frozen=True):
+    """Start an election for the term after `term`."""
+
+    term: int
+
+
+class MeasureDisk(Message, frozen=True):
+    """The reply is `DiskLatency`."""
+
+
+class DiskLatency(Message, frozen=True):
+    member_id: int
+    fsync_s: float
 
 
 class Admit(Message, frozen=True):
@@ -100,8 +131,20 @@ class Refusal(Message, frozen=True):
     reason: str
 
 
-Request = GetReport | Stop | RaiseTerm | Start | Admit | Promote | GetFingerprint
-Reply = Report | Resume | Join | Fingerprint | Done | Refusal
+Request = (
+    GetReport
+    | Stop
+    | RaiseTerm
+    | Start
+    | Rejoin
+    | GetMembers
+    | Campaign
+    | MeasureDisk
+    | Admit
+    | Promote
+    | GetFingerprint
+)
+Reply = Report | Members | DiskLatency | Resume | Join | Fingerprint | Done | Refusal
 
 
 class Envelope(msgspec.Struct, frozen=True, kw_only=True):

@@ -12,6 +12,8 @@ from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.control import ControlTransport
+from fedbandit.replication.supervisor.failure_detector import FailureDetector
+from fedbandit.replication.supervisor.leadership import avoid_slow_leader, transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.peers import Peers
 from fedbandit.replication.supervisor.replicated_log import ReplicatedLog
@@ -43,7 +45,8 @@ async def open_supervised_log(
     try:
         # If the supervisor fails, the task group cancels the caller: an unsupervised replica must not keep running.
         async with asyncio.TaskGroup() as task_group:
-            tasks = [task_group.create_task(supervisor.run())]
+            loops = (supervisor.run(), FailureDetector(local, peers).run(), avoid_slow_leader(local, peers))
+            tasks = list(map(task_group.create_task, loops))
             if load_members:
                 tasks.append(task_group.create_task(_reload_members(local, load_members)))
             with closing(ReplicatedLog(local, shared_writes, supervisor.get_wait_reason)) as log:
@@ -60,7 +63,7 @@ async def open_supervised_log(
         try:
             with suppress(LogUnavailableError, TimeoutError):
                 async with asyncio.timeout(configuration.probe_timeout_s):
-                    await supervisor.transfer_leadership()
+                    await transfer_leadership(local, peers)
         finally:
             await local.close()
 

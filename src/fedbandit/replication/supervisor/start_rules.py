@@ -1,4 +1,4 @@
-"""When a stopped member may start. Pure functions; models/start_rules.pml checks the same rules.
+"""When a stopped member may start. Pure functions; the Spin models in models/ check the same rules.
 
 Invariant: even if one disk was rolled back, every quorum of running members includes one that holds every committed
 entry. A rolled-back disk looks like a lagging one, so no member starts on the evidence of its own disk.
@@ -6,6 +6,8 @@ entry. A rolled-back disk looks like a lagging one, so no member starts on the e
 - A quorum is running: the others commit a barrier in a new term (see `membership`). Start in that term.
 - No quorum: stop the members and compare their logs. Start only a bare majority that includes the best logs, and
   admit the others by the first rule.
+- One of three stays down: fence it, so that the other two hold every commit. They can then start without it, and
+  either can rebuild the other's log.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -38,12 +40,31 @@ class CoordinateColdStart:
 @dataclass(frozen=True, slots=True)
 class StartMembers:
     names: tuple[str, ...]
+    """The best log is first."""
     raised_terms: tuple[int, ...] = ()
     """Before any member starts, all that reported store each of these terms in turn."""
 
 
+@dataclass(frozen=True, slots=True)
+class RejoinVoter:
+    """Start `name`, and then the only other voter with an empty log under its old ID."""
+
+    name: str
+    lost_id: int
+
+
 def get_majority(count: int) -> int:
     return count // 2 + 1
+
+
+def find_fence_partner(local: Report, peers: Sequence[Report]) -> Report | None:
+    """Return the other working voter, if the third of three replicas is stopped or reachable from neither."""
+    partners = [peer for peer in peers if peer.voter_id and peer.member_names == local.member_names]
+    if len(local.member_names) != 3 or len(partners) != 1:
+        return None
+    if others := [peer for peer in peers if peer is not partners[0]]:
+        return None if others[0].is_running else partners[0]
+    return partners[0] if partners[0].reachable_names <= {local.name} else None
 
 
 def plan_start(
@@ -77,17 +98,31 @@ def plan_start(
     return CoordinateColdStart(tuple(report.name for report in participants))
 
 
-def plan_cold_start(local: Report, reports: Sequence[Report], *, has_grace_period_elapsed: bool) -> Wait | StartMembers:
+def plan_cold_start(
+    local: Report, reports: Sequence[Report], *, has_grace_period_elapsed: bool
+) -> Wait | StartMembers | RejoinVoter:
     """Choose the members to start, given the `reports` of replicas that were all stopped at the same time."""
     if wait := _check_report_count(local, reports, has_grace_period_elapsed):
         return wait
     reports = _select_participants(local, reports)
     if _is_bootstrap(reports):
-        return StartMembers(tuple(report.name for report in reports))
+        return StartMembers(tuple(report.name for report in sorted(reports, key=lambda report: not report.marker)))
     states = {report.name: report.raft_state for report in reports if report.raft_state}
     voter_names, quorum_size = _find_voters(states)
     if quorum_size > get_majority(len(local.member_names)):
         return Wait("the log has more voters than the configuration has members; list all replicas in members")
+    best_name = max(states, key=lambda name: (states[name].last_entry, name in voter_names), default=None)
+    if best_name and states[best_name].is_removed:
+        # A member that is fenced while it runs can still be one of the two that commit a record.
+        return Wait(
+            f"no quorum: {best_name} was being fenced, and has records that no voter has. Force a start from "
+            f"{best_name} (`fedbandit replicas force-start`)"
+        )
+    if len(voter_names) == 1 and len(reports) == len(local.member_names):
+        # The fenced member must be stopped too, since an empty member would vote for it.
+        state = states[voter_names[0]]
+        if len(state.committed_voter_ids) == 2 and state.committed_voter_ids == state.latest_voter_ids:
+            return RejoinVoter(voter_names[0], *(state.committed_voter_ids - {state.member_id}))
     if len(voter_names) < quorum_size:
         return Wait(
             f"no quorum: {quorum_size} voters with a log are required, but only {_format_names(voter_names)} qualify. "
@@ -126,6 +161,26 @@ def _is_bootstrap(reports: Sequence[Report]) -> bool:
     )
 
 
+def _is_fenced_pair(reports: Sequence[Report]) -> bool:
+    """True if the logs of both replicas prove that they are the only voters. A running one is checked once it stops.
+
+    The disk that is not an old copy has every commit. The other is newer than any log of the fenced member that does
+    not know of its removal, so it cannot vote for that member.
+    """
+    states = [report.raft_state for report in reports if report.raft_state]
+    if len(reports) != 2 or not states or len(states) + sum(report.is_running for report in reports) != 2:
+        return False
+    voter_ids, member_ids = states[0].committed_voter_ids, {state.member_id for state in states}
+    return (
+        len(voter_ids) == 2
+        and len(member_ids & voter_ids) == len(states)
+        and all(
+            voter_ids == state.previous_voter_ids == state.committed_voter_ids == state.latest_voter_ids
+            for state in states
+        )
+    )
+
+
 def _check_report_count(local: Report, reports: Sequence[Report], has_grace_period_elapsed: bool) -> Wait | None:
     participants = _select_participants(local, reports)
     majority = get_majority(len(local.member_names))
@@ -140,15 +195,16 @@ def _check_report_count(local: Report, reports: Sequence[Report], has_grace_peri
         )
     else:
         has_enough_reports = len(log_names) > majority
-    if not missing_names or (has_enough_reports and has_grace_period_elapsed):
+    if not missing_names or _is_fenced_pair(participants) or (has_enough_reports and has_grace_period_elapsed):
         return None
     if has_enough_reports:
         return Wait(f"no quorum: waiting for {_format_names(missing_names)} until grace_period_s has elapsed")
     problems = "".join(_describe_exclusion(local, report) for report in reports if report.name in missing_names)
-    alternative = f", or {majority + 1} with a log" if majority + 1 < len(local.member_names) else ""
+    alternative = f"{majority + 1} with a log" if majority > 2 else "two whose logs both show the third as fenced"
     return Wait(
-        f"no quorum: a safe start needs all {len(local.member_names)} replicas{alternative}, because one disk may be "
-        f"an old copy. {problems}Start or reconnect {_format_names(missing_names)}. {FORCE_ADVICE}"
+        f"no quorum: a safe start needs all {len(local.member_names)} replicas, or {alternative}, because "
+        f"one disk may be an old copy that lacks records which only a missing replica has. {problems}"
+        f"Start or reconnect {_format_names(missing_names)}. {FORCE_ADVICE}"
     )
 
 

@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
-from collections.abc import Iterable
+from functools import partial
 from typing import cast
 
 from fedbandit.protocol.errors import FedbanditError
@@ -12,8 +13,10 @@ from fedbandit.replication.etcd import store
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.log import LogUnavailableError, Snapshot
 from fedbandit.replication.supervisor import messages, start_rules
+from fedbandit.replication.supervisor.cold_start import ColdStart
+from fedbandit.replication.supervisor.leadership import measure_disk, transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
-from fedbandit.replication.supervisor.membership import admit_member
+from fedbandit.replication.supervisor.membership import admit_member, fence_member
 from fedbandit.replication.supervisor.messages import Done, Reply, Report, Request
 from fedbandit.replication.supervisor.peers import Peers, ReplyType
 
@@ -26,7 +29,7 @@ RETRY_INTERVAL_S = 0.3
 # that keeps failing does not keep moving the leadership.
 INITIAL_ADMISSION_INTERVAL_S = 0.2
 INITIAL_COLD_START_INTERVAL_S = 0.5
-INITIAL_ELECTION_WAIT_S = 4.0
+INITIAL_ELECTION_WAIT_TIMEOUTS = 3
 INITIAL_STALL_TIMEOUT_S = 20.0
 MAX_DOUBLING_COUNT = 5
 NO_LEADER_REASON = "the local etcd member is starting, or is cut off from a majority of the replicas"
@@ -47,6 +50,7 @@ class Supervisor:
         self._stall_count = 0
         self._admission_count = 0
         self._next_admission_s = 0.0
+        self._fence_time_s = math.inf
 
     def get_wait_reason(self) -> str:
         details = [self._wait_reason or NO_LEADER_REASON, *self._peers.errors.values()]
@@ -80,39 +84,30 @@ class Supervisor:
             case messages.Start():
                 await local.start(request.start_token)
                 self._last_cold_start_s = time.monotonic()
+            case messages.Rejoin():
+                await local.start(request.start_token, request.peer_urls)
+                self._last_cold_start_s = time.monotonic()
+            case messages.GetMembers():
+                return messages.Members(await local.wait_for_members())
+            case messages.Campaign():
+                await local.start_first_campaign(request.term)
+            case messages.MeasureDisk():
+                return await measure_disk(local)
             case messages.Admit():
+                self._reset_fence_timer()
                 async with self._admission_lock:
-                    members = local.configuration.members
-                    return await admit_member(self._get_leader_client(), members, request, self.transfer_leadership)
+                    transfer = partial(transfer_leadership, local, self._peers)
+                    return await admit_member(local.get_leader_client(), local.configuration.members, request, transfer)
             case messages.Promote():
-                await self._get_leader_client().promote_learner(request.member_id)
+                await local.get_leader_client().promote_learner(request.member_id)
             case messages.GetFingerprint():
                 if local.client is None or not local.client.leader_id:
                     raise LogUnavailableError("it knows no leader")
                 return messages.Fingerprint(await store.read_fingerprint(local.client, request.name))
         return Done()
 
-    async def transfer_leadership(self) -> None:
-        client = self._get_leader_client()
-
-        def find_voter_ids(reports: Iterable[Report]) -> list[int]:
-            return [report.voter_id for report in reports if report.voter_id and report.epoch == self._local.epoch]
-
-        reports = await self._peers.collect_replies(
-            messages.GetReport(), Report, lambda replies: bool(find_voter_ids(replies))
-        )
-        if not (voter_ids := find_voter_ids(reports)):
-            raise LogUnavailableError("no other voter is ready to become the leader")
-        await client.move_leader(voter_ids[0])
-
     def _get_report(self) -> Report:
         return self._local.get_report(frozenset(self._peers.reports))
-
-    def _get_leader_client(self) -> EtcdClient:
-        client = self._local.client
-        if client is None or not client.is_leader:
-            raise LogUnavailableError("it is not the leader")
-        return client
 
     def _set_wait_reason(self, reason: str) -> None:
         if reason != self._wait_reason:
@@ -139,11 +134,16 @@ class Supervisor:
             self._last_progress_s = now_s
         if client is None:
             return await self._advance_stopped_member(peers)
-        return await self._advance_running_member(client, leader_name)
+        if wait_reason := await self._advance_running_member(client, leader_name):
+            self._reset_fence_timer()
+        else:
+            await self._fence_absent_member(client, peers)
+        return wait_reason
 
     async def _advance_stopped_member(self, peers: list[Report]) -> str:
         now_s, report = time.monotonic(), self._get_report()
-        election_wait_s = _compute_backoff_s(INITIAL_ELECTION_WAIT_S, self._cold_start_count)
+        initial_wait_s = INITIAL_ELECTION_WAIT_TIMEOUTS * self._local.configuration.raft_timeout_s
+        election_wait_s = _compute_backoff_s(initial_wait_s, self._cold_start_count)
         cold_start_interval_s = _compute_backoff_s(INITIAL_COLD_START_INTERVAL_S, self._cold_start_count)
         step = start_rules.plan_start(
             report,
@@ -160,7 +160,9 @@ class Supervisor:
                 self._next_admission_s = now_s + _compute_backoff_s(INITIAL_ADMISSION_INTERVAL_S, self._admission_count)
                 self._admission_count += 1
                 await self._request_admission(report, step.leader_name)
-            case start_rules.CoordinateColdStart() if now_s > self._last_cold_start_s + cold_start_interval_s:
+            case start_rules.CoordinateColdStart():
+                if now_s < self._last_cold_start_s + cold_start_interval_s:
+                    return self._wait_reason
                 await self._coordinate_cold_start(step.names)
         return "starting"
 
@@ -200,27 +202,39 @@ class Supervisor:
             await self._local.start(report.start_token)
 
     async def _coordinate_cold_start(self, names: tuple[str, ...]) -> None:
-        reports = await asyncio.gather(*(self._send_request(name, messages.Stop(), Report) for name in names))
-        # Unchanged tokens prove that all were stopped at the same time, and that no other coordinator's `Start` can
-        # still succeed on any of them.
-        tokens = {report.name: report.start_token for report in reports}
-        confirmations = await asyncio.gather(
-            *(self._send_request(name, messages.GetReport(), Report) for name in names)
-        )
-        if any(report.start_token != tokens[report.name] or report.is_running for report in confirmations):
-            raise LogUnavailableError("another replica began a start at the same time")
+        cold_start = ColdStart(self._local.configuration, self._send_request)
+        reports = await cold_start.stop_members(names)
         plan = start_rules.plan_cold_start(
             self._get_report(), reports, has_grace_period_elapsed=self._has_grace_period_elapsed()
         )
-        if isinstance(plan, start_rules.Wait):
-            raise LogUnavailableError(plan.reason)
-        logger.info("%s: no quorum is running; starting %s", self._local.configuration.name, ", ".join(plan.names))
-        for term in plan.raised_terms:
-            await asyncio.gather(
-                *(self._send_request(name, messages.RaiseTerm(tokens[name], term), Done) for name in names)
-            )
-        await asyncio.gather(*(self._send_request(name, messages.Start(tokens[name]), Done) for name in plan.names))
+        match plan:
+            case start_rules.Wait():
+                raise LogUnavailableError(plan.reason)
+            case start_rules.StartMembers():
+                await cold_start.start_members(plan)
+            case start_rules.RejoinVoter():
+                await cold_start.rejoin_voter(plan)
         self._last_cold_start_s = time.monotonic()
+
+    async def _fence_absent_member(self, client: EtcdClient, peers: list[Report]) -> None:
+        partner = start_rules.find_fence_partner(self._get_report(), peers)
+        if partner is None:
+            self._reset_fence_timer()
+        elif client.is_leader and time.monotonic() > self._fence_time_s:
+            # The polled reports can be seconds old, and fencing a working member would end the quorum.
+            peers = await self._peers.collect_replies(messages.GetReport(), Report, lambda _: False)
+            async with self._admission_lock:
+                partner = start_rules.find_fence_partner(self._get_report(), peers)
+                if partner is None or time.monotonic() < self._fence_time_s:
+                    return self._reset_fence_timer()
+                await fence_member(client, partner.voter_id)
+            self._fence_time_s = math.inf
+            logger.warning(
+                "%s: only %s is left; the third replica is fenced", self._local.configuration.name, partner.name
+            )
+
+    def _reset_fence_timer(self) -> None:
+        self._fence_time_s = time.monotonic() + self._local.configuration.fence_delay_s
 
     async def _send_request(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
         if name != self._local.configuration.name:

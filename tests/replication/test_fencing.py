@@ -1,0 +1,69 @@
+"""A second fault while one of three replicas is down."""
+
+import pytest
+
+from tests.waiting import wait_until
+
+
+def wait_for_fence(cluster):
+    def is_fenced(name):
+        state = cluster.read_state(name)
+        return len(state.latest_voter_ids) == 2 and state.previous_voter_ids == state.latest_voter_ids
+
+    wait_until(lambda: all(map(is_fenced, "ab")), cluster.describe)
+    cluster.append("a", 3)
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(3, fence_delay_s=1.0)
+
+
+def test_remaining_two_restart_without_the_third_which_later_returns(cluster):
+    cluster.kill("c")
+    wait_for_fence(cluster)
+    for names in ("a", "b", "ab"):
+        cluster.kill(*names)
+        cluster.start(*names)
+        cluster.append(names[0])
+        cluster.assert_acknowledged_records()
+    cluster.start("c")
+    cluster.assert_acknowledged_records()
+    cluster.kill("a")
+    cluster.append("c")
+
+
+def test_old_disk_from_after_the_fence_cannot_join_the_running_fenced_member(cluster):
+    paused = [cluster.processes["c"], *cluster.get_etcd_processes("c")]
+    for process in paused:
+        process.suspend()
+    wait_for_fence(cluster)
+    cluster.kill("b")
+    restore_disk = cluster.save_disk("b")
+    cluster.start("b")
+    cluster.append("a", 5)
+    cluster.kill("b")
+    restore_disk()
+    cluster.start("b")
+    cluster.assert_acknowledged_records("a", "b")
+    for process in paused:
+        process.resume()
+    cluster.assert_acknowledged_records()
+
+
+@pytest.mark.parametrize("disk", ["empty", "older than the fence"])
+def test_disk_without_the_fence_waits_for_the_third_replica(cluster, disk):
+    cluster.kill(*"abc")
+    restore_disk = cluster.save_disk("b")
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+    cluster.kill("c")
+    wait_for_fence(cluster)
+    cluster.kill("b")
+    cluster.wipe_disk("b") if disk == "empty" else restore_disk()
+    cluster.start("b")
+    cluster.wait_for_detail("b", "Start or reconnect c.")
+    cluster.assert_unavailable("b")
+    cluster.start("c")
+    cluster.assert_acknowledged_records()
+    cluster.append("b")

@@ -1,0 +1,69 @@
+"""Who leads after a failure, and with slow disks."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedbandit.replication.supervisor.leadership import choose_faster_voter
+from fedbandit.replication.supervisor.messages import DiskLatency
+from tests.faults.syscalls import SYNC_CALLS, can_inject_into_syscalls, inject_into_syscalls
+from tests.waiting import wait_until
+
+needs_strace = pytest.mark.skipif(not can_inject_into_syscalls(), reason="strace cannot attach to a process")
+
+
+def delay_fsync(cluster, names, delay_ms):
+    pids = [process.pid for name in names for process in cluster.get_etcd_processes(name)]
+    return inject_into_syscalls(pids, SYNC_CALLS, f"delay_enter={delay_ms}ms")
+
+
+@given(st.lists(st.floats(0, 10), min_size=1, max_size=5))
+def test_leadership_moves_at_most_once_while_the_disks_stay_the_same(durations_s):
+    disks = [DiskLatency(index, duration_s) for index, duration_s in enumerate(durations_s)]
+    if target := choose_faster_voter(disks[0], disks[1:]):
+        assert target.fsync_s < disks[0].fsync_s / 2
+        assert choose_faster_voter(target, [disk for disk in disks if disk is not target]) is None
+
+
+@pytest.mark.parametrize("action", ["kill", "suspend"])
+def test_followers_elect_a_leader_without_waiting_for_the_raft_timer(create_cluster, action):
+    cluster = create_cluster(3, election_timeout_s=2.0)
+    leader = cluster.wait_for_leader()
+    followers = [name for name in cluster.members if name != leader]
+    (etcd,) = cluster.get_etcd_processes(leader)
+    port = cluster.members[leader].peer_port
+
+    def is_probing(name):
+        return any(item.raddr and item.raddr.port == port for item in cluster.processes[name].net_connections())
+
+    wait_until(lambda: all(map(is_probing, followers)))
+    cluster.append(leader, 20)
+    getattr(etcd, action)()
+    cluster.append(followers[0])
+    assert "the leader does not answer" in "".join(map(cluster.read_output, followers))
+    cluster.assert_acknowledged_records(*followers)
+
+
+@needs_strace
+def test_leader_with_a_slow_disk_transfers_the_leadership(create_cluster):
+    cluster = create_cluster(3)
+    leader = cluster.wait_for_leader()
+
+    def has_transferred():
+        cluster.append(leader)
+        return "transferring the leadership" in cluster.read_output(leader) and cluster.wait_for_leader() != leader
+
+    with delay_fsync(cluster, [leader], 400):
+        wait_until(has_transferred, cluster.describe)
+    cluster.assert_acknowledged_records()
+
+
+@needs_strace
+def test_slow_fsync_on_every_replica_causes_no_election(create_cluster):
+    cluster = create_cluster(3, election_timeout_s=1.0)
+    leader = cluster.wait_for_leader()
+    term = cluster.read_state(leader).term
+    with delay_fsync(cluster, cluster.members, 1_300):
+        cluster.append(leader, 5)
+    assert cluster.read_state(leader).term == term, cluster.describe()
+    cluster.assert_acknowledged_records()
