@@ -5,7 +5,10 @@ import pytest
 from fedbandit.coordinator.admin.store_reports import build_chain_status
 from fedbandit.coordinator.changes import SetBudgets, SetStoreToken, UpdateOffers
 from fedbandit.coordinator.commands import Tick
+from fedbandit.protocol.version import VERSION
+from tests.admin.harness import STORES, run_chain
 from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
+from tests.waiting import wait_until
 
 DAY_S = 86_400
 
@@ -30,6 +33,18 @@ def test_stores_are_counted_by_last_contact_and_catalogue():
     coordinator.apply_change(SetStoreToken("a", None))
     summary = summarize_stores(coordinator)
     assert (summary.counts_by_last_contact["over_24h"], summary.outdated_catalogue_count) == (0, 1)
+
+
+def test_client_version_stays_until_a_tick_changes_it():
+    coordinator = InMemoryCoordinator()
+    coordinator.apply(Tick("replica", 1, coordinator.time_s * 1000, ("a", "b"), new_client_versions={"a": "1.2"}))
+    record_contact(coordinator, "a")
+    assert [coordinator.state.get_client_version(store_id) for store_id in "abc"] == ["1.2", None, None]
+
+
+def test_stores_list_shows_the_client_version(tmp_path):
+    with run_chain(tmp_path / "chain") as chain, chain.open_store(next(iter(STORES))):
+        wait_until(lambda: chain.run_command("stores", "list").count(f" {VERSION} ") == 1)
 
 
 @pytest.mark.parametrize(

@@ -123,11 +123,11 @@ def test_export_split_and_import_bring_an_outcome_to_the_printing_store(tmp_path
         codes = [client.select_offer().coupon_code for _ in range(3)]
     with open_store("b") as client:
         assert {client.record_outcome(code, True) for code in codes[:2]} == {OutcomeResult.FOREIGN}
-    for store_id in "b":
+    for store_id in "ab":
         (tmp_path / f"{store_id}.csv").write_text(run_command("export", tmp_path / f"{store_id}.toml").stdout)
     (tmp_path / "bank.csv").write_text(f"Barcode;Redeemed\n{codes[0]};no\n{create_code('closed')};yes\n")
     (tmp_path / "stores.csv").write_text("store_id,segment\na,all\nb,all\n")
-    csv_paths, output = [tmp_path / f"{name}.csv" for name in ("bank", "b")], tmp_path / "split"
+    csv_paths, output = [tmp_path / f"{name}.csv" for name in ("bank", "a", "b")], tmp_path / "split"
     split_arguments = ("split", *csv_paths, "--stores", tmp_path / "stores.csv", "--output", output)
     assert "printed the 1 coupons in unknown-stores.csv" in run_command(*split_arguments).stderr
     assert "not empty" in run_command(*split_arguments).stderr

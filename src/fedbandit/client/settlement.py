@@ -27,7 +27,7 @@ class SettledCoupon(NamedTuple):
 
 def read_settlement(path: Path, encoding: str) -> list[SettledCoupon]:
     """Without the column `redeemed`, every row is a redemption."""
-    table = read_table(path, _COLUMNS, encoding, MAX_ROW_COUNT)
+    table = read_table(path, _COLUMNS, encoding, MAX_ROW_COUNT, may_be_empty=True)
     if table.rows and is_total_label(table.rows[-1].cells.get("coupon_code", "")):
         table.rows.pop()
     has_outcomes = any("redeemed" in row.cells for row in table.rows)

@@ -22,6 +22,7 @@ from fedbandit.protocol.clock import HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.version import VERSION
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
 MAX_RETRY_AFTER_S = HOUR_S
@@ -98,7 +99,7 @@ class Synchronizer:
         release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
         message: messages.Message
         if release is None:
-            path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known)
+            path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known, VERSION)
         else:
             message = self._uploader.build_request(release, known)
             path = messages.RESERVE_PATH if isinstance(message, messages.ReserveRequest) else messages.UPLOAD_PATH

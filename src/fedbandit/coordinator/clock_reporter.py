@@ -39,6 +39,7 @@ class ClockReporter:
     ) -> None:
         self.contacted_store_ids: set[str] = set()
         self.first_used_tokens: dict[str, bytes] = {}
+        self.new_client_versions: dict[str, str] = {}
         self._group_commit = group_commit
         self._clock = clock
         self._replica_name = replica_name
@@ -71,8 +72,11 @@ class ClockReporter:
             )
             store_ids, self.contacted_store_ids = tuple(self.contacted_store_ids), set()
             tokens, self.first_used_tokens = self.first_used_tokens, {}
+            versions, self.new_client_versions = self.new_client_versions, {}
             time_ms = to_milliseconds(report_s)
-            tick = Tick(self._replica_name, self._replica_count, time_ms, store_ids, catalogue_revision, tokens)
+            tick = Tick(
+                self._replica_name, self._replica_count, time_ms, store_ids, catalogue_revision, tokens, versions
+            )
             catalogue_revision = machine.state.catalogue_revision
             try:
                 await self._group_commit.commit(tick)

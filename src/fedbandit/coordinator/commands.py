@@ -66,6 +66,8 @@ class Tick(LoggedCommand, frozen=True, tag=3):
     """Each of those views had at least this revision of the catalogue."""
     first_used_tokens: dict[str, bytes] = {}
     """By store ID, the hash of a new token that the store has used while its previous one was still valid."""
+    new_client_versions: dict[str, str] = {}
+    """By store ID, for the stores whose version differs from the logged one."""
 
 
 class SegmentEstimates(LoggedCommand, frozen=True):

@@ -67,7 +67,11 @@ class CoordinatorMachine:
 
 def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     state.logged_time = state.logged_time.apply_tick(tick)
-    state.contacts.update(dict.fromkeys(tick.contacted_store_ids, Contact(state.time_ms, tick.catalogue_revision)))
+    for store_id in tick.contacted_store_ids:
+        state.contacts[store_id] = Contact(state.time_ms, tick.catalogue_revision, state.get_client_version(store_id))
+    for store_id, version in tick.new_client_versions.items():
+        if (contact := state.contacts.get(store_id)) is not None:
+            state.contacts[store_id] = replace(contact, client_version=version)
     for store_id, token_hash in tick.first_used_tokens.items():
         if (account := state.accounts.get(store_id)) and account.token_hash == token_hash:
             state.accounts[store_id] = replace(account, previous_token_hash=None)

@@ -22,6 +22,7 @@ from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.publisher import publish_estimates
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.coordinator.store_api import StoreRequest, answer_request, check_request
+from fedbandit.coordinator.uploads import authenticate_store
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import InputError
@@ -114,6 +115,11 @@ class Coordinator:
         if response is None:  # The state had been stale when the request arrived.
             self._enqueue_request(request, respond, request.command)
             return
+        state, version = self._machine.state, request.client_version
+        is_new_version = version != state.get_client_version(request.store_id)
+        # Also after a refusal, which is what a store that needs an upgrade gets.
+        if version and is_new_version and authenticate_store(state, request.store_id, request.token_hash):
+            self._clock_reporter.new_client_versions[request.store_id] = version
         if response.status == 200 and request.known is not None:
             self._clock_reporter.contacted_store_ids.add(request.store_id)
             account = self._machine.state.accounts[request.store_id]

@@ -65,6 +65,7 @@ class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     time_ms: int
     catalogue_revision: int
+    client_version: str | None = None
 
 
 class PendingIncrement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -174,6 +175,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     def get_cohort_deadline_ms(self, pending: PendingIncrement) -> int:
         return pending.received_ms + round(1000 * self.get_cohort_rule(pending).deadline_s)
+
+    def get_client_version(self, store_id: str) -> str | None:
+        contact = self.contacts.get(store_id)
+        return None if contact is None else contact.client_version
 
     def build_ledger(self, account: Account) -> Ledger:
         period_index = self.get_period_index(account)

@@ -37,11 +37,13 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """None for a reservation, whose reply has no view."""
     is_outdated: bool = False
     """Whether the store cannot decode the model."""
+    client_version: str | None = None
+    """Only a download states it."""
 
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
     request = decode_message(body, messages.ViewRequest)
-    return StoreRequest(request.store_id, token_hash, None, request.known)
+    return StoreRequest(request.store_id, token_hash, None, request.known, client_version=request.client_version)
 
 
 def parse_reserve_request(token_hash: bytes, body: bytes) -> StoreRequest:

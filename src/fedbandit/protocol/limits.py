@@ -28,6 +28,7 @@ DEFAULT_MAX_INCREMENT_COUNT = 2_000
 DEFAULT_OUTCOME_WINDOW_S = 30.0
 
 Identifier = Annotated[str, Meta(min_length=1, max_length=MAX_ID_LENGTH, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]
+Version = Annotated[str, Meta(pattern=r"\A[0-9][0-9A-Za-z.+!-]{0,31}\Z")]
 Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 DecisionCount = Annotated[int, Meta(ge=0, le=MAX_DECISION_COUNT)]

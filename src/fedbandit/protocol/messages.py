@@ -14,6 +14,7 @@ from fedbandit.protocol.limits import (
     Identifier,
     Seconds,
     SequenceNumber,
+    Version,
 )
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
@@ -58,6 +59,8 @@ class Ledger(Message, frozen=True):
 class ViewRequest(Message, frozen=True):
     store_id: Identifier
     known: KnownSections
+    client_version: Version = "0.1.0"
+    """That version does not send it."""
 
 
 class ViewReply(Message, frozen=True):

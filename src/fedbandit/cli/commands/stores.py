@@ -73,7 +73,7 @@ def import_stores(
 @click.option("--outdated", is_flag=True, help="Show only the stores that have not received the current offers.")
 @format_option
 def list_stores(session: AdminSession, outdated: bool, output_format: str) -> None:
-    """Show each store's last contact, increments and budget."""
+    """Show each store's last contact, client version, increments and budget."""
     query = {"outdated": "true" if outdated else None}
     if output_format != "table":
         click.echo(session.client.export_records(schema.STORES_PATH, format=output_format, **query), nl=False)
@@ -83,6 +83,7 @@ def list_stores(session: AdminSession, outdated: bool, output_format: str) -> No
         "store_id",
         "segment",
         "last contact",
+        "client",
         "offers",
         "increments",
         "of the period's limit",
@@ -208,6 +209,7 @@ def _format_store(record: schema.StoreRecord, time_s: float) -> list[object]:
         record.store_id,
         record.segment,
         "never" if record.last_contact_s is None else f"{format_duration(time_s - record.last_contact_s)} ago",
+        record.client_version,
         "current" if record.has_current_catalogue else "outdated",
         record.merged_count,
         f"{record.period_increment_count / record.max_increment_count:.0%}",

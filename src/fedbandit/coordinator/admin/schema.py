@@ -82,6 +82,7 @@ class StoreRecord(Body, frozen=True):
     is_holdout: bool = False
     has_previous_token: bool = False
     """Whether the store has yet to use the token of a rotation."""
+    client_version: str | None = None
 
 
 class OfferTotals(Body, frozen=True):

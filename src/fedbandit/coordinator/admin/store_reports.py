@@ -44,6 +44,7 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         None if account.renewal_ms is None else account.renewal_ms / 1000 / DAY_S,
         is_holdout=account.is_holdout,
         has_previous_token=account.previous_token_hash is not None,
+        client_version=state.get_client_version(account.store_id),
     )
 
 
