@@ -158,21 +158,17 @@ def run_learner_trial(client_class: type[StoreClient], redeemed: bool) -> Featur
     }
 
 
-def run_window_trial(client_class: type[StoreClient], redeemed: bool) -> Features:
-    """The secret is one outcome. It decides whether the later, unanswered decisions have a short or a long window."""
+def run_window_trial(client_class: type[StoreClient], is_short: bool) -> Features:
+    """The secret is eligibility. It decides whether the unanswered decisions have a short or a long window."""
     clock = SkippingClock()
     coordinator = Coordinator(clock, catalogue=WINDOW_CATALOGUE)
-    variances = {"store_variance": np.array([4.0, 1e-4, 1e-4]), "mean_variance": np.full(3, 1e-4)}
-    coordinator.publish_prior([0.001, 0.02, 0.001], 600.0, level_variance=0.0, **variances)
     with tempfile.TemporaryDirectory() as directory:
         store = Store(coordinator, Path(directory), client_class=client_class, create_planner=lambda: FixedPlanner(0))
         with store.client as client:
-            store.serve_customers(1, eligible_offer_ids=["apple"], redeemed=redeemed)
-            offer_ids = []
             for _ in range(WINDOW_BLOCK_COUNT):
                 store.run_for(1)
-                offer_ids += [client.select_offer().offer_id for _ in range(BLOCK_ENTRY_COUNT)]
-            assert (offer_ids.count("apple") > len(offer_ids) / 2) == redeemed, "the outcome must change the offers"
+                for _ in range(BLOCK_ENTRY_COUNT):
+                    client.select_offer(["apple" if is_short else "bread"])
             store.run_for(1)
             reference_gap_s = measure_request_gap_s(store, SHORT_WINDOW_S / 2)
             gap_s = measure_request_gap_s(store, SHORT_WINDOW_S)

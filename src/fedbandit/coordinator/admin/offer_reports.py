@@ -34,7 +34,8 @@ async def iterate_rankings(state: CoordinatorState, segment_names: Iterable[str]
 def compute_evidence_ages_s(state: CoordinatorState) -> dict[int, float]:
     """Return the age of the chain's newest evidence by offer number, for the offers that have any."""
     rows, newest_ms = view_rows(state.evidence), np.full(len(state.offer_numbers), -1)
-    np.maximum.at(newest_ms, rows["offer_number"], rows["time_ms"])
+    is_used = ~np.isin(rows["store_index"], [each.index for each in state.accounts.values() if each.is_excluded])
+    np.maximum.at(newest_ms, rows["offer_number"][is_used], rows["time_ms"][is_used])
     numbers = np.flatnonzero(newest_ms >= 0)
     return dict(zip(numbers.tolist(), (np.maximum(state.time_ms - newest_ms[numbers], 0) / 1000).tolist(), strict=True))
 
