@@ -85,7 +85,7 @@ class UnpaddedClient(StoreClient):
     def run_step(self):
         self._engine.padding_end_s = -math.inf
         delay_s = super().run_step()
-        request_delay_s = self._engine.synchronizer.next_request_s - self._engine._timeline.get_elapsed_s()
+        request_delay_s = self._engine._get_next_request_s() - self._engine._timeline.get_elapsed_s()
         return max(0.0, min(delay_s, request_delay_s))
 
 

@@ -261,7 +261,7 @@ class Store:
 
     def __init__(self, coordinator, directory, *, config=None, create_planner=FixedPlanner, seed=0, **options):
         self.coordinator, self.clock, self.directory = coordinator, coordinator.clock, directory
-        self.link = FakeLink(coordinator)
+        self.link = options.pop("link_class", FakeLink)(coordinator)
         self.create_planner = create_planner
         self.create_client = functools.partial(
             options.pop("client_class", StoreClient),

@@ -21,6 +21,7 @@ from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_config import PrivacyConfig
 from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, ManualClock, Store, create_config
+from tests.client.holding_link import HoldingLink
 
 CUSTOMER_KEYS = ("ann", "bob", "cy")
 NEW_KEY = "new"
@@ -86,6 +87,7 @@ def observe_history(directory, script, get_secret, client_class=StoreClient, cos
         create_planner=lambda: None,
         sampler=record_values,
         client_class=client_class,
+        link_class=HoldingLink,
     )
     statuses, outcomes, checkout_indexes = [], [], itertools.count()
     for round_index, (customer_keys, event, duration_s) in enumerate(script):

@@ -15,7 +15,8 @@ import pytest
 
 from fedbandit import StoreClient
 from fedbandit.client.database import FILE_NAME, Database
-from fedbandit.client.engine import KEEP_ALIVE_REAL_S, STEP_PADDING_REAL_S
+from fedbandit.client.engine import STEP_PADDING_REAL_S
+from fedbandit.client.exchanger import KEEP_ALIVE_REAL_S
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_SCANNED_BLOCK_COUNT
 from fedbandit.learning.planner import MAX_START_LAG_SHARE, SLOW_INTERVAL_S

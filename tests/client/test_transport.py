@@ -6,7 +6,7 @@ import socketserver
 import ssl
 import threading
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler
 
 import pytest
@@ -177,6 +177,57 @@ def test_store_fails_over_and_uploads_on_one_connection(start_server, frozen_url
     with StoreClient(config, tmp_path, planner=FixedPlanner()) as client:
         wait_until(lambda: client.select_offer() and client.get_status().acknowledged_sequence)
     assert client_ports[RESERVE_PATH] == client_ports[UPLOAD_PATH]
+
+
+def create_hedging_transport(tls_files, urls):
+    return closing(HttpsTransport(create_config(replica_urls=urls, ca_certificate=tls_files.ca_path.read_text())))
+
+
+@pytest.mark.parametrize("fault", ["frozen", "refused", "lost reply"])
+def test_another_replica_answers_and_keeps_the_connection(start_server, frozen_url, tls_files, fault):
+    def respond(handler):
+        send_reply(handler, 200, b"%d" % handler.client_address[1])
+
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        port = unused.getsockname()[1] if fault == "refused" else start_server(lambda handler: None)
+        urls = (
+            frozen_url if fault == "frozen" else f"https://127.0.0.1:{port}",
+            f"https://127.0.0.1:{start_server(respond)}",
+        )
+        with create_hedging_transport(tls_files, urls) as transport:
+            first, second = (transport.post(urls[0], "/", b"", 5, lambda: None) for _ in range(2))
+    assert first == second and first[0] == 200
+
+
+def test_refusal_of_a_hedge_does_not_replace_a_slow_reply(start_server, tls_files):
+    def refuse_request(handler):
+        send_reply(handler, 503, b"")
+        handler.rfile.read()
+        is_hedge_closed.set()
+
+    def respond_late(handler):
+        is_hedge_closed.wait()
+        send_reply(handler, 200, b"late")
+
+    is_hedge_closed = threading.Event()
+    urls = tuple(f"https://127.0.0.1:{start_server(respond)}" for respond in (respond_late, refuse_request))
+    with create_hedging_transport(tls_files, urls) as transport:
+        assert transport.post(urls[0], "/", b"", 5, lambda: None) == (200, b"late")
+
+
+def test_held_request_returns_no_reply_until_one_arrives(start_server, tls_files):
+    def respond_late(handler):
+        is_released.wait()
+        send_reply(handler, 200, bytes(100_000))
+
+    is_released, url = threading.Event(), f"https://127.0.0.1:{start_server(respond_late)}"
+    with create_hedging_transport(tls_files, (url,)) as transport:
+        transport.send_request(url, "/", b"", 30, lambda: None)
+        select.select([transport.get_descriptor()], [], [], 1)  # The server's session tickets are no reply.
+        assert transport.poll_reply(30, lambda: None) is None
+        is_released.set()
+        assert wait_until(lambda: transport.poll_reply(30, lambda: None)) == (200, bytes(100_000))
 
 
 def test_background_thread_survives_an_unexpected_error(coordinator, tmp_path):

@@ -53,6 +53,11 @@ class Exchange:
         return self.reply and self.reply.version
 
     @property
+    def held_s(self) -> float:
+        """For how long after the request the reply claims to be current."""
+        return self.reply.held_s if isinstance(self.reply, ViewReply) else 0.0
+
+    @property
     def refusal_code(self) -> RefusalCode | None:
         return self.reply.code if isinstance(self.reply, Refusal) else None
 

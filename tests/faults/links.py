@@ -12,7 +12,7 @@ from collections.abc import Callable
 import numpy as np
 
 from fedbandit.client.transport import HttpsTransport, TransportError
-from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH
 from fedbandit.protocol.store_config import StoreConfig
 from tests.faults.controls import CrashStep, LinkFault
 from tests.faults.recording import Recorder
@@ -39,6 +39,7 @@ class FaultyTransport:
         self._random = random_source
         self._transport = HttpsTransport(config)
         self._earlier_replies = defaultdict(lambda: deque(maxlen=8))
+        self._held_exchange_id: int | None = None
 
     def post(self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]):
         if path == RESERVE_PATH and time.time() < self._control["hold_until_s"]:
@@ -49,7 +50,9 @@ class FaultyTransport:
         status = None
         try:
             self.crash_at(_STEP_BEFORE.get(path))
-            status, reply = self._exchange(exchange_id, replica_url, path, body, timeout_s, on_wait)
+            faults = self._inject_request_faults(replica_url, path, body, on_wait)
+            received = self._transport.post(replica_url, path, body, timeout_s, on_wait)
+            status, reply = self._inject_reply_faults(exchange_id, path, received, faults, on_wait)
         finally:
             self._recorder.record_return(exchange_id, status)
         if status == 200:
@@ -58,8 +61,38 @@ class FaultyTransport:
                 self.crash_soon_at(CrashStep.DURING_ACKNOWLEDGEMENT)
         return status, reply
 
+    def send_request(self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]):
+        self._held_exchange_id = self._recorder.record_request(replica_url, path, body, is_from_client=True)
+        with self._close_on_error():
+            self._inject_request_faults(replica_url, path, body, on_wait)
+            self._transport.send_request(replica_url, path, body, timeout_s, on_wait)
+
+    def poll_reply(self, timeout_s: float, on_wait: Callable[[], None]):
+        """The faults of a held reply are those of the time at which it arrives."""
+        with self._close_on_error():
+            if (received := self._transport.poll_reply(timeout_s, on_wait)) is None:
+                return None
+            reply = self._inject_reply_faults(self._held_exchange_id, VIEW_PATH, received, self._draw_faults(), on_wait)
+        self._recorder.record_return(self._held_exchange_id, reply[0])
+        self._held_exchange_id = None
+        return reply
+
+    def get_descriptor(self) -> int:
+        return self._transport.get_descriptor()
+
     def close(self) -> None:
         self._transport.close()
+        if self._held_exchange_id is not None:
+            self._recorder.record_return(self._held_exchange_id, None)
+            self._held_exchange_id = None
+
+    @contextlib.contextmanager
+    def _close_on_error(self):
+        try:
+            yield
+        except TransportError:
+            self.close()
+            raise
 
     def crash_at(self, step: CrashStep | None) -> None:
         if self._control["crash_step"] == step:
@@ -73,7 +106,7 @@ class FaultyTransport:
         self._control["crash_step"] = CrashStep.NONE
         os.kill(os.getpid(), signal.SIGKILL)
 
-    def _exchange(self, exchange_id, replica_url, path, body, timeout_s, on_wait) -> tuple[int, bytes]:
+    def _inject_request_faults(self, replica_url, path, body, on_wait) -> LinkFault:
         faults = self._draw_faults()
         if LinkFault.STALLED in faults:
             _wait(STALL_S, on_wait)
@@ -86,14 +119,16 @@ class FaultyTransport:
             self._send_copy(self._random.choice([url for url in urls if url != replica_url] or urls), path, body, 0)
         if faults & (LinkFault.DOWN | LinkFault.LOST_REQUESTS | LinkFault.REORDERED_REQUESTS | LinkFault.STALLED):
             raise TransportError(f"injected link fault {faults.name}")
-        reply = self._transport.post(replica_url, path, body, timeout_s, on_wait)
+        return faults
+
+    def _inject_reply_faults(self, exchange_id, path, reply, faults: LinkFault, on_wait) -> tuple[int, bytes]:
         self._recorder.record_reply(exchange_id, *reply)
         if path == UPLOAD_PATH and reply[0] == 200:
             self._control["acknowledged_count"] += 1
         if LinkFault.DELAYED_REPLIES in faults:
             _wait(self._random.uniform(0, MAX_DELAY_S), on_wait)
-        if LinkFault.LOST_REPLIES in faults:
-            raise TransportError("injected link fault LOST_REPLIES")
+        if faults & (LinkFault.DOWN | LinkFault.LOST_REPLIES):
+            raise TransportError(f"injected link fault {faults.name}")
         earlier_replies = self._earlier_replies[path]
         if LinkFault.REORDERED_REPLIES in faults and earlier_replies:
             return self._random.choice(earlier_replies)

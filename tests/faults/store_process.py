@@ -26,6 +26,8 @@ from tests.faults.recording import Recorder, list_reported_decision_ids
 STORE_NICENESS = 10
 """Real stores do not compete with the replicas for cores."""
 MAX_REPEATED_OUTCOME_COUNT = 200
+HELD_INTERVAL_S = 4.0
+"""Two stores of three download this rarely, so that replicas hold their requests. The third polls."""
 
 
 @dataclass(frozen=True)
@@ -110,6 +112,7 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
     def may_plan() -> bool:
         return not load.seals_only_for_storms or (time.time() < control["hold_until_s"] and not control["is_held"])
 
+    download_interval_s = max(load.download_interval_s, HELD_INTERVAL_S if assignment.slot_index % 3 else 0.0)
     planner = EagerPlanner(
         [offer.offer_id for offer in config.catalogue.offers],
         assignment.state_directory,
@@ -117,7 +120,7 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
         customers=recorder.customers,
         create_plan_id=create_plan_id,
         may_plan=may_plan,
-        download_interval_s=load.download_interval_s * load.clock.scale,
+        download_interval_s=download_interval_s * load.clock.scale,
         must_survive_power_loss=load.must_survive_power_loss,
     )
     clock = create_shifted_clock(load.clock, control)

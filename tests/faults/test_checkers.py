@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.increment import pack_values
-from fedbandit.protocol.messages import Grant, ReserveRequest, UploadReply
+from fedbandit.protocol.messages import Grant, ReserveRequest, UploadReply, ViewReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion, compute_checksum
 from tests.faults import chain, events
@@ -105,6 +105,19 @@ def decide_from_an_old_view(history):
 @corrupt_for("check_one_version_has_one_view")
 def answer_with_an_old_version(history):
     replace_in_reply(get_last_upload(history), "view", version=history.get_exchanges(UploadReply)[0].version)
+
+
+@corrupt_for("check_replies_are_current")
+def answer_a_held_download_from_the_state_at_its_arrival(history):
+    download, upload = history.get_exchanges(ViewReply)[0], get_last_upload(history)
+    download.received_s = upload.received_s + 2
+    download.reply = replace(download.reply, held_s=upload.received_s + 1 - download.sent.time_s)
+
+
+@corrupt_for("check_replies_are_current")
+def claim_a_hold_that_ends_after_the_reply(history):
+    download = history.get_exchanges(ViewReply)[-1]
+    download.reply = replace(download.reply, held_s=1.0)
 
 
 @corrupt_for("check_coordinator_time")

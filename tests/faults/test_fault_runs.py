@@ -26,7 +26,7 @@ def test_promises_hold_under_faults(tmp_path, arguments):
     exit_code, report = run_harness(tmp_path, *arguments.split(), "--duration", "20")
     assert report["violations"] == []
     assert exit_code == 0
-    assert report["fault_count"] > 0
+    assert report["fault_count"] > 0 and report["held_reply_count"] > 0
     assert report["request_count"] > report["acknowledged_count"] > 0
 
 

@@ -8,7 +8,7 @@ from fedbandit.server.overload import (
     BACKLOG,
     MAX_BUSY_CONNECTION_COUNT,
     OVERLOAD_BACKLOG,
-    SAMPLED_DESCRIPTORS,
+    SAMPLING_STEP,
     choose_backlog,
     estimate_descriptor_count,
     set_syn_filter,
@@ -29,11 +29,11 @@ def test_backlog_is_short_only_when_busy_with_many_connections(cpu_fraction, con
 
 
 def test_descriptor_estimate_follows_the_open_files():
-    initial_count = estimate_descriptor_count()
+    initial_count = estimate_descriptor_count(8_192)
     with contextlib.ExitStack() as stack:
         for _ in range(640):
             stack.enter_context(open(os.devnull))
-        assert estimate_descriptor_count() - initial_count == pytest.approx(640, abs=2 * SAMPLED_DESCRIPTORS.step)
+        assert estimate_descriptor_count(8_192) - initial_count == pytest.approx(640, abs=2 * SAMPLING_STEP)
 
 
 def test_syn_filter_drops_new_connections_and_passes_accepted_ones():

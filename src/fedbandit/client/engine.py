@@ -9,6 +9,8 @@ Invariants:
   commits is public, and none of that work branches on an outcome or on the noise. Only the rows of newly reported
   outcomes differ. To hide those microseconds, a step uses only the time at which it started or got its reply, and no
   step or network operation follows before `padding_end_s`.
+- The coordinator chooses when a held request ends, and could end it during a step whose length it wants to measure.
+  That end is therefore dated by the previous snapshot on the grid, and the next step waits for the next one.
 """
 
 import math
@@ -22,6 +24,8 @@ from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
+from fedbandit.client.download_schedule import DownloadSchedule
+from fedbandit.client.exchanger import Exchanger, Result
 from fedbandit.client.failover import Failover
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
 from fedbandit.client.records import Records, Section
@@ -30,7 +34,7 @@ from fedbandit.client.sealing import build_increment, load_mask
 from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
 from fedbandit.client.synchronizer import Synchronizer
 from fedbandit.client.timeline import Timeline
-from fedbandit.client.transport import Transport, TransportError
+from fedbandit.client.transport import HoldingTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
 from fedbandit.client.views import load_view
 from fedbandit.learning.store_planner import Seal, StorePlanner
@@ -45,8 +49,6 @@ PERSIST_INTERVAL_REAL_S = 0.9
 CHECKPOINT_INTERVAL_REAL_S = 30.0
 PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
-KEEP_ALIVE_REAL_S = 20.0
-"""Below the 30 s after which a replica closes an idle connection."""
 STEP_PADDING_REAL_S = 0.02
 STEP_PADDING_PER_OFFER_REAL_S = 2e-5
 """With `STEP_PADDING_REAL_S`, about eight times a refresh of the learner."""
@@ -93,8 +95,8 @@ class Engine:
         self._unsaved = Records()
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
         self._is_durable_commit_due = False
-        self._last_reply_s: float | None = None
-        """None while no connection is open."""
+        self.reply_descriptor: int | None = None
+        """When it is readable, the next step is due."""
         self.padding_end_s = -math.inf
         self._padding_real_s = 0.0
         self._timeline = Timeline(clock, saved)
@@ -126,29 +128,46 @@ class Engine:
             uploader=self._uploader,
             accountant=self._accountant,
             failover=Failover(config.replica_urls, dependencies.random_source, clock.scale),
+            schedule=DownloadSchedule(
+                clock,
+                config.min_download_interval_s,
+                can_hold=config.download_mode == "held" and isinstance(dependencies.transport, HoldingTransport),
+            ),
             timeline=self._timeline,
             view=view,
             unsaved=self._unsaved,
             discard_evidence=self._discard_evidence,
         )
+        self.exchanger = Exchanger(dependencies.transport, self.synchronizer, self._timeline)
 
     def run_step(self, on_wait: Callable[[], None]) -> float:
         """Do the work that is due, and return the campaign seconds until the next step."""
         now_s = self._timeline.get_elapsed_s()
+        self.reply_descriptor = None
         if now_s < self.padding_end_s:
             return self.padding_end_s - now_s
         if self._is_disconnection_due(now_s):
-            self._dependencies.transport.close()
-            self._last_reply_s = None
+            self.exchanger.close_connection()
         self._padding_real_s = self._get_step_padding_real_s()
+        held_result = None
         try:
-            if self._get_next_request_s() <= now_s:
-                now_s = self._exchange_request(now_s, on_wait)
-            self._advance_plan(now_s)
+            if held_result := self.exchanger.poll_held_request(now_s, on_wait):
+                now_s = held_result.end_s
+                previous_slot_s = self._find_snapshot_after_s(now_s) - PERSIST_INTERVAL_REAL_S * self._clock.scale
+                self._handle_result(held_result, max(previous_slot_s, held_result.request.sent_s))
+            else:
+                if self._get_next_request_s() <= now_s:
+                    now_s = self._exchange_request(now_s, on_wait)
+                self._advance_plan(now_s)
         finally:  # An error that repeats in the work above must not stop outcomes from being saved.
             self._persist_if_due(now_s)
             end_s = self._timeline.get_elapsed_s()
             self.padding_end_s = find_next_slot_s(now_s, self._padding_real_s * self._clock.scale, end_s)
+            if held_result:
+                if self.padding_end_s > self._next_persist_s:  # That snapshot is skipped.
+                    self._commit_state(now_s, is_durable=False)
+                self.padding_end_s = self._find_snapshot_after_s(self.padding_end_s)
+        self.reply_descriptor = self.exchanger.get_reply_descriptor()
         next_step_s = min(self._get_next_request_s(), self._next_persist_s)
         if self._is_disconnection_due(now_s):
             next_step_s = now_s
@@ -209,12 +228,13 @@ class Engine:
             storage_error=self._storage_error,
         )
 
+    def _find_snapshot_after_s(self, time_s: float) -> float:
+        return find_next_slot_s(self._next_persist_s, PERSIST_INTERVAL_REAL_S * self._clock.scale, time_s)
+
     def _persist_if_due(self, now_s: float) -> None:
         if now_s < self._next_persist_s:
             return
-        self._next_persist_s = find_next_slot_s(
-            self._next_persist_s, PERSIST_INTERVAL_REAL_S * self._clock.scale, now_s
-        )
+        self._next_persist_s = self._find_snapshot_after_s(now_s)
         self._timeline.follow_wall_clock()
         self._accountant.renew_budget(self._timeline.get_proven_s())
         if self._dependencies.blocklist.reload_file():
@@ -257,14 +277,10 @@ class Engine:
             self._schedule_download(view.confirmed_s)
 
     def _schedule_download(self, since_s: float) -> None:
-        # A planner that the caller supplies may not know the minimum.
-        delay_s = max(self.decider.draw_download_delay_s(since_s), self._config.min_download_interval_s)
-        self.synchronizer.next_download_s = since_s + delay_s
+        self.synchronizer.schedule.schedule_download(since_s, self.decider.draw_download_delay_s(since_s))
 
     def _is_disconnection_due(self, now_s: float) -> bool:
-        if self._last_reply_s is None:
-            return False
-        return self._clock.to_real_s(max(now_s, self._get_next_request_s()) - self._last_reply_s) > KEEP_ALIVE_REAL_S
+        return self.exchanger.is_disconnection_due(max(now_s, self._get_next_request_s()))
 
     def _get_step_padding_real_s(self) -> float:
         view = self.synchronizer.view
@@ -285,34 +301,36 @@ class Engine:
         return self._is_durable_commit_due or self._write_error is not None
 
     def _get_next_request_s(self) -> float:
-        synchronizer = self.synchronizer
-        return synchronizer.next_view_request_s if self._is_commit_outstanding() else synchronizer.next_request_s
+        return self.exchanger.get_next_request_s(can_upload=not self._is_commit_outstanding())
 
     def _get_earliest_seal_s(self) -> float:
         can_release = self.synchronizer.is_online and self._storage_error is None
         return self._uploader.next_seal_s if can_release else math.inf
 
     def _exchange_request(self, now_s: float, on_wait: Callable[[], None]) -> float:
-        """Return the time at which the reply arrived or the request failed."""
-        request = self.synchronizer.build_request(now_s, can_upload=not self._is_commit_outstanding())
-        transport = self._dependencies.transport
-        try:
-            status, body = transport.post(request.replica_url, request.path, request.body, request.timeout_s, on_wait)
-        except TransportError as error:
-            self._last_reply_s, now_s = None, self._timeline.get_elapsed_s()
-            self.synchronizer.handle_failure(request, str(error), now_s)
-            return now_s
-        self._last_reply_s = now_s = self._timeline.get_elapsed_s()
+        """Return the time at which the reply arrived, the request failed, or it was left with the replica."""
+        result = self.exchanger.send_request(now_s, on_wait, can_upload=not self._is_commit_outstanding())
+        if result is None:
+            return self._timeline.get_elapsed_s()
+        self._handle_result(result, result.end_s)
+        return result.end_s
+
+    def _handle_result(self, result: Result, now_s: float) -> None:
+        request = result.request
+        if isinstance(result.reply, TransportError):
+            self.synchronizer.handle_failure(request, str(result.reply), now_s)
+            return
+        status, body = result.reply
         self.synchronizer.handle_reply(request, status, body, now_s)
         self._padding_real_s = max(self._padding_real_s, self._get_step_padding_real_s())  # For a larger catalogue.
         self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * len(body)
         if self._unsaved.tables:
-            self._commit_state(now_s, is_durable=True)
+            self._commit_state(result.end_s, is_durable=True)
         if self._is_commit_outstanding():  # After a restart, the version of an unsaved view would go backward.
-            self._schedule_download(request.sent_s)
-            if (view := self.synchronizer.view) is not None and view is not self.decider.view:
+            view = self.synchronizer.view
+            self._schedule_download(max(request.sent_s, -math.inf if view is None else view.confirmed_s))
+            if view is not None and view is not self.decider.view:
                 self.decider.recall_offers(view.catalogue)
-        return now_s
 
     def _advance_plan(self, now_s: float) -> None:
         earliest_seal_s = self._get_earliest_seal_s()

@@ -25,6 +25,7 @@ from fedbandit.client.records import Records
 from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, StoreStatus
 from fedbandit.client.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
+from fedbandit.client.wakeup import Wakeup
 from fedbandit.learning.store_planner import StorePlanner
 from fedbandit.privacy.noise import NoisePool, Sampler
 from fedbandit.protocol.clock import Clock
@@ -94,7 +95,7 @@ class StoreClient:
         self._process = ProcessHooks()
         self._is_closed = self._is_sync_requested = False
         self._step_lock = threading.Lock()
-        self._wake_event = threading.Event()
+        self._wakeup = Wakeup()
         self._thread = threading.Thread(target=self._run_steps, name="fedbandit-store", daemon=True)
         if start_thread:
             self._thread.start()
@@ -172,7 +173,7 @@ class StoreClient:
         """Contact the coordinator now, for example when the link returns. Never call it in reaction to an outcome."""
         self._process.check_owner()
         self._is_sync_requested = True
-        self._wake_event.set()
+        self._wakeup.interrupt_wait()
 
     def run_step(self) -> float:
         """Do the background work that is due, and return the campaign seconds until more is. Sends at most one request.
@@ -185,7 +186,7 @@ class StoreClient:
                 raise ClosedError
             if self._is_sync_requested:
                 self._is_sync_requested = False
-                self._engine.synchronizer.cancel_waits()
+                self._engine.exchanger.cancel_waits()
             return self._engine.run_step(self._handle_wait)
 
     def close(self) -> None:
@@ -198,7 +199,7 @@ class StoreClient:
         self._is_closed = True
         self._process.cancel_exit_hook()
         self._decider.refuse_calls()
-        self._wake_event.set()
+        self._wakeup.interrupt_wait()
         if self._thread.is_alive():
             self._thread.join()
         with self._step_lock, closing(self._database):
@@ -233,7 +234,6 @@ class StoreClient:
 
     def _run_steps(self) -> None:
         while True:
-            self._wake_event.clear()
             try:
                 delay_real_s = self._dependencies.clock.to_real_s(self.run_step())
             except ClosedError:
@@ -242,7 +242,7 @@ class StoreClient:
                 logger.exception("a background step failed")
                 self._engine.synchronizer.last_error = f"internal error: {error!r}"
                 delay_real_s = PERSIST_INTERVAL_REAL_S
-            self._wake_event.wait(delay_real_s)
+            self._wakeup.wait(delay_real_s, self._engine.reply_descriptor)
 
 
 def load_store_config(config_path: Path) -> tuple[StoreConfig, Path]:

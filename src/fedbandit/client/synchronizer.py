@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 from fedbandit.client.accountant import Accountant
+from fedbandit.client.download_schedule import DownloadSchedule
 from fedbandit.client.failover import Failover
 from fedbandit.client.records import Records
 from fedbandit.client.timeline import Timeline
@@ -47,7 +48,8 @@ class Request:
     sent_s: float
     release: Release | None
     hold_s: float
-    """The part of `timeout_s` for which the replica may hold the request."""
+    """The part of `timeout_s` for which the replica may hold an upload."""
+    download_hold: messages.Hold | None = None
 
 
 class Synchronizer:
@@ -61,6 +63,7 @@ class Synchronizer:
         uploader: Uploader,
         accountant: Accountant,
         failover: Failover,
+        schedule: DownloadSchedule,
         timeline: Timeline,
         view: DecodedView | None,
         unsaved: Records,
@@ -78,35 +81,36 @@ class Synchronizer:
         self.last_error: str | None = None
         self.is_online = False
         """True if this process has accepted a view, and no request has failed since."""
-        self.next_download_s = -math.inf
+        self.schedule = schedule
         self._next_upload_s = self._backoff_end_s = -math.inf
 
     @property
-    def next_request_s(self) -> float:
-        upload_s = math.inf if self._uploader.current is None else self._next_upload_s
-        return max(self._backoff_end_s, min(upload_s, self.next_download_s))
+    def next_upload_request_s(self) -> float:
+        return math.inf if self._uploader.current is None else max(self._backoff_end_s, self._next_upload_s)
 
     @property
     def next_view_request_s(self) -> float:
-        return max(self._backoff_end_s, self.next_download_s)
+        return max(self._backoff_end_s, self.schedule.next_request_s)
 
     def cancel_waits(self) -> None:
         self._failover.reset_backoff()
-        self._backoff_end_s = self.next_download_s = -math.inf
+        self._backoff_end_s = -math.inf
+        self.schedule.request_download()
 
     def build_request(self, now_s: float, *, can_upload: bool) -> Request:
         known = KnownSections() if self.view is None else self.view.known
         release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
+        hold = self.schedule.build_hold(now_s) if release is None and self.is_online else None
         message: messages.Message
         if release is None:
-            path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known, VERSION)
+            path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known, VERSION, hold)
         else:
             message = self._uploader.build_request(release, known)
             path = messages.RESERVE_PATH if isinstance(message, messages.ReserveRequest) else messages.UPLOAD_PATH
         failover, can_be_held = self._failover, self._is_masking and path == messages.UPLOAD_PATH
         hold_s = self._timeline.clock.to_real_s(messages.PENDING_HOLD_S) if can_be_held else 0.0
         body = encode_message(message)
-        return Request(failover.replica_url, path, body, failover.timeout_s + hold_s, now_s, release, hold_s)
+        return Request(failover.replica_url, path, body, failover.timeout_s + hold_s, now_s, release, hold_s, hold)
 
     def handle_reply(self, request: Request, status: int, body: bytes, now_s: float) -> None:
         try:
@@ -114,10 +118,7 @@ class Synchronizer:
                 self._handle_refusal(request, _decode_refusal(status, body), now_s)
                 return
             if request.release is None:
-                reply = decode_message(body, messages.ViewReply)
-                view = decode_view(reply.view, self.view, request.sent_s)
-                self._observe_ledger(reply.view.version, reply.ledger)
-                self._accept_view(reply.view, view, reply.ledger, now_s)
+                self._handle_view_reply(request, body, now_s)
             elif request.path == messages.RESERVE_PATH:
                 self._handle_grant(request.release, decode_message(body, messages.Grant), now_s)
             else:
@@ -125,14 +126,29 @@ class Synchronizer:
         except ProtocolError as error:
             self.handle_failure(request, str(error), now_s)
         else:
-            self._failover.record_success(self._timeline.clock.to_real_s(now_s - request.sent_s) - request.hold_s)
+            self._failover.record_success(self._measure_duration_s(request, now_s) - request.hold_s)
 
     def handle_failure(self, request: Request, reason: str, now_s: float, retry_after_real_s: float = 0.0) -> None:
         clock = self._timeline.clock
-        delay_real_s = self._failover.record_failure(clock.to_real_s(now_s - request.sent_s), retry_after_real_s)
+        if request.download_hold is not None:
+            self.schedule.record_lost_hold(clock.to_real_s(now_s - request.sent_s))
+        delay_real_s = self._failover.record_failure(self._measure_duration_s(request, now_s), retry_after_real_s)
         self._backoff_end_s = now_s + delay_real_s * clock.scale
         self.is_online = False
         self._report_error(request, reason)
+
+    def _measure_duration_s(self, request: Request, now_s: float) -> float:
+        """Return real seconds. The duration of a held download says nothing about the link."""
+        return 0.0 if request.download_hold else self._timeline.clock.to_real_s(now_s - request.sent_s)
+
+    def _handle_view_reply(self, request: Request, body: bytes, now_s: float) -> None:
+        reply, previous, hold = decode_message(body, messages.ViewReply), self.view, request.download_hold
+        held_s = 0.0 if hold is None else min(reply.held_s * self._timeline.clock.scale, now_s - request.sent_s)
+        view = decode_view(reply.view, previous, request.sent_s + held_s)
+        self._observe_ledger(reply.view.version, reply.ledger)
+        self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + len(body))
+        if hold is not None and self.view is view and previous is not None and view.known == previous.known:
+            self.schedule.record_hold_without_news(hold, request.sent_s)
 
     def _handle_grant(self, release: Release, grant: messages.Grant, now_s: float) -> None:
         release.check_answer(grant)
@@ -151,7 +167,7 @@ class Synchronizer:
         view = decode_view(reply.view, self.view, request.sent_s)
         self._observe_ledger(reply.view.version, reply.ledger)
         self._uploader.accept_acknowledgement(release, reply.acknowledgement)
-        self._accept_view(reply.view, view, reply.ledger, now_s)
+        self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
 
     def _handle_refusal(self, request: Request, refusal: Refusal, now_s: float) -> None:
         release, reason = request.release, f"{refusal.code.value}: {refusal.message}"
@@ -187,15 +203,18 @@ class Synchronizer:
         if self._uploader.observe_ledger(version, ledger):
             self._discard_evidence()
 
-    def _accept_view(self, view: View, decoded_view: DecodedView, ledger: messages.Ledger, now_s: float) -> None:
+    def _accept_view(
+        self, view: View, decoded_view: DecodedView, ledger: messages.Ledger, now_s: float, byte_count: int
+    ) -> None:
         if self._uploader.resends:
             self.last_error = f"epoch {view.version.epoch} lacks acknowledged increments, which are being sent again"
-            self.next_download_s = max(self.next_download_s, self._next_upload_s)
+            self.schedule.postpone_download(self._next_upload_s)
             return
         if ledger.merged_sequence < self._uploader.confirmed_sequence:
             sequence = self._uploader.confirmed_sequence
             raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {sequence}")
         save_view(view, decoded_view.confirmed_s, self._unsaved)
+        self.schedule.record_view(byte_count, now_s)
         self._timeline.set_coordinator_time(view.time_s, now_s)
         self.view, self.is_online, self.last_error = decoded_view, True, None
         if (lost_count := self._uploader.count_acknowledgements() - ledger.merged_count) > 0:

@@ -23,7 +23,7 @@ class _ViewRecord(msgspec.Struct, frozen=True, array_like=True):
 class DecodedView:
     version: ViewVersion
     confirmed_s: float
-    """The elapsed time at which the store sent the request that this view answered."""
+    """When the store sent the request that this view answered, in elapsed time, plus how long the replica held it."""
     known: KnownSections
     catalogue: Catalogue
     model: SegmentModel | None

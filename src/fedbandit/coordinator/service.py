@@ -18,6 +18,7 @@ from fedbandit.coordinator.aggregation.holding import HeldUploads
 from fedbandit.coordinator.changes import Change, ChangeSummary
 from fedbandit.coordinator.clock_reporter import ClockReporter
 from fedbandit.coordinator.commands import ApplyChange, Merge
+from fedbandit.coordinator.held_downloads import HeldDownloads
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.publisher import publish_estimates
 from fedbandit.coordinator.state import CoordinatorState
@@ -52,6 +53,7 @@ class Coordinator:
         self._status_reporter = StatusReporter(config)
         self._machine = group_commit.replicated.machine
         self._held_uploads = HeldUploads(group_commit, clock.to_real_s(PENDING_HOLD_S))
+        self.held_downloads = HeldDownloads(group_commit, self.handle_request, config.get_max_held_count())
         self._clock_reporter = ClockReporter(group_commit, clock, config.name, len(config.replication.members))
 
     @property
@@ -73,6 +75,7 @@ class Coordinator:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._clock_reporter.run())
             tasks.create_task(self._held_uploads.run())
+            tasks.create_task(self.held_downloads.run())
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
@@ -107,7 +110,7 @@ class Coordinator:
             respond(HELD_RESPONSE)
             answer = functools.partial(self._answer_request, request, respond, is_confirmed)
             self._held_uploads.hold_upload(command.digest, answer)
-        else:
+        elif not (is_confirmed and request.hold and self.held_downloads.hold_download(request, respond)):
             self._answer_request(request, respond, is_confirmed)
 
     def _answer_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:

@@ -8,7 +8,7 @@ import msgspec
 from fedbandit.coordinator.accounts import Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Reserve
 from fedbandit.coordinator.logged_time import to_milliseconds
-from fedbandit.coordinator.state import EMPTY_ESTIMATES, CoordinatorState
+from fedbandit.coordinator.state import EMPTY_ESTIMATES, CoordinatorState, Section
 from fedbandit.coordinator.uploads import UNAUTHENTICATED, authenticate_store, check_merge, check_reserve
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -39,11 +39,15 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """Whether the store cannot decode the model."""
     client_version: str | None = None
     """Only a download states it."""
+    hold: messages.Hold | None = None
+    held_s: float = 0.0
 
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
     request = decode_message(body, messages.ViewRequest)
-    return StoreRequest(request.store_id, token_hash, None, request.known, client_version=request.client_version)
+    return StoreRequest(
+        request.store_id, token_hash, None, request.known, client_version=request.client_version, hold=request.hold
+    )
 
 
 def parse_reserve_request(token_hash: bytes, body: bytes) -> StoreRequest:
@@ -89,7 +93,7 @@ def parse_upload_request(token_hash: bytes, body: bytes) -> StoreRequest:
 
 def _parse_outdated_request(parse_request: RequestParser, token_hash: bytes, body: bytes) -> StoreRequest:
     request: StoreRequest = parse_request(token_hash, body)
-    return msgspec.structs.replace(request, is_outdated=True)
+    return msgspec.structs.replace(request, is_outdated=True, hold=None)
 
 
 PARSERS: dict[str, RequestParser] = {
@@ -113,6 +117,18 @@ def check_request(state: CoordinatorState, request: StoreRequest) -> Account | R
     return None if authenticate_store(state, request.store_id, request.token_hash) else UNAUTHENTICATED
 
 
+def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float:
+    """Return for how long, from its arrival, a download may wait unless the state changes."""
+    account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
+    if request.hold is None or account is None or known is None:
+        return 0.0
+    if known.catalogue_tag != state.get_store_catalogue(account).tag:
+        return 0.0
+    if known.estimates_tag != _get_model(state, account).tag:
+        return min(request.hold.estimates_delay_s, request.hold.timeout_s)
+    return request.hold.timeout_s
+
+
 def answer_request(state: CoordinatorState, request: StoreRequest) -> Response | None:
     """Return the response, or None if the request's command must be applied first."""
     result = check_request(state, request)
@@ -127,7 +143,7 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
         view = _build_view(state, account, request)
         if request.is_outdated and view.catalogue is None:
             return encode_refusal(UPGRADE_REQUIRED)
-        reply = messages.ViewReply(view, ledger)
+        reply = messages.ViewReply(view, ledger, request.held_s)
     elif request.known is None:
         reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
     else:
@@ -137,11 +153,15 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
     return Response(200, encode_message(reply))
 
 
+def _get_model(state: CoordinatorState, account: Account) -> Section:
+    return EMPTY_ESTIMATES if account.is_holdout else state.segments[account.segment].estimates
+
+
 def _build_view(state: CoordinatorState, account: Account, request: StoreRequest) -> View:
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
     catalogue = state.get_store_catalogue(account, request.is_outdated)
-    model = EMPTY_ESTIMATES if account.is_holdout else segment.estimates
+    model = _get_model(state, account)
     estimates = None if known.estimates_tag == model.tag else model.encoded
     checksum: Any = segment.checksum
     if request.is_outdated:  # It keeps the model that it has.

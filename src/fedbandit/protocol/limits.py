@@ -17,6 +17,7 @@ MAX_TIME_S = 1e11
 MAX_OUTCOME_WINDOW_S = 180 * 86_400.0
 """Checked where an offer is entered, so that a stored catalogue with a longer window still opens."""
 MIN_VIEW_AGE_LIMIT_S = 60.0
+MAX_HOLD_S = 900
 MAX_OFFER_VALUE = 1e12
 DIGEST_BYTES = 32
 SALT_BYTES = 16
@@ -40,4 +41,5 @@ Salt = Annotated[bytes, Meta(min_length=SALT_BYTES, max_length=SALT_BYTES)]
 Tag = Annotated[bytes, Meta(max_length=16)]
 Seconds = Annotated[float, Meta(ge=0, le=MAX_TIME_S)]
 """A duration, or a time since the Unix epoch."""
+HoldSeconds = Annotated[int, Meta(ge=0, le=MAX_HOLD_S)]
 OfferValue = Annotated[float, Meta(gt=0, le=MAX_OFFER_VALUE)]

@@ -11,6 +11,7 @@ from fedbandit.protocol.limits import (
     Cost,
     Count,
     Digest,
+    HoldSeconds,
     Identifier,
     Seconds,
     SequenceNumber,
@@ -56,16 +57,27 @@ class Ledger(Message, frozen=True):
     """Of grants in one period."""
 
 
+class Hold(Message, frozen=True):
+    """Lets the replica delay its reply until the view has a section that the store lacks. Times are real seconds."""
+
+    timeout_s: HoldSeconds
+    estimates_delay_s: HoldSeconds
+    """Until then, only a new catalogue ends the hold."""
+
+
 class ViewRequest(Message, frozen=True):
     store_id: Identifier
     known: KnownSections
     client_version: Version = "0.1.0"
     """That version does not send it."""
+    hold: Hold | None = None
 
 
 class ViewReply(Message, frozen=True):
     view: View
     ledger: Ledger
+    held_s: Seconds = 0.0
+    """The view includes everything that committed until this many real seconds after the request arrived."""
 
 
 class ReserveRequest(Message, frozen=True):

@@ -33,7 +33,10 @@ class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     """Relative to the directory of the configuration file."""
     upload_interval_s: Seconds = DEFAULT_UPLOAD_INTERVAL_S
     min_download_interval_s: Seconds = 0.0
-    """A lower bound on the download interval that a view suggests."""
+    """A lower bound on the time between two downloads. It delays a recall too."""
+    download_mode: Literal["held", "polling"] = "held"
+    """Polling keeps no connection open, which saves a replica memory, but takes up to ten minutes to learn of a recall
+    and more bytes. Use it where connections are charged by time (journal/held-downloads.md)."""
     privacy: PrivacyConfig
     catalogue: Catalogue
     """Used until the first view arrives."""

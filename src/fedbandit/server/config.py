@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import resource
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from fedbandit.protocol.aggregation import AggregatorConnection
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.limits import Seconds
+from fedbandit.protocol.limits import MAX_STORE_COUNT, Seconds
 from fedbandit.replication.configuration import Port, ReplicationConfiguration, format_address
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import Log
@@ -21,6 +22,7 @@ from fedbandit.server.https import Listener
 
 DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
 MAX_DEFAULT_WORKER_COUNT = 4
+HELD_DESCRIPTOR_SHARE = 0.75
 LOG_REQUESTS_PER_ROUND = 1.25
 """A round of group commit fails after this many request timeouts of the log."""
 
@@ -73,6 +75,11 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
     def get_worker_count(self) -> int:
         return self.worker_count or max(1, min(len(os.sched_getaffinity(0)) - 1, MAX_DEFAULT_WORKER_COUNT))
+
+    def get_max_held_count(self) -> int:
+        """Return how many downloads the replica holds at most, so that its workers have descriptors for uploads."""
+        _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        return int(self.get_worker_count() * min(file_limit, MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE)
 
 
 def load_replica_config(path: Path) -> ReplicaConfig:

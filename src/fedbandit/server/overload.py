@@ -17,7 +17,9 @@ BUSY_CPU_FRACTION = 0.3
 """Low, because a saturated worker shares its cores with the other workers, the core and etcd."""
 MAX_CORE_QUEUE_LENGTH = 2_400
 """For all workers of a replica together: about 0.2 s of the core's time."""
-SAMPLED_DESCRIPTORS = range(16, 8_192, 32)
+SAMPLED_DESCRIPTOR_COUNT = 8_192
+"""Beyond the most held requests so far. The kernel assigns the lowest free descriptor."""
+SAMPLING_STEP = 32
 YOUNG_GENERATION_THRESHOLD = 50_000
 
 _SO_ATTACH_FILTER = 26
@@ -30,13 +32,13 @@ def reduce_garbage_collection() -> None:
     gc.set_threshold(YOUNG_GENERATION_THRESHOLD)
 
 
-def estimate_descriptor_count() -> int:
-    """Count the open descriptors in a sample. Listing them in /proc took a tenth of an overloaded worker's time."""
-    poller = select.poll()
-    for descriptor in SAMPLED_DESCRIPTORS:
+def estimate_descriptor_count(end: int) -> int:
+    """Count a sample of the descriptors below `end`. Listing them in /proc took a tenth of a busy worker's time."""
+    poller, descriptors = select.poll(), range(SAMPLING_STEP // 2, end, SAMPLING_STEP)
+    for descriptor in descriptors:
         poller.register(descriptor, 0)
     closed_count = sum(events == select.POLLNVAL for _, events in poller.poll(0))
-    return (len(SAMPLED_DESCRIPTORS) - closed_count) * SAMPLED_DESCRIPTORS.step
+    return (len(descriptors) - closed_count) * SAMPLING_STEP
 
 
 def choose_backlog(cpu_fraction: float, connection_count: int) -> int:
@@ -76,6 +78,7 @@ class AdmissionControl:
         self._socket = listening_socket
         self._core_load = core_load
         self._backlog, self._is_dropping = BACKLOG, False
+        self._descriptor_end = 0
         self._update_s, self._cpu_s = time.monotonic(), time.process_time()
 
     @property
@@ -87,8 +90,10 @@ class AdmissionControl:
         now_s, cpu_s = time.monotonic(), time.process_time()
         cpu_fraction = (cpu_s - self._cpu_s) / (now_s - self._update_s)
         self._update_s, self._cpu_s = now_s, cpu_s
-        connection_count = estimate_descriptor_count() if cpu_fraction > BUSY_CPU_FRACTION else 0
-        backlog = choose_backlog(cpu_fraction, connection_count - self._core_load.get_held_count())
+        held_count = self._core_load.get_held_count()
+        self._descriptor_end = max(self._descriptor_end, held_count + SAMPLED_DESCRIPTOR_COUNT)
+        connection_count = estimate_descriptor_count(self._descriptor_end) if cpu_fraction > BUSY_CPU_FRACTION else 0
+        backlog = choose_backlog(cpu_fraction, connection_count - held_count)
         if backlog != self._backlog:
             self._backlog = backlog
             self._socket.listen(backlog)

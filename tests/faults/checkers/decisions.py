@@ -53,12 +53,12 @@ def check_view_age(history: History) -> Iterator[str]:
 
 
 def check_view_age_is_not_overstated(history: History) -> Iterator[str]:
-    """A decision's view age is at most the time since the store first asked for the version that it uses."""
+    """A decision's view age is at most the time since the store first asked for its version, less the hold."""
     earliest_request_times_s = {}
     for process in history.processes:
         previous_s = process.header.time_s  # The client reads its clock between one call and the next.
         for exchange in (exchange for exchange in process.exchanges if exchange.sent.charged_cost is not None):
-            earliest_request_times_s.setdefault((exchange.store_id, exchange.version), previous_s)
+            earliest_request_times_s.setdefault((exchange.store_id, exchange.version), previous_s + exchange.held_s)
             previous_s = exchange.sent.time_s
     for process in history.processes:
         store_id = process.header.store_id

@@ -65,14 +65,21 @@ def check_views_include_acknowledged_increments(history: History) -> Iterator[st
 
 
 def check_replies_are_current(history: History) -> Iterator[str]:
-    """No replica answers with a version older than one that any store had received before the request was sent."""
+    """No replica answers with a version older than one that any store had received before the request was sent.
+
+    For a held request, the end of the hold that the reply claims counts instead.
+    """
     answered = (exchange for exchange in history.exchanges if exchange.version is not None)
     for exchanges in group_by(answered, lambda exchange: exchange.header.host).values():
         by_reply_time = sorted(exchanges, key=lambda exchange: exchange.received_s)
         newest = list(itertools.accumulate(by_reply_time, lambda *pair: max(pair, key=lambda e: e.version)))
         received_count = 0
-        for exchange in exchanges:
-            while by_reply_time[received_count].received_s < exchange.sent.time_s:
+        for exchange in sorted(exchanges, key=lambda exchange: exchange.sent.time_s + exchange.held_s):
+            current_s = exchange.sent.time_s + exchange.held_s
+            if current_s > exchange.received_s:
+                yield f"{exchange} claims a hold of {exchange.held_s:.3f} s, which ends after its reply"
+                continue
+            while by_reply_time[received_count].received_s < current_s:
                 received_count += 1
             if received_count and exchange.version < (earlier := newest[received_count - 1]).version:
                 yield f"{exchange} returned {exchange.version}, after {earlier} had returned {earlier.version}"

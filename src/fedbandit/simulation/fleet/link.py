@@ -8,11 +8,14 @@ import math
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from http import HTTPStatus
+from typing import cast
 
-from fedbandit.client.transport import Transport, TransportError
+from fedbandit.client.transport import HoldingTransport, Transport, TransportError
 from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.messages import VIEW_PATH
 from fedbandit.simulation.fleet.checkouts import CheckoutCursor
 from fedbandit.simulation.fleet.messages import Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
@@ -25,14 +28,14 @@ FIRST_VIEW_SPREAD_S = 4.0
 
 
 class SimulatedLink:
-    """A `Transport`. During an outage it drops packets, so a request blocks until its timeout."""
+    """A `HoldingTransport`. During an outage it drops packets, so a request blocks until its timeout."""
 
     def __init__(
         self, transport: Transport, recorder: Recorder, plan: StorePlan, start: Start, cursor: CheckoutCursor
     ) -> None:
         self.failing_since_s: float | None = None
         """The time of the first failed request since the last delivered reply."""
-        self._transport = transport
+        self._transport = cast(HoldingTransport, transport)  # With any other, the store must be configured to poll.
         self._recorder = recorder
         self._plan = plan
         self._cursor = cursor
@@ -54,22 +57,43 @@ class SimulatedLink:
     def post(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]
     ) -> tuple[int, bytes]:
-        if threading.get_ident() == self._checkout_thread_id:
-            self._recorder.history.decisions.blocking_request_count += 1
-        start_s = self._clock.get_time_s()
-        try:
+        with self._record_failure():
+            self._start_request(path, body, timeout_s, on_wait)
+            reply = self._transport.post(replica_url, path, body, timeout_s, on_wait)
+            return self._deliver_reply(path, len(body), *reply, on_wait)
+
+    def send_request(
+        self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]
+    ) -> None:
+        with self._record_failure():
+            self._start_request(path, body, timeout_s, on_wait)
+            self._transport.send_request(replica_url, path, body, timeout_s, on_wait)
+
+    def poll_reply(self, timeout_s: float, on_wait: Callable[[], None]) -> tuple[int, bytes] | None:
+        with self._record_failure():
+            if (reply := self._transport.poll_reply(timeout_s, on_wait)) is None:
+                return None
             self._wait_for_link(timeout_s, on_wait)
-            reply = self._exchange_request(replica_url, path, body, timeout_s, on_wait)
-        except TransportError:
-            self.failing_since_s = self.failing_since_s or start_s
-            self.close()
-            raise
-        self.failing_since_s = None
-        return reply
+            return self._deliver_reply(VIEW_PATH, 0, *reply, on_wait)
+
+    def get_descriptor(self) -> int:
+        return self._transport.get_descriptor()
 
     def close(self) -> None:
         self._is_connected = False
         self._transport.close()
+
+    @contextmanager
+    def _record_failure(self) -> Iterator[None]:
+        if threading.get_ident() == self._checkout_thread_id:
+            self._recorder.history.decisions.blocking_request_count += 1
+        start_s = self._clock.get_time_s()
+        try:
+            yield
+        except TransportError:
+            self.failing_since_s = self.failing_since_s or start_s
+            self.close()
+            raise
 
     def _wait_for_link(self, timeout_s: float, on_wait: Callable[[], None]) -> None:
         deadline_s = time.monotonic() + timeout_s
@@ -80,15 +104,17 @@ class SimulatedLink:
             time.sleep(min(ON_WAIT_INTERVAL_S, self._clock.to_real_s(outage_end_s - now_s)))
             on_wait()
 
-    def _exchange_request(
-        self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]
-    ) -> tuple[int, bytes]:
+    def _start_request(self, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], None]) -> None:
+        self._wait_for_link(timeout_s, on_wait)
         self._recorder.record_request(path, body, self._clock.get_time_s())
-        status, reply = self._transport.post(replica_url, path, body, timeout_s, on_wait)
+
+    def _deliver_reply(
+        self, path: str, request_byte_count: int, status: int, reply: bytes, on_wait: Callable[[], None]
+    ) -> tuple[int, bytes]:
         reply_time_s = self._clock.get_time_s()
         round_trip_count = 1 if self._is_connected else 1 + HANDSHAKE_ROUND_TRIP_COUNT
         self._is_connected = True
-        transfer_s = (len(body) + len(reply)) / self._plan.bandwidth_bytes_per_s
+        transfer_s = (request_byte_count + len(reply)) / self._plan.bandwidth_bytes_per_s
         arrival_s = reply_time_s + round_trip_count * self._plan.round_trip_s + transfer_s
         is_lost = arrival_s < self._end_s and self._random_source.random() < self._plan.reply_loss
         if status == HTTPStatus.OK:
@@ -98,6 +124,7 @@ class SimulatedLink:
         if is_lost:
             raise TransportError("the simulated link lost the reply")
         self._wait_for_delivery(arrival_s, on_wait)
+        self.failing_since_s = None
         return status, reply
 
     def _wait_for_delivery(self, arrival_s: float, on_wait: Callable[[], None]) -> None:

@@ -96,7 +96,7 @@ def preload_store_code(plan: StorePlan) -> None:
 def _run_store(plan: StorePlan, catalogue: Catalogue, transport: _ViewTransport) -> None:
     plan = replace(
         plan,
-        config=replace(plan.config, min_download_interval_s=0.0),
+        config=replace(plan.config, min_download_interval_s=0.0, download_mode="polling"),
         hourly_decisions_per_s=(2.0,),
         phase_start_s=(0.0,),
         redemption_rates=np.full(_OFFER_COUNT, 0.2, "<f4").tobytes(),

@@ -1,0 +1,83 @@
+"""When a store downloads a view, and for how long a replica may hold that request. Times are elapsed times.
+
+Invariant: a store that holds gets a view no later than one that polls, and never within `min_interval_s` of the last.
+"""
+
+import math
+
+from fedbandit.protocol.clock import DAY_S, Clock
+from fedbandit.protocol.limits import MAX_HOLD_S
+from fedbandit.protocol.messages import Hold
+
+MIN_HOLD_REAL_S = 2.0
+"""A shorter interval is polled, because a held request starts up to a second after the previous reply."""
+DOWNLOAD_BYTES_PER_S = 300_000 / DAY_S
+DOWNLOAD_BURST_BYTES = 50_000
+"""Estimates are sent early only within this token bucket. With keep-alive probes, a day takes at most 0.4 MB."""
+EXCHANGE_OVERHEAD_BYTES = 550
+"""The HTTP, TLS, TCP and IP headers of one request and its reply."""
+LAUNCH_INTERVAL_S = 300.0
+"""A view that suggests a shorter interval expects news, so estimates are sent after half of it in any case."""
+MIN_HOLD_LIMIT_REAL_S = 10.0
+HOLD_LIMIT_GROWTH = 1.02
+
+
+class DownloadSchedule:
+    def __init__(self, clock: Clock, min_interval_s: float, *, can_hold: bool) -> None:
+        self._clock = clock
+        self._min_interval_s = min_interval_s
+        self._can_hold = can_hold
+        self._due_s = self._estimates_due_s = self._bucket_full_s = self._pause_end_s = -math.inf
+        self._hold_start_s = math.inf
+        self._hold_limit_real_s: float = MAX_HOLD_S
+        """Follows the idle timeout of a proxy or a NAT gateway."""
+        self._was_hold_lost = False
+
+    @property
+    def next_request_s(self) -> float:
+        return min(self._due_s, max(self._hold_start_s, self._pause_end_s))
+
+    def schedule_download(self, since_s: float, interval_s: float) -> None:
+        """The view of `since_s` must be replaced within `interval_s`."""
+        self._due_s = since_s + max(interval_s, self._min_interval_s)
+        self._hold_start_s = since_s + self._min_interval_s
+        if not self._can_hold or self._clock.to_real_s(self._due_s - self._hold_start_s) < MIN_HOLD_REAL_S:
+            self._hold_start_s = math.inf
+        self._estimates_due_s = self._bucket_full_s - DOWNLOAD_BURST_BYTES / DOWNLOAD_BYTES_PER_S
+        if interval_s < LAUNCH_INTERVAL_S:
+            self._estimates_due_s = min(self._estimates_due_s, since_s + interval_s / 2)
+
+    def request_download(self) -> None:
+        self._due_s = -math.inf
+
+    def postpone_download(self, until_s: float) -> None:
+        """Call it for a reply whose view the store cannot accept yet, which a held request would only repeat."""
+        self._due_s, self._pause_end_s = max(self._due_s, until_s), math.inf
+
+    def build_hold(self, now_s: float) -> Hold | None:
+        """Its times are whole seconds, so that they do not show when exactly a step started."""
+        if not max(self._hold_start_s, self._pause_end_s) <= now_s < self._due_s:
+            return None
+        timeout_s = int(min(self._clock.to_real_s(self._due_s - now_s), self._hold_limit_real_s))
+        estimates_delay_s = int(min(self._clock.to_real_s(max(self._estimates_due_s - now_s, 0.0)), timeout_s))
+        return Hold(timeout_s, estimates_delay_s) if timeout_s else None
+
+    def record_view(self, byte_count: int, now_s: float) -> None:
+        cost_s = (byte_count + EXCHANGE_OVERHEAD_BYTES) / DOWNLOAD_BYTES_PER_S
+        empty_s = now_s + DOWNLOAD_BURST_BYTES / DOWNLOAD_BYTES_PER_S
+        self._bucket_full_s = min(max(self._bucket_full_s, now_s), empty_s) + cost_s
+        self._pause_end_s = -math.inf
+
+    def record_hold_without_news(self, hold: Hold, sent_s: float) -> None:
+        """A replica that is full answers at once, and the store then asks again only when the hold would have ended."""
+        self._pause_end_s = sent_s + hold.timeout_s * self._clock.scale
+        self._hold_limit_real_s = min(MAX_HOLD_S, self._hold_limit_real_s * HOLD_LIMIT_GROWTH)
+        self._was_hold_lost = False
+
+    def record_lost_hold(self, idle_real_s: float) -> None:
+        """A restart of the replica loses one hold. Two without a complete one between them show an idle timeout."""
+        if idle_real_s < MIN_HOLD_LIMIT_REAL_S:
+            return
+        if self._was_hold_lost:
+            self._hold_limit_real_s = max(MIN_HOLD_LIMIT_REAL_S, min(self._hold_limit_real_s, idle_real_s) / 2)
+        self._was_hold_lost = True

@@ -1,0 +1,128 @@
+"""Hedged requests without I/O: when a request that makes no progress is also sent to another replica.
+
+A lost packet, a lost reply and a silent replica look alike at first, and so does a slow one. Earlier attempts therefore
+stay open, and the first reply wins. Every request is idempotent. Times are in real seconds.
+See Dean and Barroso, "The Tail at Scale", and journal/hedged-requests.md.
+"""
+
+import enum
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Generic, Protocol, TypeVar
+
+HEDGE_DELAY_PER_TIMEOUT = 0.2
+HEDGE_DELAY_PER_ROUND_TRIP = 2.5
+HEDGE_DELAY_PER_REPLY_TIME = 1.5
+TIMEOUT_PER_ROUND_TRIP = 2.0
+"""Added to `timeout_s`, because the short timeout of a fast link would expire on a slow one."""
+MAX_HEDGE_COUNT = 2
+
+
+class Stage(enum.IntEnum):
+    CONNECTING = 0
+    SENDING = 1
+    """From the end of the TCP handshake until the whole request is sent."""
+    WAITING = 2
+    RECEIVING = 3
+
+
+class Attempt(Protocol):
+    def close(self) -> None: ...
+
+
+AttemptT = TypeVar("AttemptT", bound=Attempt)
+
+
+@dataclass(slots=True)
+class LinkTimes:
+    """The latest measurements of one store's link."""
+
+    round_trip_s: float = 0.0
+    reply_s: float = 0.0
+    """From a sent request until its reply starts."""
+
+
+class HedgedRequest(Generic[AttemptT]):
+    """The attempts of one request. Call `check_timers` at the time that it last returned, and after each record."""
+
+    def __init__(
+        self,
+        first_attempt: AttemptT,
+        start_attempt: Callable[[str], AttemptT],
+        *,
+        spare_urls: Sequence[str],
+        link_times: LinkTimes,
+        timeout_s: float,
+        is_held: bool,
+        now_s: float,
+    ) -> None:
+        """If `is_held`, the replica may delay its reply on purpose, so only the earlier stages are hedged."""
+        self.attempts = {first_attempt: (Stage.CONNECTING, now_s)}
+        """Oldest first, each with its stage and the time of its last progress."""
+        self._start_attempt = start_attempt
+        self._spare_urls = spare_urls[:MAX_HEDGE_COUNT]
+        self._link_times = link_times
+        self._timeout_s = timeout_s
+        self._is_held = is_held
+        self._hedge_count = 0
+        self._progress_s = now_s
+
+    def record_progress(self, attempt: AttemptT, stage: Stage, now_s: float, *, is_measurement: bool = False) -> None:
+        """Close the later attempts that are now behind. `is_measurement` marks the end of a TCP handshake."""
+        if is_measurement:
+            self._link_times.round_trip_s = now_s - self.attempts[attempt][1]
+        self.attempts[attempt], self._progress_s = (stage, now_s), now_s
+        if len(self.attempts) > 1:
+            attempts = list(self.attempts)
+            for later in attempts[attempts.index(attempt) + 1 :]:
+                if self.attempts[later][0] < stage:
+                    self._close_attempt(later)
+
+    def record_failure(self, attempt: AttemptT, now_s: float) -> bool:
+        """Return whether another attempt goes on. A replica that accepts no connection is replaced at once."""
+        stage, _ = self.attempts[attempt]
+        self._close_attempt(attempt)
+        if stage is Stage.CONNECTING and self._hedge_count < len(self._spare_urls):
+            self._start_hedge(now_s)
+        return bool(self.attempts)
+
+    def select_winner(self, attempt: AttemptT, now_s: float) -> None:
+        """Close every other attempt."""
+        _, sent_s = self.attempts.pop(attempt)
+        if not self._is_held:
+            self._link_times.reply_s = now_s - sent_s
+        self.close()
+
+    def check_timers(self, now_s: float) -> float:
+        """Start a hedge if one is due, and return the time of the next check. Raises `TimeoutError`."""
+        if now_s >= self._get_hedge_time_s():
+            self._start_hedge(now_s)
+        timeout_s = self._timeout_s + TIMEOUT_PER_ROUND_TRIP * self._link_times.round_trip_s
+        if now_s >= self._progress_s + timeout_s:
+            raise TimeoutError(f"no response within {timeout_s:.1f} s")
+        return min(self._progress_s + timeout_s, self._get_hedge_time_s())
+
+    def close(self) -> None:
+        for attempt in list(self.attempts):
+            self._close_attempt(attempt)
+
+    def _get_hedge_time_s(self) -> float:
+        is_waiting = any(stage >= Stage.WAITING for stage, _ in self.attempts.values())
+        if self._hedge_count >= len(self._spare_urls) or (is_waiting and self._is_held):
+            return math.inf
+        delay_s = max(
+            HEDGE_DELAY_PER_TIMEOUT * self._timeout_s,
+            HEDGE_DELAY_PER_ROUND_TRIP * self._link_times.round_trip_s,
+            HEDGE_DELAY_PER_REPLY_TIME * min(self._link_times.reply_s, self._timeout_s / 4) if is_waiting else 0.0,
+        )
+        return self._progress_s + delay_s * (1 + self._hedge_count)
+
+    def _start_hedge(self, now_s: float) -> None:
+        self.attempts[self._start_attempt(self._spare_urls[self._hedge_count])] = (Stage.CONNECTING, now_s)
+        self._hedge_count += 1
+        self._progress_s = now_s
+
+    def _close_attempt(self, attempt: AttemptT) -> None:
+        del self.attempts[attempt]
+        attempt.close()

@@ -1,0 +1,206 @@
+"""A store whose downloads wait at the replica, on a manual clock."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit import StoreClient
+from fedbandit.client import download_schedule
+from fedbandit.client.database import Database
+from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S
+from fedbandit.client.exchanger import HOLD_GRACE_REAL_S
+from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.protocol.clock import HOUR_S
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
+from fedbandit.protocol.view import ViewVersion
+from tests.client.harness import Coordinator, FixedPlanner, ManualClock, Store, create_config, fail_writes
+from tests.client.holding_link import HoldingLink
+
+INTERVAL_S = 600.0
+
+
+class RarePlanner(FixedPlanner):
+    def draw_download_delay_s(self, now_s):
+        return INTERVAL_S
+
+
+def create_store(directory, client_class=StoreClient, **config_fields):
+    options = {"create_planner": RarePlanner, "link_class": HoldingLink, "client_class": client_class}
+    store = Store(Coordinator(ManualClock()), directory, config=create_config(**config_fields), **options)
+    store.run_for(5)
+    return store
+
+
+@pytest.fixture
+def store(tmp_path):
+    return create_store(tmp_path)
+
+
+def pause_bread(store, is_paused=True):
+    store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=is_paused))
+
+
+def is_bread_active(store):
+    return "bread" in [offer.offer_id for offer in store.client.get_ranking()]
+
+
+def list_holds(store):
+    downloads = [exchange for exchange in store.link.exchanges if exchange.path == VIEW_PATH]
+    return [decode_message(exchange.body, ViewRequest).hold for exchange in downloads]
+
+
+@pytest.mark.parametrize(("download_mode", "is_recalled"), [("held", True), ("polling", False)])
+def test_recall_arrives_with_the_next_step(tmp_path, download_mode, is_recalled):
+    store = create_store(tmp_path, download_mode=download_mode)
+    pause_bread(store)
+    store.run_for(1)
+    assert is_bread_active(store) != is_recalled
+
+
+def test_recall_arrives_while_the_disk_is_full(store):
+    with fail_writes():
+        store.coordinator.publish_demand()
+        store.run_for(3)
+        pause_bread(store)
+        store.run_for(1)
+        assert store.status.storage_error and not is_bread_active(store)
+
+
+@pytest.mark.parametrize("claimed_held_s", [None, 1e6])
+def test_view_age_starts_when_the_hold_ended(store, claimed_held_s):
+    store.link.claimed_held_s = claimed_held_s
+    store.run_for(100)
+    assert store.status.view_age_s == pytest.approx(105, abs=0.1)
+    pause_bread(store)
+    store.run_for(10)
+    assert 9 < store.status.view_age_s < 11
+
+
+def test_reply_that_was_delayed_on_the_link_counts_as_old(store):
+    store.run_for(100)
+    store.link.claimed_held_s = 20
+    pause_bread(store)
+    store.run_for(1)
+    assert store.status.view_age_s == pytest.approx(86, abs=0.1)
+
+
+def test_older_version_is_rejected(store):
+    def rewind_version(path, status, body):
+        reply = decode_message(body, ViewReply)
+        return status, encode_message(replace(reply, view=replace(reply.view, version=ViewVersion(1, 0))))
+
+    version, store.link.rewrite_reply = store.status.view_version, rewind_version
+    pause_bread(store)
+    store.run_for(5)
+    assert store.status.view_version == version and "older" in store.status.last_error
+
+
+def test_upload_does_not_wait_for_the_hold(store):
+    store.serve_customers(4)
+    store.run_for(35)
+    assert store.status.acknowledged_sequence == 1
+    assert len(store.link.close_times_s) == 1
+    pause_bread(store)
+    store.run_for(1)
+    assert not is_bread_active(store)
+
+
+def test_outcomes_are_saved_during_a_hold(store):
+    (decision,) = store.serve_customers(1)
+    store.run_for(1)
+    store.restart_after_crash()
+    assert store.client.record_outcome(decision.decision_id, True).value == "duplicate"
+
+
+def test_request_sync_replaces_the_held_connection(store):
+    store.client.request_sync()
+    store.run_for(0.01)
+    assert len(store.link.close_times_s) == 1 and store.status.view_age_s < 0.1
+
+
+def test_min_download_interval_bounds_the_rate_of_views(tmp_path):
+    store = create_store(tmp_path, min_download_interval_s=50)
+    for index in range(400):
+        pause_bread(store, index % 3 == 0)
+        store.run_for(1)
+    times_s = [exchange.time_s for exchange in store.link.exchanges]
+    assert len(times_s) > 5
+    assert min(later - earlier for earlier, later in itertools.pairwise(times_s)) >= 50
+
+
+def test_full_replica_is_polled(store):
+    store.link.is_full = True
+    store.run_for(HOUR_S)
+    assert len(store.link.exchanges) <= 2 * (HOUR_S / INTERVAL_S + 1)
+
+
+def test_silent_link_loss_is_reported_and_survived(store):
+    store.link.is_down = True
+    store.run_for(INTERVAL_S + HOLD_GRACE_REAL_S)
+    assert store.status.last_error and store.status.view_age_s > INTERVAL_S
+    store.link.is_down = False
+    store.run_for(10)
+    pause_bread(store)
+    store.run_for(1)
+    assert not is_bread_active(store) and store.status.last_error is None
+
+
+def test_hold_shrinks_to_an_idle_timeout(store):
+    store.link.idle_timeout_s = 100
+    store.run_for(3_000)
+    assert all(40 < hold.timeout_s < 110 for hold in list_holds(store)[-10:] if hold)
+    pause_bread(store)
+    store.run_for(2 * HOLD_GRACE_REAL_S)  # The hold grows again, so it is sometimes just too long.
+    assert not is_bread_active(store)
+
+
+def test_one_lost_hold_does_not_shrink_the_next(store):
+    store.link.idle_timeout_s = 100
+    store.run_for(INTERVAL_S + 20)
+    assert list_holds(store)[-1].timeout_s > 0.9 * INTERVAL_S
+
+
+def test_constant_publication_is_limited_by_the_token_bucket_but_a_recall_is_not(store):
+    for index in range(1_800):
+        store.coordinator.publish_demand(cost=1_000 + index)
+        store.run_for(2)
+    byte_count = store.link.reply_byte_count + download_schedule.EXCHANGE_OVERHEAD_BYTES * len(store.link.exchanges)
+    limit = download_schedule.DOWNLOAD_BURST_BYTES + HOUR_S * download_schedule.DOWNLOAD_BYTES_PER_S
+    assert 0.8 * limit < byte_count < 1.05 * limit
+    pause_bread(store)
+    store.run_for(2)
+    assert not is_bread_active(store)
+
+
+def test_request_after_a_held_reply_does_not_show_when_the_store_read_it(tmp_path):
+    """The reply arrives during a snapshot that overruns its padding, and claims a hold that reaches into the future."""
+
+    def observe_requests(commit_s):
+        class SlowDatabase(Database):
+            def commit_records(self, records, *, is_durable):
+                super().commit_records(records, is_durable=is_durable)
+                if overruns_s:
+                    store.clock.advance_time(overruns_s.pop())
+                    pause_bread(store)
+
+        class SlowClient(StoreClient):
+            database_class = SlowDatabase
+
+        overruns_s = []
+        store = create_store(tmp_path / str(commit_s), SlowClient)
+        store.link.claimed_held_s = 1e6
+        store.serve_customers(1)
+        overruns_s.append(commit_s)
+        while overruns_s:
+            delay_s = store.client.run_step()
+            store.clock.advance_time(delay_s + 1e-6 if overruns_s else 0.0)
+        store.clock.advance_time(store.client.run_step() + 1e-6)  # The readable socket ends the wait.
+        store.run_for(3 * PERSIST_INTERVAL_REAL_S)
+        assert not is_bread_active(store)
+        return store.link.exchanges[-1], store.clock.true_s - store.status.view_age_s
+
+    (fast, fast_view_s), (slow, slow_view_s) = observe_requests(0.001), observe_requests(0.3)
+    assert fast.body == slow.body
+    assert (fast.time_s, fast_view_s) == pytest.approx((slow.time_s, slow_view_s), abs=1e-4)

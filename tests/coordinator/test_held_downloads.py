@@ -1,0 +1,104 @@
+"""Downloads that real replicas hold."""
+
+import contextlib
+
+import pytest
+
+from fedbandit import StoreClient
+from fedbandit.admin.client import AdminClient
+from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.limits import MAX_HOLD_S
+from fedbandit.protocol.messages import VIEW_PATH, Hold, UploadReply, ViewReply, ViewRequest
+from fedbandit.protocol.view import KnownSections, compute_tag
+from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN
+from fedbandit.server.local_cluster import LocalCluster
+from tests.client.test_held_downloads import RarePlanner
+from tests.coordinator.harness import CATALOGUE, seal_increment
+from tests.coordinator.live import ReplicaClient, create_test_deployment
+from tests.waiting import wait_until
+
+OFFER_ID = CATALOGUE.offers[-1].offer_id
+LONG_HOLD = Hold(MAX_HOLD_S, MAX_HOLD_S)
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    deployment = create_test_deployment(tmp_path_factory.mktemp("deployment"))
+    with LocalCluster(deployment.replica_config_paths):
+        yield deployment
+
+
+@contextlib.contextmanager
+def hold_download(client, store_id, hold=LONG_HOLD):
+    """The store lacks the estimates. Yields once a later request has been answered."""
+    known = KnownSections(compute_tag(client.download(store_id).view.catalogue))
+    with client.connect() as connection:
+        body = encode_message(ViewRequest(store_id, known, hold=hold))
+        connection.request("POST", VIEW_PATH, body, client.get_headers(store_id))
+        client.download(store_id)
+        yield connection
+
+
+def read_reply(connection):
+    return decode_message(connection.getresponse().read(), ViewReply)
+
+
+def pause_offer(deployment, is_paused=True):
+    AdminClient(deployment.admin_config).submit_change(UpdateOffers((OFFER_ID,), is_paused=is_paused))
+
+
+def test_hold_outlasts_an_upload_and_ends_with_a_new_catalogue(deployment):
+    client = ReplicaClient(deployment)
+    with hold_download(client, "store-0") as connection:
+        upload = client.exchange(seal_increment("store-0", 1))
+        assert isinstance(upload, UploadReply)
+        pause_offer(deployment)
+        reply = read_reply(connection)
+    assert reply.view.catalogue is not None and reply.held_s > 0
+    assert reply.view.version > upload.view.version and reply.ledger.merged_sequence == 1
+
+
+@pytest.mark.parametrize("hold", [Hold(2, MAX_HOLD_S), Hold(MAX_HOLD_S, 2)])
+def test_hold_ends_at_its_timeout_or_when_estimates_are_due(deployment, hold):
+    with hold_download(ReplicaClient(deployment), "store-1", hold) as connection:
+        reply = read_reply(connection)
+    assert reply.view.catalogue is None and reply.view.estimates is not None
+    assert reply.held_s > 1.9
+
+
+def test_abandoned_holds_do_not_exhaust_the_token_limit(deployment):
+    client = ReplicaClient(deployment)
+    for _ in range(2 * MAX_REQUESTS_PER_TOKEN):
+        with hold_download(client, "store-2"):
+            pass
+    with hold_download(client, "store-2") as first, hold_download(client, "store-2"):
+        assert read_reply(first).view.catalogue is None
+
+
+def test_store_follows_recalls_through_the_loss_of_each_replica(tmp_path):
+    def is_offer_active():
+        return OFFER_ID in [offer.offer_id for offer in store.get_ranking()]
+
+    deployment = create_test_deployment(tmp_path, replica_count=3, store_count=1)
+    config = deployment.store_configs["store-0"]
+    with (
+        LocalCluster(deployment.replica_config_paths) as cluster,
+        StoreClient(config, tmp_path / "state", planner=RarePlanner()) as store,
+    ):
+        wait_until(lambda: store.get_status().view_version)
+        for index in range(3):
+            cluster.kill_replica(index)
+            cluster.start_replica(index)
+            cluster.wait_until_ready()
+            pause_offer(deployment, is_paused=index != 1)
+            wait_until(lambda index=index: is_offer_active() == (index == 1))
+
+
+def test_replica_without_a_quorum_refuses_its_held_downloads(tmp_path):
+    deployment = create_test_deployment(tmp_path, replica_count=3, store_count=1)
+    client = ReplicaClient(deployment)
+    with LocalCluster(deployment.replica_config_paths) as cluster, hold_download(client, "store-0") as connection:
+        cluster.kill_replica(1)
+        cluster.kill_replica(2)
+        assert connection.getresponse().status == 503
