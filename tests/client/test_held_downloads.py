@@ -163,8 +163,8 @@ def test_one_lost_hold_does_not_shrink_the_next(store):
 
 
 def test_constant_publication_is_limited_by_the_token_bucket_but_a_recall_is_not(store):
-    for index in range(1_800):
-        store.coordinator.publish_demand(cost=1_000 + index)
+    for _ in range(1_800):
+        store.coordinator.publish_demand()
         store.run_for(2)
     byte_count = store.link.reply_byte_count + download_schedule.EXCHANGE_OVERHEAD_BYTES * len(store.link.exchanges)
     limit = download_schedule.DOWNLOAD_BURST_BYTES + HOUR_S * download_schedule.DOWNLOAD_BYTES_PER_S

@@ -261,7 +261,7 @@ def test_outdated_store_gets_offers_and_its_acknowledgement_but_no_model():
 
     coordinator = InMemoryCoordinator()
     coordinator.state.segments["city"].estimates = Section.from_bytes(b"new")
-    (_, _, catalogue, estimates, _), _ = call_outdated_path("view", ViewRequest("a", KnownSections()), list)
+    (_, _, catalogue, estimates, _), *_ = call_outdated_path("view", ViewRequest("a", KnownSections()), list)
     assert decode_message(estimates, list) == [0, [[]] * 5, b""]
     known = KnownSections(compute_tag(catalogue), b"old")
     assert "upgrade fedbandit" in call_outdated_path("view", ViewRequest("a", known), Refusal).message
