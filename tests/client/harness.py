@@ -88,7 +88,10 @@ class ManualClock:
 
 
 class Coordinator:
-    def __init__(self, clock, *, catalogue=CATALOGUE, period_limit=BUDGET, renewal_ms=None, upload_interval_s=600):
+    def __init__(
+        self, clock, *, catalogue=CATALOGUE, period_limit=BUDGET, renewal_ms=None, upload_interval_s=600, segments=None
+    ):
+        """`segments` maps each store's ID to its segment. All stores have the same token."""
         self.clock = clock
         self.machine = CoordinatorMachine(
             genesis.create_state(
@@ -96,7 +99,10 @@ class Coordinator:
                 admin_token_hash=hash_token("admin"),
                 upload_interval_s=upload_interval_s,
                 catalogue=catalogue,
-                enrolments=[Enrolment(STORE_ID, "all", hash_token(TOKEN), period_limit, renewal_ms)],
+                enrolments=[
+                    Enrolment(store_id, segment, hash_token(TOKEN), period_limit, renewal_ms)
+                    for store_id, segment in (segments or {STORE_ID: "all"}).items()
+                ],
             )
         )
 
