@@ -123,7 +123,7 @@ class Coordinator:
         state, ones = self.machine.state, np.ones(len(OFFER_IDS))
         demand = replace(Demand(1.0, 1.0, 4, len(ones), 600.0, ones, 7.4 * ones, 10 * ones), **(demand_fields or {}))
         prior = replace(create_default_prior(ones, np.nan * ones, self.clock.true_s), **prior_fields)
-        model = encode_model(SegmentModel(np.arange(len(ones)), prior, demand, download_interval_s))
+        model = encode_model(SegmentModel(np.arange(len(ones)), prior, (demand,), download_interval_s))
         update = SegmentEstimates("all", model)
         self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))
 

@@ -260,7 +260,7 @@ def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability, step
     traces = []
     for decision_count, redeemed_count in [(0, 0), (0, 0), (1, 1), (3_000, 0), (3_000, 100), (3_000, 3_000)]:
         learner = StoreLearner(0.0)
-        learner.set_offers(CATALOGUE, SegmentModel(np.arange(len(ones)), prior, None, 5.0), 0.0)
+        learner.set_offers(CATALOGUE, SegmentModel(np.arange(len(ones)), prior, (), 5.0), 0.0)
         learner.advance(0.0)
         for index in range(3_000):
             learner.add_checkout("apple" if index < decision_count else None)

@@ -37,7 +37,7 @@ def create_changing_model(campaign, time_s):
         cycle_loadings=rng.normal(0, 0.1, (1, count)),
         outlier_probability=np.full(count, 0.01),
     )
-    return SegmentModel(np.arange(count), prior, None, 5.0)
+    return SegmentModel(np.arange(count), prior, (), 5.0)
 
 
 class PopulationLearner(Learner):

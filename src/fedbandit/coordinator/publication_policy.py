@@ -52,7 +52,7 @@ def measure_change(old: SegmentModel, new: SegmentModel) -> float:
         return math.inf
     sd = np.sqrt(np.minimum(old.prior.mean_variance, new.prior.mean_variance) + new.prior.store_variance / 4)
     mean_change = np.abs(new.prior.log_path[-1] - old.prior.log_path[-1]) / sd
-    old_rates, new_rates = _get_run_rates(old.demand), _get_run_rates(new.demand)
+    old_rates, new_rates = (sum(map(_get_run_rates, each.demands), np.zeros((2, 1))) for each in (old, new))
     demand_change = np.abs(new_rates - old_rates).sum(axis=1) / (np.minimum(old_rates, new_rates).sum(axis=1) + 1e-12)
     return max(float(mean_change.max()) / MEAN_TOLERANCE, float(demand_change.max()) / DEMAND_TOLERANCE)
 

@@ -34,8 +34,9 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     rows = prepared.rows
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
     request = plan_request(fit, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
+    fit = replace(fit, slot_exponents=tuple(demand.slot_exponent for demand in request.demands))
     priors = build_priors(fit, request.resolved_share, chain.now_s)
-    models = [SegmentModel(offers.numbers, prior, request.demand, request.download_interval_s) for prior in priors]
+    models = [SegmentModel(offers.numbers, prior, request.demands, request.download_interval_s) for prior in priors]
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
 
 
@@ -78,6 +79,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float) -> list[Pri
             cycle_loadings=fit.cycles.loadings,
             level_variance=structure.level_variance + paths.level_variance,
             drift_variance_per_day=constants.STORE_DRIFT_VARIANCE_PER_DAY + unexplained_share * drift_per_day,
+            level_drift_variance_per_day=constants.STORE_LEVEL_DRIFT_SHARE * dynamics.level_drift_per_day,
             rise_hazard_per_day=constants.STORE_RISE_HAZARD_SHARE * dynamics.jump_hazard_per_day,
         )
         for segment in range(len(error))

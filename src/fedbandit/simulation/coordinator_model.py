@@ -56,7 +56,7 @@ class CoordinatorModel:
         self._rng = rng
         self._waiting = create_evidence_table()
         self._received_s = np.zeros(0)
-        self.table = create_evidence_table()
+        self.table = self._buffer = create_evidence_table()
         self.estimate: Estimate | None = None
         self.view_number = 0
         self.view_bytes = 0
@@ -71,7 +71,7 @@ class CoordinatorModel:
             for _ in range(COHORT_NOISE_DRAW_COUNT):
                 self._add_noise(rows, 1.0)
         if len(rows):
-            self.table = np.concatenate([self.table, rows])[-MAX_ROW_COUNT:]
+            self._append_rows(rows)
 
     def update_models(self, now_s: float) -> None:
         budget_end_s = now_s - now_s % self._period_s + self._period_s
@@ -88,6 +88,16 @@ class CoordinatorModel:
             self.estimate = estimate
             self.view_number += 1
             self.view_bytes = VIEW_OVERHEAD_BYTES + len(encode_model(estimate.models[0]))
+
+    def _append_rows(self, rows: EvidenceTable) -> None:
+        """The table is a view of a buffer, which is replaced, without its oldest rows, when it is full."""
+        count = len(self.table)
+        if count + len(rows) > len(self._buffer):
+            kept = self.table[-int(0.9 * MAX_ROW_COUNT) :]
+            self._buffer, count = np.empty(MAX_ROW_COUNT + len(rows), rows.dtype), len(kept)
+            self._buffer[:count] = kept
+        self._buffer[count : count + len(rows)] = rows
+        self.table = self._buffer[: count + len(rows)]
 
     def _add_noise(self, rows: EvidenceTable, variance_share: float) -> None:
         for value, cost in (("noised_count", "count_cost"), ("noised_sum", "sum_cost")):

@@ -20,7 +20,7 @@ from fedbandit.simulation.workload import Campaign
 
 BATCH_GROWTH = 0.02
 DELAY_FIT_GROWTH = 0.08
-"""The stores refit their delays when the campaign's age has grown by this share. A real store does so at each refresh."""
+"""The stores refit their delays when the campaign's age has grown by this share, a real one at each refresh."""
 NO_COLUMN = -1
 
 

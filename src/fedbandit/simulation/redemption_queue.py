@@ -33,7 +33,7 @@ class RedemptionQueue:
 
     def add_redemptions(self, redemptions: Redemptions) -> None:
         order = np.argsort(redemptions.report_s)
-        self._push_batch(Redemptions(*(field[order] for field in redemptions)))
+        self._push_batch(Redemptions._make(field[order] for field in redemptions))
 
     def take_redemptions(self, now_s: float) -> Redemptions | None:
         """Remove and return those that are reported by `now_s`."""
@@ -45,7 +45,7 @@ class RedemptionQueue:
             rest = [field[count:] for field in batch]
             # A view would keep the whole batch in memory until its last redemption.
             is_small = rest[0].base is not None and 2 * len(rest[0]) < len(rest[0].base)
-            self._push_batch(Redemptions(*(field.copy() if is_small else field for field in rest)))
+            self._push_batch(Redemptions._make(field.copy() if is_small else field for field in rest))
         return Redemptions(*map(np.concatenate, zip(*parts, strict=True))) if parts else None
 
     def _push_batch(self, batch: Redemptions) -> None:

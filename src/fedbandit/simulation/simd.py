@@ -196,8 +196,8 @@ for _functions, _emit in {
         _define_elementwise(_function, 2, _emit)
 _define_elementwise(operator.neg, 1, lambda builder, lanes: builder.fneg(lanes, flags=_FAST))
 _define_elementwise(operator.invert, 1, lambda builder, lanes: builder.fsub(lanes.type(1.0), lanes))
-for _function in (abs, np.abs):
-    _define_elementwise(_function, 1, lambda builder, lanes: _call_llvm(builder, "fabs", lanes))
+for _absolute in (abs, np.abs):
+    _define_elementwise(_absolute, 1, lambda builder, lanes: _call_llvm(builder, "fabs", lanes))
 _define_elementwise(np.sqrt, 1, lambda builder, lanes: _call_llvm(builder, "sqrt", lanes))
 _define_elementwise(np.exp, 1, _emit_exp)
 _define_elementwise(np.log, 1, _emit_log)

@@ -31,6 +31,8 @@ class Need(NamedTuple):
 
     deficit: FloatArray
     monitoring_rate: FloatArray
+    structure_deficit: FloatArray
+    suspicion_rate: FloatArray
 
 
 def describe_market(fit: Fit, log_rate: FloatArray, is_active: FloatArray, checkouts_per_s: FloatArray) -> Market:
@@ -57,17 +59,23 @@ def compute_need(
     remaining_s: FloatArray,
     self_learning_s: float,
     response_s: float,
+    age_s: FloatArray | float = 0.0,
 ) -> Need:
+    """A store relies on the chain less as its own evidence grows, which takes about `self_learning_s`."""
     paths, dynamics = fit.paths, fit.paths.dynamics
     shares = market.checkouts_per_s / market.checkouts_per_s.sum()
     regret = np.maximum(market.best_revenue - market.revenue, 0) + constants.MIN_COST_SHARE * market.best_revenue
     cost = (shares * regret).sum(axis=0) / information_per_decision
-    loss_rate = constants.PRECISION_VALUE * market.checkouts_per_s * market.best_revenue * market.margin_density
-    horizon_s = remaining_s / np.sqrt(1 + remaining_s / self_learning_s)
+    loss_rate = market.checkouts_per_s * market.best_revenue * market.margin_density / cost
+
+    def get_horizon_s(lifetime_s: FloatArray | float) -> FloatArray:
+        """Return the time for which stores rely on knowledge that lasts `lifetime_s`."""
+        start_s = self_learning_s + np.minimum(age_s, lifetime_s)
+        return np.asarray(self_learning_s * np.log1p(np.minimum(remaining_s, lifetime_s) / start_s))
 
     def compute_deficit(loss_rate: FloatArray, variance: FloatArray, drift_per_day: float) -> FloatArray:
         """Return the information that brings `variance` to where a unit more saves as much as it costs."""
-        value = loss_rate / cost * np.minimum(horizon_s, variance * DAY_S / drift_per_day)
+        value = constants.PRECISION_VALUE * loss_rate * get_horizon_s(variance * DAY_S / drift_per_day)
         information = 1 / np.maximum(variance, 1e-9)
         return np.asarray(np.clip(np.sqrt(value) - information, 0, constants.INFORMATION_GROWTH * information))
 
@@ -76,11 +84,25 @@ def compute_need(
         by_segment = compute_deficit(loss_rate, paths.segment_variance, dynamics.segment_drift_per_day)
         limit = constants.INFORMATION_GROWTH / paths.offer_variance
         deficit = np.maximum(deficit, np.minimum(by_segment.sum(axis=0), limit))
+    # The errors of an offer's loadings add up to an error of its rate in each store, of at most its spread.
+    value = constants.STRUCTURE_VALUE * constants.FACTOR_COUNT * loss_rate.sum(axis=0) * get_horizon_s(np.inf)
+    # The survey waits until the means show which offers compete.
+    value *= (1 + constants.SURVEY_DELAY * paths.offer_variance / fit.structure.spread) ** -2
+    known = fit.structure.information + 2 * constants.FACTOR_COUNT / fit.structure.spread
+    # A store's factors show only in offers that it measures together, so the deficit is spread over many.
+    breadth = np.minimum((value / (value.max() + 1e-300)) ** 0.25 / constants.SURVEY_BREADTH, 1.0)
+    structure_deficit = np.maximum(np.sqrt(value) - known, 0.0).sum() * breadth / (breadth.sum() + 1e-9)
 
+    jump_loss_rate = (market.checkouts_per_s * market.best_revenue).sum() / cost
+    monitoring_rate = np.sqrt(constants.MONITORING_VALUE * jump_loss_rate * dynamics.jump_hazard_per_day / DAY_S)
+    # A check pays only if enough time is left to use its result.
+    monitoring_rate *= np.clip(monitoring_rate * remaining_s / constants.MIN_CHECK_INFORMATION - 1, 0, 1)
     probability = paths.steps.jump_probability
     suspicion = (probability * (1 - np.minimum(probability.sum(axis=0), 1)))[-12:].sum(axis=0)
-    hazard_per_s = dynamics.jump_hazard_per_day / DAY_S + constants.SUSPICION_VALUE * suspicion**2 / response_s
-    jump_loss_rate = constants.MONITORING_VALUE * (market.checkouts_per_s * market.best_revenue).sum()
-    monitoring_rate = np.sqrt(jump_loss_rate * hazard_per_s / cost)
-    # A check pays only if enough time is left to use its result.
-    return Need(deficit, monitoring_rate * np.clip(monitoring_rate * remaining_s / 10 - 1, 0, 1))
+    suspicion_rate = suspicion * np.sqrt(constants.SUSPICION_VALUE * jump_loss_rate / response_s)
+    return Need(
+        deficit,
+        monitoring_rate,
+        structure_deficit,
+        np.minimum(suspicion_rate, constants.MAX_CHECK_INFORMATION / response_s),
+    )

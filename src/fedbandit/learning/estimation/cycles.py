@@ -28,9 +28,8 @@ class Cycles(NamedTuple):
     loadings: FloatArray
 
     def get_log_factors(self, times_s: FloatArray, offers: IndexArray) -> FloatArray:
-        return np.asarray(
-            (self.profile.T @ self.loadings)[(times_s // HOUR_S).astype(np.intp) % HOURS_PER_WEEK, offers]
-        )
+        hours = (times_s * (1 / HOUR_S)).astype(np.intp) % HOURS_PER_WEEK if len(self.profile) else 0
+        return np.asarray((self.profile.T @ self.loadings)[hours, offers])
 
 
 def create_cycles(offer_count: int) -> Cycles:
@@ -96,10 +95,10 @@ def _integrate_walks(
 def _solve_profile(information: FloatArray, gradient: FloatArray, prior: FloatArray) -> tuple[FloatArray, float]:
     """Return a profile's posterior mean, and the log evidence for it. The daily and the weekly part may each be 0."""
     is_daily = np.arange(len(prior)) < 24
-    results = []
+    results: list[tuple[FloatArray, float]] = []
     for mask in (is_daily, ~is_daily, is_daily | ~is_daily):
         widening = np.eye(len(prior)) + (prior * mask) @ information
-        profile = np.linalg.solve(widening, (prior * mask) @ gradient)
+        profile = np.linalg.solve(widening, (prior * mask) @ gradient).astype(float)
         results.append((profile, 0.5 * float(profile @ gradient - np.linalg.slogdet(widening)[1])))
     return max(results, key=lambda result: result[1])
 

@@ -46,12 +46,11 @@ class Fit:
     refit_time_s: float = -np.inf
     refit_row_count: int = 0
     prepared: PreparedTable | None = None
-
-
+    slot_exponents: tuple[int, ...] = (0, 0)
 
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
-    fit = _start_fit(offers, len(chain.segment_store_counts), chain.now_s, previous)
+    fit = start_fit(offers, len(chain.segment_store_counts), chain.now_s, previous)
     is_trusted = rows.trust > 0.01
     if not is_trusted.any():
         return fit
@@ -73,7 +72,7 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     return fit
 
 
-def _start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | None) -> Fit:
+def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | None) -> Fit:
     """Return `previous` for `offers`. A new offer starts at its prior, moved by the level of the others."""
     count = len(offers.numbers)
     if previous is not None and previous.paths.segment.shape[1] != segment_count:
@@ -121,6 +120,7 @@ def _start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit |
             carry_over(structure.store_variance, float(structure.spread.mean())),
             carry_over(structure.zero_probability, constants.ZERO_PROBABILITY),
             carry_over(structure.outlier_probability, constants.OUTLIER_PROBABILITY),
+            carry_over(structure.information, 0.0),
         ),
         Cycles(
             previous.cycles.profile,
@@ -129,6 +129,7 @@ def _start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit |
         carry_over(previous.eligible_shares, float(previous.eligible_shares.mean())),
         carry_over(previous.reported_shares.T, shares.T).T,
         refit_row_count=previous.refit_row_count,
+        slot_exponents=previous.slot_exponents,
     )
 
 
@@ -181,7 +182,9 @@ def _fit_means(
     level_counts = Counts(
         *(sum_by_index(epochs, weighted.level_weight * each, shape[0]) for each in (observed, expected))
     )
-    paths = fit_level(paths, level_counts._replace(exposure=level_counts.exposure * np.exp(-paths.level)), now_s)
+    paths = fit_level(
+        paths, level_counts._replace(exposure=level_counts.exposure * np.exp(-paths.level)), now_s, is_refit
+    )
     cells = (epochs * shape[1] + rows.segments) * shape[2] + rows.offers
     exposure = sum_by_index(cells, expected * weighted.store_level, *shape) * np.exp(-fit.paths.log_rate)
     return fit_paths(paths, Counts(sum_by_index(cells, observed, *shape), exposure), fit.offers.prior, now_s, is_refit)
@@ -242,7 +245,7 @@ def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -
     precision, score = linearize_counts(
         sum_by_index(cells, weight * weighted.observed, *shape), information * np.exp(-point), point
     )
-    precision, score = information, score + (information - precision) * point
+
     step_variance = np.full((shape[0] - 1, offer_count), paths.dynamics.drift_per_day + constants.CELL_VARIANCE / 10)
     return cycle_fit.fit_cycles(precision, score, first_day, step_variance)
 
@@ -259,7 +262,7 @@ def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure
     ]
     core_expected = weighted.expected / (1 - fit.structure.zero_probability[rows.offers])
     observed, expected, noise_variance = (
-        np.bincount(cells, each[is_used]) for each in (rows.sums, core_expected, rows.sum_variance)
+        sum_by_index(cells, each[is_used], len(members)) for each in (rows.sums, core_expected, rows.sum_variance)
     )
     dispersion, trust, best_ratio = (each[is_used][members] for each in (weighted.dispersion, rows.trust, best_ratio))
     data = Cells(stores[members], offers[members], observed, expected, noise_variance, dispersion, trust, best_ratio)

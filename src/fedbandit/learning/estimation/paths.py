@@ -39,6 +39,7 @@ class Dynamics:
     segment_drift_per_day: float
     offer_variance: float
     jump_hazard_per_day: float
+    level_drift_per_day: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,6 +88,7 @@ def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:
             constants.STORE_DRIFT_VARIANCE_PER_DAY,
             constants.OFFER_VARIANCE,
             constants.JUMP_HAZARD_PER_DAY,
+            constants.LEVEL_DRIFT_VARIANCE_PER_DAY,
         ),
     )
 
@@ -105,11 +107,23 @@ def move_to_epochs(paths: Paths, epoch_start_s: FloatArray, now_s: float) -> Pat
     )
 
 
-def fit_level(paths: Paths, counts: Counts, now_s: float) -> Paths:
+def fit_level(paths: Paths, counts: Counts, now_s: float, refits_dynamics: bool = True) -> Paths:
     """Fit the change that is common to all offers. The exposure in `counts` includes the other parts' rates."""
     days = _get_step_days(paths, now_s)
-    step_variance = constants.LEVEL_DRIFT_VARIANCE_PER_DAY * days + paths.steps.shock_variance.mean(axis=1)
-    later = filter_backward(*linearize_counts(*counts, paths.level), step_variance)
+    shocks, (precision, score) = paths.steps.shock_variance.mean(axis=1), linearize_counts(*counts, paths.level)
+    retention = 1 / (1 + constants.LEVEL_NOISE * precision)  # Which stores answer depends on the time of day.
+    precision, score = retention * precision, retention * score
+    if refits_dynamics:
+        drift_per_day = _refit_variance(
+            lambda value: smoother.compute_walk_evidence(
+                precision, score, value * days + shocks, constants.UNKNOWN_LEVEL_VARIANCE
+            ),
+            paths.dynamics.level_drift_per_day,
+            constants.LEVEL_DRIFT_VARIANCE_PER_DAY,
+        )
+        paths = replace(paths, dynamics=replace(paths.dynamics, level_drift_per_day=drift_per_day))
+    step_variance = paths.dynamics.level_drift_per_day * days + shocks
+    later = filter_backward(precision, score, step_variance)
     level, error = smooth_forward(later, step_variance, 0.0, constants.UNKNOWN_LEVEL_VARIANCE)
     return replace(paths, level=level - level[0], offer=paths.offer + level[0], level_variance=float(error))
 
@@ -214,4 +228,4 @@ def _refit_variance(compute_evidence: Callable[[float], float], variance: float,
 
 
 def _get_step_days(paths: Paths, now_s: float) -> FloatArray:
-    return np.diff(paths.epoch_start_s + np.append(paths.epoch_start_s[1:], now_s)) / 2 / DAY_S
+    return np.asarray(np.diff(paths.epoch_start_s + np.append(paths.epoch_start_s[1:], now_s)) / 2 / DAY_S)

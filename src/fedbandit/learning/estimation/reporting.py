@@ -43,7 +43,7 @@ def fit_eligible_shares(
 def fit_delay(
     age_bins: IndexArray, observed: FloatArray, expected: FloatArray, noise_variance: FloatArray, window_class: int
 ) -> FloatArray:
-    """Return the posterior over the grid of `view.delay`. `expected` is at the default level with everything reported."""
+    """Return the posterior over the grid of `view.delay`. `expected` is at the default level, without delay."""
     totals = [sum_by_index(age_bins, each, delay.BIN_COUNT) for each in (observed, expected, noise_variance)]
     bins = np.flatnonzero(totals[1] > 0)
     observed, expected, noise_variance = (each[bins, None, None] for each in totals)
@@ -61,5 +61,7 @@ def get_reported_shares(posterior: FloatArray) -> FloatArray:
     return np.maximum(_GRID_SHARE @ posterior, 1e-4)
 
 
-def get_wait_s(shares: FloatArray) -> float:
-    return float(np.exp(np.interp(constants.WAIT_QUANTILE, shares, np.log(_AGE_S))))
+def get_waits_s(shares: FloatArray) -> FloatArray:
+    """Return, by offer, the age at which `WAIT_QUANTILE` of its redemptions are reported."""
+    upper = np.clip((shares < constants.WAIT_QUANTILE).sum(axis=1), 1, delay.BIN_COUNT - 1)
+    return np.asarray(_AGE_S[upper])

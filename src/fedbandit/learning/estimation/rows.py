@@ -111,7 +111,7 @@ def prepare_table(
     )
     if previous is not None:
         positions = np.concatenate([previous.positions, positions])
-        rows = Rows(*map(np.concatenate, zip(previous.rows, rows, strict=True)))
+        rows = Rows._make(map(np.concatenate, zip(previous.rows, rows, strict=True)))
     changed = np.flatnonzero(np.isin(rows.slot_ids, np.unique(new["slot_id"])))
     rows.trust[changed] = compute_trust(table[positions[changed]], rows.offers[changed], chain)
     return PreparedTable(table, offers, positions, rows)

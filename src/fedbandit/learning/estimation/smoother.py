@@ -100,8 +100,10 @@ def infer_steps(
         weight = np.exp(log_weight - log_weight.max())
         weight /= weight.sum()
         probability = weight @ (0.5 + 0.5 * np.tanh((wide - narrow) / 2))
-        steps.shock_variance[epoch] = weight @ _SHOCK_VARIANCES
+        # A change without any evidence is left out: it is too rare to be worth a share of every estimate's variance.
+        steps.shock_variance[epoch] = np.maximum(weight - shock_odds[epoch], 0.0) @ _SHOCK_VARIANCES
         steps.jump_probability[epoch] = probability
+        probability = np.maximum(probability - jump_odds[epoch], 0.0)
         # At this variance a Gaussian step has the mixture's posterior mean.
         steps.jump_variance[epoch] = (
             probability * tail_variance / (1 + (1 - probability) * step_precision * tail_variance)

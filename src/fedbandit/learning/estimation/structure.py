@@ -1,13 +1,12 @@
 """How stores differ: their level, factors that couple offers, each offer's spread, and its zeros and outliers.
 
-One call makes one step of Fisher scoring from the previous fit, on each store's totals by offer.
+The covariance of the stores' residuals is estimated by weighted moments, with weights from the previous fit.
 """
 
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
@@ -17,7 +16,7 @@ MAX_CELL_COUNT = 1_000_000
 """The factors are fitted to the best measured stores that fill a table of this size."""
 _NODES, _NODE_WEIGHTS = np.polynomial.hermite_e.hermegauss(5)
 _TAIL_PROBABILITIES = np.array([1e-3, 4e-3, 0.015, 0.05, 0.15, 0.3, 0.5])
-_OUTLIER_RATIOS = np.array([0.7, 1.0, 1.5])
+_OUTLIER_RATIOS = np.array([0.55, 0.8, 1.2])
 _ZERO_RATIO = 0.03
 
 
@@ -42,6 +41,8 @@ class Structure:
     store_variance: FloatArray
     zero_probability: FloatArray
     outlier_probability: FloatArray
+    information: FloatArray
+    """By offer, the precision of a loading."""
 
     @property
     def spread(self) -> FloatArray:
@@ -57,42 +58,54 @@ def create_structure(offer_count: int) -> Structure:
         constants.STORE_VARIANCE * ones,
         constants.ZERO_PROBABILITY * ones,
         constants.OUTLIER_PROBABILITY * ones,
+        0 * ones,
     )
 
 
 def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray) -> Structure:
     """`error_variance` is the part of each offer's residual variance that is the error of its mean."""
     offer_count, offers = len(previous.store_variance), cells.offers
-    loadings = np.vstack([np.full(offer_count, np.sqrt(previous.level_variance)), previous.loadings])
-    own_variance = previous.store_variance * (1 + previous.level_variance)
-    residual = cells.observed / cells.expected - 1
+    own_variance = previous.spread * (1 + previous.level_variance)
     variance = (cells.dispersion + cells.noise_variance / cells.expected) / cells.expected + own_variance[offers]
-    limit = constants.RESIDUAL_LIMIT * np.sqrt(variance + (loadings**2).sum(axis=0)[offers])
-    residual = np.clip(residual, -limit, 1.5 * limit)
+    limit = 1.5 * constants.RESIDUAL_LIMIT * np.sqrt(variance + previous.level_variance)
+    residual = np.clip(cells.observed / cells.expected - 1, -limit, 1.5 * limit)
+    level, level_error = _predict_levels(cells, residual, variance, previous.level_variance)
+    structure, core_probability = _fit_tails(previous, cells, level, level_error)
 
-    level, level_variance = _predict_levels(
-        cells, residual, variance + previous.spread[offers] - previous.store_variance[offers], previous.level_variance
-    )
-    structure, core_probability = _fit_tails(previous, cells, level, level_variance)
-    precision = cells.weight * core_probability / variance
+    # The score of each cell under a model in which only the level couples a store's offers.
+    weight = cells.weight * core_probability
+    precision = weight / variance
+    store_precision = np.bincount(cells.stores, precision)
+    retention = (1 / (1 / previous.level_variance + store_precision))[cells.stores]
+    score = precision * (residual - retention * np.bincount(cells.stores, precision * residual)[cells.stores])
+    diagonal = precision * (1 - retention * precision)
+    information = sum_by_index(offers, diagonal**2, offer_count) / 2
+    excess = sum_by_index(offers, score**2 / (weight + 1e-9) - diagonal, offer_count) / (2 * information + 1e-9)
 
-    store_information = np.bincount(cells.stores, precision)
-    ranks = np.empty(len(store_information), np.intp)
-    ranks[np.argsort(-store_information)] = np.arange(len(ranks))
-    store_count = min(MAX_CELL_COUNT // offer_count, len(ranks))
+    store_count = min(MAX_CELL_COUNT // offer_count, len(store_precision))
+    ranks = np.empty(len(store_precision), np.intp)
+    ranks[np.argsort(np.bincount(cells.stores, precision**2) - store_precision**2)] = np.arange(len(ranks))
     is_used = ranks[cells.stores] < store_count
-    precisions, residuals = np.zeros((2, store_count, offer_count), np.float32)
-    positions = ranks[cells.stores[is_used]], offers[is_used]
-    precisions[positions], residuals[positions] = precision[is_used], residual[is_used]
-    gradient, diagonal, level_step = _differentiate_likelihood(precisions, residuals, loadings.astype(np.float32))
+    tables = np.zeros((3, store_count, offer_count), np.float32)
+    tables[:, ranks[cells.stores[is_used]], offers[is_used]] = np.array([score, precision * retention**0.5, diagonal])[
+        :, is_used
+    ]
+    scores, couplings, pair_information = ((each.T @ each).astype(float) for each in tables)
+    loadings = _fit_loadings(scores + couplings, pair_information)
 
-    level_variance = _pool_variance(previous.level_variance, *level_step, constants.STORE_LEVEL_VARIANCE)
-    new_loadings = _fit_loadings(previous.loadings, gradient, diagonal)
-    information = (diagonal**2).sum(axis=0).astype(float) / 2
-    estimate = own_variance + np.diag(gradient) / (2 * information + 1e-9) - error_variance
-    estimate += (previous.loadings**2).sum(axis=0) - (new_loadings**2).sum(axis=0)
-    store_variance = _shrink_variances(estimate / (1 + level_variance), information)
-    return replace(structure, level_variance=level_variance, loadings=new_loadings, store_variance=store_variance)
+    level_variance = _fit_level_variance(cells.stores, precision, residual, previous.level_variance)
+    loadings /= np.sqrt(1 + level_variance)
+    spread = (own_variance + excess - error_variance - (level_variance - previous.level_variance)) / (
+        1 + level_variance
+    )
+    others = (store_precision[cells.stores] - precision) * previous.spread.mean() / constants.FACTOR_COUNT**1.5
+    return replace(
+        structure,
+        level_variance=level_variance,
+        loadings=loadings,
+        store_variance=_shrink_variances(spread - (loadings**2).sum(axis=0), information),
+        information=sum_by_index(offers, precision * others / (1 + others), offer_count),
+    )
 
 
 def _predict_levels(
@@ -114,7 +127,9 @@ def _fit_tails(
     background = cells.noise_variance / cells.dispersion**2 + 1e-3
     count = np.maximum(cells.observed / cells.dispersion + background, 0.0)
     sd = np.sqrt(previous.spread[offers] + level_variance)
-    outlier_ratio = constants.STORE.rise_ratio * np.maximum(cells.best_ratio, np.exp(2 * sd))
+    outlier_ratio = constants.STORE.rise_ratio * np.maximum(
+        cells.best_ratio, np.exp(2.5 * np.sqrt(np.median(previous.spread) + level_variance))
+    )
     ratios = np.vstack(
         [
             np.exp(_NODES[:, None] * sd - sd**2 / 2),
@@ -166,55 +181,44 @@ def _fit_tail_probability(cells: Cells, likelihood_ratio: FloatArray, offer_coun
     )
 
 
-def _differentiate_likelihood(
-    precision: NDArray[np.float32], residual: NDArray[np.float32], loadings: NDArray[np.float32]
-) -> tuple[FloatArray, NDArray[np.float32], tuple[float, float]]:
-    """Return twice the gradient in the offers' covariance, each store's inverse covariance's diagonal, and the
-    gradient and information of the level's variance."""
-    rank, offer_count = loadings.shape
-    products = (loadings[:, None] * loadings).reshape(-1, offer_count)
-    factor_precision = (precision @ products.T).reshape(-1, rank, rank) + np.eye(rank, dtype=np.float32)
-    root = np.linalg.inv(np.linalg.cholesky(factor_precision))
-    whitened = (root.reshape(-1, rank) @ loadings).reshape(-1, rank, offer_count) * precision[:, None]
-    scores = precision * residual - ((whitened @ residual[..., None]).transpose(0, 2, 1) @ whitened)[:, 0]
-    flat = whitened.reshape(-1, offer_count)
-    gradient = scores.T @ scores + flat.T @ flat - np.diag(precision.sum(axis=0))
-    level_precision = precision.sum(axis=1) - (whitened.sum(axis=2) ** 2).sum(axis=1)
-    level_step = float(gradient.sum()) / 2, float((level_precision**2).sum()) / 2
-    return gradient.astype(float), precision - np.einsum("srk,srk->sk", whitened, whitened), level_step
-
-
-def _fit_loadings(loadings: FloatArray, gradient: FloatArray, diagonal: NDArray[np.float32]) -> FloatArray:
+def _fit_loadings(gradient: FloatArray, pair_information: FloatArray) -> FloatArray:
     """Keep the eigenvectors of the covariance that stand out from its sampling noise, and shrink them.
 
-    After scaling, the noise is a Wigner matrix, for which Shabalin and Nobel (2013) give the optimal shrinkage.
+    After scaling, the noise is about a Wigner matrix, whose eigenvalues lie within twice the root of its dimension.
     """
-    pair_information = (diagonal.T @ diagonal).astype(float)
     np.fill_diagonal(pair_information, 0.0)
-    np.fill_diagonal(gradient := gradient.copy(), 0.0)
     totals = pair_information.sum(axis=1) + 1e-9
     weight = totals / np.sqrt(totals.sum())  # The information of a pair is about the product of these.
-    scale = np.sqrt(weight)
-    step = gradient / np.maximum(np.outer(weight, weight), pair_information)
-    eigenvalues, vectors = np.linalg.eigh((loadings.T @ loadings + step) * np.outer(scale, scale))
-    eigenvalues, vectors = eigenvalues[::-1][:MAX_FACTOR_COUNT], vectors[:, ::-1][:, :MAX_FACTOR_COUNT]
-    dimension = np.count_nonzero(weight > 1e-3 * weight.max())
-    is_signal = eigenvalues > 2.1 * np.sqrt(dimension) + 1.0
-    eigenvalues, vectors = eigenvalues[is_signal], vectors[:, is_signal]
-    strength = (eigenvalues + np.sqrt(eigenvalues**2 - 4 * dimension)) / 2
-    estimate = (vectors * np.sqrt(strength - dimension / strength)).T / scale
-    typical = (strength / weight.sum())[:, None]
-    error = 1 / (strength[:, None] * weight)
-    retention = typical / (typical + error)
-    return np.asarray(np.clip(estimate * retention / np.average(retention, axis=1, weights=weight)[:, None], -1.0, 1.0))
+    scale, direction = np.sqrt(weight), np.sqrt(weight / weight.sum())
+    # Some pairs are measured together more often than others, and the root keeps their noise equal.
+    expected_information = np.outer(weight, weight)
+    scaled = gradient / np.sqrt(np.maximum(pair_information, expected_information))
+    projection = np.eye(len(weight)) - np.outer(direction, direction)
+    dimension = (pair_information > 0.1 * expected_information).sum() / len(weight) + 1
+    loadings = np.zeros((0, len(weight)))
+    for _ in range(3):  # The diagonal holds the store-offer effects too, so it is imputed.
+        np.fill_diagonal(scaled, (loadings**2).sum(axis=0))
+        eigenvalues, vectors = np.linalg.eigh(projection @ scaled @ projection)
+        is_signal = eigenvalues > max(
+            constants.FACTOR_THRESHOLD * np.sqrt(dimension) + 1, eigenvalues[-MAX_FACTOR_COUNT - 1 :][0]
+        )
+        strength = (eigenvalues[is_signal] + np.sqrt(np.maximum(eigenvalues[is_signal] ** 2 - 4 * dimension, 0))) / 2
+        loadings = (vectors[:, is_signal] * np.sqrt(np.maximum(strength - dimension / strength, 0))).T
+    retention = 1 / (1 + weight.sum() / (strength[:, None] ** 2 * weight))
+    retention /= np.average(retention, axis=1, weights=weight)[:, None]
+    return np.asarray(np.clip(loadings / scale * retention, -1.0, 1.0)[::-1])
 
 
-def _pool_variance(variance: float, gradient: float, information: float, prior_variance: float) -> float:
-    prior_information = 1 / prior_variance**2
-    estimate = (information * variance + gradient + prior_information * prior_variance) / (
-        information + prior_information
+def _fit_level_variance(stores: IndexArray, precision: FloatArray, residual: FloatArray, variance: float) -> float:
+    """Return the weighted mean product of two residuals of one store."""
+    total = np.bincount(stores, precision)
+    weight = 1 / (1 + variance * total) ** 2
+    products, pairs = (
+        np.bincount(stores, each) ** 2 - np.bincount(stores, each**2) for each in (precision * residual, precision)
     )
-    return float(np.clip(estimate, variance / 3, min(3 * variance, 1.0)))
+    prior_weight = 2 / constants.STORE_LEVEL_VARIANCE**2
+    estimate = (weight @ products + prior_weight * constants.STORE_LEVEL_VARIANCE) / (weight @ pairs + prior_weight)
+    return float(np.clip(estimate, constants.CELL_VARIANCE, 1.0))
 
 
 def _shrink_variances(estimates: FloatArray, information: FloatArray) -> FloatArray:

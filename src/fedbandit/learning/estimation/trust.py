@@ -69,7 +69,7 @@ def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_count: int)
 
 
 def _weigh_unassigned_rows(rows: EvidenceTable, offers: IndexArray, weight: FloatArray, store_count: int) -> FloatArray:
-    """Stores of an earlier release know no lottery. Their rows count as far as they come from many stores on one day."""
+    """Stores of an earlier release know no lottery. Their rows count as far as many stores send them on one day."""
     is_unassigned = rows["slot_id"] == 0
     result = np.zeros(len(rows))
     if is_unassigned.any():

@@ -1,4 +1,4 @@
-"""A store's estimate of its redemption delays. A decision without a redemption is evidence that is censored at its age."""
+"""A store's estimate of its redemption delays. A decision without a redemption is censored at its age."""
 
 import numpy as np
 

@@ -65,16 +65,36 @@ def choose_merged_bucket(store: FloatArray, now_s: float) -> int:
 
 
 def merge_buckets(
-    table: FloatArray, store: FloatArray, prior: FloatArray, scalars: FloatArray, bucket: int, retention: FloatArray
+    table: FloatArray,
+    store: FloatArray,
+    prior: FloatArray,
+    scalars: FloatArray,
+    bucket: int,
+    retention: FloatArray,
+    shift: float,
 ) -> None:
-    """Merge `bucket`, at the weight `retention`, with the next one, and move the later ones down."""
+    """Merge `bucket`, at the weight `retention`, with the next one, and move the later ones down.
+
+    `shift` is the change of the store's log level between the two that the view's path does not show.
+    """
     old, new = bucket, bucket + 1
     old_count, new_count = store[layout.BUCKET_CHECKOUT_COUNT + old], store[layout.BUCKET_CHECKOUT_COUNT + new]
     old_s, new_s = store[layout.BUCKET_TIME_S + old], store[layout.BUCKET_TIME_S + new]
-    time_s = old_s + (new_s - old_s) * new_count / (old_count + new_count + _TINY)
+    new_share = new_count / (old_count + new_count + _TINY)
+    time_s = old_s + (new_s - old_s) * new_share
     inverse_path = 1.0 / get_path_factor(prior, scalars, time_s)
-    old_exposure = table[layout.EXPOSURE + old] * get_path_factor(prior, scalars, old_s) * inverse_path
-    new_exposure = table[layout.EXPOSURE + new] * get_path_factor(prior, scalars, new_s) * inverse_path
+    old_exposure = (
+        table[layout.EXPOSURE + old]
+        * get_path_factor(prior, scalars, old_s)
+        * inverse_path
+        * np.exp(-shift * new_share)
+    )
+    new_exposure = (
+        table[layout.EXPOSURE + new]
+        * get_path_factor(prior, scalars, new_s)
+        * inverse_path
+        * np.exp(shift * (1.0 - new_share))
+    )
     exposure = retention * old_exposure + new_exposure
     unweighted = old_exposure / table[layout.WEIGHT + old] + new_exposure / table[layout.WEIGHT + new]
     old_offset_s = table[layout.OFFSET_S + old]
@@ -122,8 +142,8 @@ def filter_buckets(
     now_s: float,
     has_delay: bool,
     constants: StoreConstants,
-) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Return the redemptions and exposure that stand for all evidence now, and the retention of `merged_bucket`.
+) -> tuple[FloatArray, FloatArray]:
+    """Return the redemptions and exposure that stand for all evidence now, and merge `merged_bucket` unless it is -1.
 
     It sets `PENDING`, and the odds of a rise and of a fall by Shiryaev's recursion. `exposures` is scratch space.
     """
@@ -147,6 +167,7 @@ def filter_buckets(
     inverse_dispersion = 1.0 / np.maximum(1.0 - rate, constants.min_dispersion)
     drift_per_s, hazard_per_s = scalars[layout.PRIOR_DRIFT_PER_S], constants.jump_hazard_per_day / DAY_S
     redeemed, exposure, retention = 0.0 * rate, 0.0 * rate, 0.0 * rate + 1.0
+    level_drift_per_s, merged_shift = scalars[layout.PRIOR_LEVEL_DRIFT_PER_S], 0.0
     rise_odds, fall_odds = 1.0 * prior[layout.PRIOR_OUTLIER_PROBABILITY], 1.0 * prior[layout.PRIOR_ZERO_PROBABILITY]
     for bucket in range(bucket_count):
         bucket_redeemed, bucket_exposure = table[layout.REDEEMED + bucket], exposures[bucket]
@@ -167,24 +188,43 @@ def filter_buckets(
 
         # Where the path moves, some stores move further and others not at all.
         step = get_path_factor(prior, scalars, next_s) / get_path_factor(prior, scalars, time_s)
-        step = step / step.mean()
+        level_step = step.mean()
+        step = step / level_step
         variance = drift_per_s * interval_s + constants.path_step_share * (step - 1.0) ** 2 / step
         pooled_rate = (redeemed + later_redeemed) / (exposure + later_exposure + _TINY)
+        shift = 0.0
         if not is_last:
             expected, later_expected = pooled_rate * exposure, pooled_rate * later_exposure
             deviance = compute_deviance(redeemed, expected) + compute_deviance(later_redeemed, later_expected)
             precision = inverse_dispersion * expected * later_expected / (expected + later_expected + _TINY)
-            damping = 1.0 / (1.0 + precision * (variance + 0.5 * drift_per_s * (now_s - time_s)))
-            variance += compute_tail_variance(
-                np.maximum(inverse_dispersion * deviance * damping, 0.0),
-                precision * damping,
-                0.0 * rate + hazard_per_s * interval_s,
+            later_s = 0.5 * (now_s - time_s)
+            damping = 1.0 / (1.0 + precision * (variance + drift_per_s * later_s))
+            level_variance = (
+                level_drift_per_s * interval_s + constants.level_step_share * (level_step - 1.0) ** 2 / level_step
+            )
+            level_damping = 1.0 / (1.0 + precision * damping * level_variance)
+            tail_variance = compute_tail_variance(
+                np.maximum(inverse_dispersion * deviance * damping * level_damping, 0.0),
+                precision * damping * level_damping,
+                (hazard_per_s + table[layout.RETURN_HAZARD_PER_DAY] / DAY_S) * interval_s,
                 constants.jump_variance,
+            )
+            variance += tail_variance
+            # The offers that were served on both sides show how the store's level has changed.
+            damping = 1.0 / (1.0 / damping + precision * tail_variance)
+            level_precision = (damping * precision).sum()
+            level_score = (damping * inverse_dispersion * (later_redeemed - later_expected)).sum()
+            shift = (
+                level_variance * level_score / (1.0 + level_precision * (level_variance + level_drift_per_s * later_s))
             )
         variance = variance * inverse_dispersion
         if bucket == merged_bucket:
             retention = 1.0 / (1.0 + variance * 0.5 * (bucket_redeemed + pooled_rate * bucket_exposure))
+            merged_shift = shift
         discount = 1.0 / (1.0 + variance * 0.5 * (redeemed + pooled_rate * exposure))
-        redeemed, exposure = discount * redeemed, discount * exposure
+        redeemed, exposure = discount * redeemed, discount * exposure * np.exp(-shift)
     table[layout.RISE_ODDS], table[layout.FALL_ODDS] = rise_odds, fall_odds
-    return redeemed, exposure, retention
+    if merged_bucket >= 0:
+        merge_buckets(table, store, prior, scalars, merged_bucket, retention, merged_shift)
+        store[layout.BUCKET_START_S + _LAST] = now_s
+    return redeemed, exposure

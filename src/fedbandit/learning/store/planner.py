@@ -17,7 +17,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.store import sharing
 from fedbandit.learning.store.downloads import DownloadSchedule
 from fedbandit.learning.store.sharing import SharingPolicy, split_cost
-from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, compute_store_key
+from fedbandit.learning.view.demand import MAX_DEMAND_COUNT, MAX_RUN_COUNT, MAX_RUN_LENGTH, compute_store_key
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import HOUR_S
@@ -82,6 +82,11 @@ class Discard:
     """Make all unreleased shared decisions local-only. It costs no budget."""
 
 
+class _SavedPanel(msgspec.Struct, frozen=True, array_like=True):
+    slot_id: Annotated[int, Meta(ge=0, le=2**62)]
+    measured_offers: Annotated[list[Count], Meta(max_length=MAX_RUN_COUNT)]
+
+
 class _SavedPlanner(msgspec.Struct, frozen=True, array_like=True):
     """Format 1 ends after `allowance`. The decisions of its plan are local-only, so that plan is dropped."""
 
@@ -96,7 +101,7 @@ class _SavedPlanner(msgspec.Struct, frozen=True, array_like=True):
     deadline_s: float = 0.0
     wait_s: float = 0.0
     slot_id: Annotated[int, Meta(ge=0, le=2**62)] = 0
-    measured_offers: Annotated[list[Count], Meta(max_length=MAX_RUN_COUNT)] = []
+    panels: Annotated[list[_SavedPanel], Meta(max_length=MAX_DEMAND_COUNT)] = []
 
 
 class StorePlanner:
@@ -142,7 +147,7 @@ class StorePlanner:
             if any(status.shared_counts.values()):
                 return Discard()
             self.cost = status.budget_left
-            if has_new_checkouts and status.view_age_s <= sharing.MAX_VIEW_AGE_S:
+            if has_new_checkouts and sharing.may_start_plan(status.view_age_s, status.earliest_seal_s - now_s):
                 self._start_plan(status)
             if not self._plan_offer_ids:
                 return None
@@ -191,7 +196,10 @@ class StorePlanner:
                 self._deadline_s,
                 float(policy.wait_s[0]),
                 int(policy.slot_id[0]),
-                [number for number in policy.measured_offers[0].tolist() if number != sharing.NO_OFFER],
+                [
+                    _SavedPanel(int(slot_id), numbers[numbers != sharing.NO_OFFER].tolist())
+                    for slot_id, numbers in zip(policy.panel_slot_ids[0], policy.measured_offers[0], strict=True)
+                ],
             )
             self._saved = encode_message(saved)
         return self._saved
@@ -204,7 +212,9 @@ class StorePlanner:
         self._deadline_s = policy.deadline_s[0] = saved.deadline_s
         policy.allowance[0], policy.wait_s[0], policy.slot_id[0] = saved.allowance, saved.wait_s, saved.slot_id
         policy.run_lengths[0, : len(saved.run_lengths)] = saved.run_lengths
-        policy.measured_offers[0, : len(saved.measured_offers)] = saved.measured_offers
+        for index, panel in enumerate(saved.panels):
+            policy.panel_slot_ids[0, index] = panel.slot_id
+            policy.measured_offers[0, index, : len(panel.measured_offers)] = panel.measured_offers
 
     def _count_checkouts(self, status: SharingStatus, *, is_urgent: bool) -> bool:
         """Return whether the policy was given new checkouts."""
@@ -240,7 +250,7 @@ class StorePlanner:
         offer_ids = {offer.number: offer.offer_id for offer in self._catalogue.offers if offer.is_active(now_s)}
         numbers = np.fromiter(offer_ids, np.int64)
         has_keyless_budget = np.array([status.keyless_budget_left >= cost])
-        if len(policy.start_plans(_STORE, model.get_demand(numbers), numbers, has_keyless_budget, now_s)):
+        if len(policy.start_plans(_STORE, model.get_demands(numbers), numbers, has_keyless_budget, now_s)):
             self._plan_offer_ids = [
                 offer_ids[number] for number in policy.offers[0].tolist() if number != sharing.NO_OFFER
             ]

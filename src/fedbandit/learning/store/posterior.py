@@ -15,7 +15,6 @@ from fedbandit.learning.store.history import (
     compute_deviance,
     compute_tail_variance,
     filter_buckets,
-    merge_buckets,
 )
 from fedbandit.learning.view.delay import compute_reported_share
 from fedbandit.learning.view.prior import MAX_FACTOR_COUNT
@@ -85,12 +84,9 @@ def refresh_posterior(
     # A test of a rise that can happen at any time gains only the time until the next test, and not the whole horizon.
     test_rate = np.sqrt(rise_hazard_per_s * get_checkouts_per_s(store) * table[layout.RISE_RATE])
     rise_hazard_per_s = rise_hazard_per_s / (1.0 + test_rate * remaining_s / constants.retest_scale)
-    redeemed, exposure, retention = filter_buckets(
+    redeemed, exposure = filter_buckets(
         table, store, prior, scalars, scratch, rise_hazard_per_s, merged_bucket, now_s, has_delay, constants
     )
-    if merged_bucket >= 0:
-        merge_buckets(table, store, prior, scalars, merged_bucket, retention)
-        store[layout.BUCKET_START_S + layout.BUCKET_COUNT - 1] = now_s
 
     drift_per_s = scalars[layout.PRIOR_DRIFT_PER_S]
     pending_variance = prior[layout.PRIOR_PENDING_VARIANCE] * np.exp(-view_age_s / constants.pending_lifetime_s)
@@ -101,7 +97,7 @@ def refresh_posterior(
         redeemed, exposure, prior[layout.PRIOR_RATE], variance, odds, loadings, scratch, constants
     )
     table[layout.RATE] = rate
-    # A leading offer that has fallen for no reason that the view knows, as when it is out of stock, is likely to return.
+    # A leading offer that has fallen in this store alone, as when it is out of stock, is likely to return.
     standing = np.minimum(lost_rate * values / (rate * values).max(), 1.0)
     table[layout.RETURN_HAZARD_PER_DAY] = constants.return_hazard_per_day * standing**2 * constants.misfit_odds / odds
 
@@ -146,8 +142,8 @@ def fit_rates(
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Return each rate's posterior mean, the precision of its logarithm, and its shortfall as an outlier.
 
-    The method is expectation propagation. The store's factors couple the offers. Given what the other offers say about the factors, an offer's rate has a
-    Gamma prior, which its own evidence widens if it is an outlier. Two passes suffice: the first fits only the level.
+    The method is expectation propagation. Given what the other offers say about the store's factors, an offer's rate
+    has a Gamma prior, which its own evidence widens if it is an outlier. The first of two passes fits only the level.
     """
     inverse_dispersion = 1.0 / np.maximum(1.0 - (redeemed + prior_rate) / (exposure + 1.0), constants.min_dispersion)
     redeemed, exposure = redeemed * inverse_dispersion, exposure * inverse_dispersion
@@ -183,7 +179,7 @@ def fit_rates(
         own_variance = variance
     size = 1.0 / (predicted_variance + tail_variance)
     rate = np.maximum((size + redeemed) / (size / predicted + exposure), layout.MIN_RATE)
-    precision = size + constants.count_share * redeemed + (1.0 - constants.count_share) * exposure * rate
+    precision = size + exposure * rate
     return np.minimum(rate, layout.MAX_RATE), precision, np.maximum(predicted - rate, 0.0) * tail_variance * size
 
 

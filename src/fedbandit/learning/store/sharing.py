@@ -5,12 +5,14 @@ It does no I/O and holds the state of any number of stores: the client runs it f
 Invariant: it is told only public information: views, times, counts of checkouts and of shared decisions, and budgets.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray, Number
 from fedbandit.learning.view import demand as lottery
-from fedbandit.learning.view.demand import MAX_RUN_COUNT, Demand, KeyArray
+from fedbandit.learning.view.demand import MAX_DEMAND_COUNT, MAX_RUN_COUNT, Demand, KeyArray
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 NO_OFFER = -1
@@ -19,6 +21,7 @@ SHARED_DECISION_BURST = 3000.0
 MAX_SHARED_FRACTION = 0.1
 MAX_PLAN_DECISION_COUNT = 50_000
 MAX_VIEW_AGE_S = 2 * HOUR_S
+MAX_SEAL_DELAY_S = 120.0
 MAX_KEYLESS_SPAN_S = 12 * HOUR_S
 RATE_MEMORY_S = HOUR_S
 MIN_DEADLINE_S = 30.0
@@ -40,8 +43,10 @@ class SharingPolicy:
         self.run_lengths = np.zeros((count, MAX_RUN_COUNT), np.int64)
         self.remaining_count = np.zeros(count, np.int64)
         self.slot_id = np.zeros(count, np.int64)
-        self.measured_offers = np.full((count, MAX_RUN_COUNT), NO_OFFER)
-        """The offers of the store's plans in `slot_id`."""
+        self.panel_slot_ids = np.zeros((count, MAX_DEMAND_COUNT), np.int64)
+        """By demand, the last slot in which the store was on the panel."""
+        self.measured_offers = np.full((count, MAX_DEMAND_COUNT, MAX_RUN_COUNT), NO_OFFER)
+        """By demand, the offers of the store's plans in that slot."""
         self.deadline_s, self.wait_s = np.zeros((2, count))
         self.seal_s = np.full(count, np.inf)
         self.allowance = np.full(count, SHARED_DECISION_BURST)
@@ -69,37 +74,57 @@ class SharingPolicy:
         )
 
     def start_plans(
-        self, stores: IntArray, demand: Demand, offer_numbers: IntArray, has_keyless_budget: BoolArray, now_s: float
+        self,
+        stores: IntArray,
+        demands: Sequence[Demand],
+        offer_numbers: IntArray,
+        has_keyless_budget: BoolArray,
+        now_s: float,
     ) -> IntArray:
-        """Start a plan at each of `stores` that is on the panel, and return those. None of `stores` may have a plan.
+        """Start a plan at each of `stores` that is on a panel, and return those. None of `stores` may have a plan.
 
-        The arrays of `demand` follow `offer_numbers`, which are the offers that the stores can serve now.
+        The arrays of `demands` follow `offer_numbers`, which are the offers that the stores can serve now.
         """
-        slot_ids = lottery.get_slot_ids(self._store_keys[stores], now_s, demand.slot_exponent)
-        checkouts, duration_s, _, unspent = self.traffic[:, stores]
+        checkouts, duration_s, keyed, unspent = self.traffic[:, stores]
         unspent_share = (unspent + 0.5) / (checkouts + 1.0)
         is_final = unspent_share < constants.MIN_UNSPENT_SHARE
-        probability = np.where(is_final, demand.final_probability * has_keyless_budget, demand.panel_probability)
-        is_drawn = lottery.draw_panel_numbers(self._store_keys[stores], slot_ids) < probability
-        is_drawn &= (self.allowance[stores] > 0) & (demand.weight > 0).any()
-        if not is_drawn.any():
-            return stores[is_drawn]
-        usable_share = unspent_share + has_keyless_budget * (1 - self.traffic[2, stores] / np.maximum(checkouts, 1))
-        rate = (np.minimum(usable_share, 1) * (checkouts + 1) / (duration_s + 1))[is_drawn]
-        stores, slot_ids, is_final = stores[is_drawn], slot_ids[is_drawn], is_final[is_drawn]
-        self.measured_offers[stores[slot_ids != self.slot_id[stores]]] = NO_OFFER
-        self.slot_id[stores] = slot_ids
+        usable_share = np.minimum(unspent_share + has_keyless_budget * (1 - keyed / np.maximum(checkouts, 1)), 1)
+        rates = usable_share * (checkouts + 1) / (duration_s + 1)
+        can_start = (self.allowance[stores] > 0) & (has_keyless_budget | ~is_final)
+        for index, demand in enumerate(demands):
+            slot_ids = lottery.get_slot_ids(self._store_keys[stores], now_s, demand.slot_exponent)
+            probability = np.where(is_final, demand.final_probability, demand.panel_probability)
+            is_drawn = can_start & (lottery.draw_panel_numbers(self._store_keys[stores], slot_ids) < probability)
+            if is_drawn.any() and (demand.weight > 0).any():
+                members = stores[is_drawn]
+                self.measured_offers[members[slot_ids[is_drawn] != self.panel_slot_ids[members, index]], index] = (
+                    NO_OFFER
+                )
+                self.slot_id[members] = self.panel_slot_ids[members, index] = slot_ids[is_drawn]
+                self._choose_runs(members, index, demand, offer_numbers, rates[is_drawn], is_final[is_drawn], now_s)
+                can_start &= self.remaining_count[stores] == 0
+        return stores[self.remaining_count[stores] > 0]
 
-        measured, keys = self.measured_offers[stores], self._store_keys[stores]
+    def _choose_runs(
+        self,
+        stores: IntArray,
+        index: int,
+        demand: Demand,
+        offer_numbers: IntArray,
+        rates: FloatArray,
+        is_final: BoolArray,
+        now_s: float,
+    ) -> None:
+        """`rates` are the checkouts per second that can contribute."""
+        measured, keys, slot_ids = self.measured_offers[stores, index], self._store_keys[stores], self.slot_id[stores]
         draws = lottery.draw_offer_numbers(keys[:, None], slot_ids[:, None], offer_numbers)
         measured_count = (measured != NO_OFFER).sum(axis=1)
         is_open = (demand.weight > 0) & (measured[:, : measured_count.max(), None] != offer_numbers).all(axis=1)
         order = np.argsort(np.where(is_open, draws / np.maximum(demand.weight, 1e-9), np.inf))[:, :MAX_RUN_COUNT]
         lengths = np.ceil(demand.run_length[order]).astype(np.int64)
-        duration_s = np.where(is_final, constants.FINAL_PLAN_STRETCH, 1.0) * demand.plan_duration_s
-        capacity = np.minimum(
-            rate * np.where(is_final, np.minimum(duration_s, MAX_KEYLESS_SPAN_S), duration_s), MAX_PLAN_DECISION_COUNT
-        )
+        final_duration_s = min(constants.FINAL_PLAN_STRETCH * demand.plan_duration_s, MAX_KEYLESS_SPAN_S)
+        duration_s = np.where(is_final, final_duration_s, demand.plan_duration_s)
+        capacity = np.minimum(rates * duration_s, MAX_PLAN_DECISION_COUNT)
         position = np.arange(order.shape[1])
         is_planned = (position == 0) | (lengths.cumsum(axis=1) - lengths / 2 <= capacity[:, None])
         is_planned &= np.take_along_axis(is_open, order, 1) & (
@@ -107,24 +132,26 @@ class SharingPolicy:
         )
 
         rows, runs = np.nonzero(is_planned)
-        self.offers[stores[rows], runs] = offer_numbers[order[rows, runs]]
+        numbers = offer_numbers[order[rows, runs]]
+        self.offers[stores[rows], runs] = self.measured_offers[stores[rows], index, measured_count[rows] + runs] = (
+            numbers
+        )
         self.run_lengths[stores[rows], runs] = lengths[rows, runs]
-        self.measured_offers[stores[rows], measured_count[rows] + runs] = offer_numbers[order[rows, runs]]
-        self.remaining_count[stores] = total = self.run_lengths[stores].sum(axis=1)
+        self.remaining_count[stores] = (lengths * is_planned).sum(axis=1)
+        plan_s = self.remaining_count[stores] / rates
         self.deadline_s[stores] = now_s + np.clip(
-            constants.PLAN_OVERRUN * total / rate, MIN_DEADLINE_S, np.maximum(DAY_S, duration_s)
+            constants.PLAN_OVERRUN * plan_s, MIN_DEADLINE_S, np.maximum(DAY_S, duration_s)
         )
         # Waits vary between stores, so that the chain can learn the delays. Early decisions have waited already.
         spread = constants.WAIT_SPREAD ** (2 * lottery.draw_wait_numbers(keys, slot_ids) - 1)
         wait_s = (demand.wait_s[order] * is_planned).max(axis=1) * spread
-        self.wait_s[stores] = np.minimum(wait_s**2 / (wait_s + total / rate / 2 + 1e-9), lottery.MAX_WAIT_S)
-        return stores[is_planned[:, 0]]
+        self.wait_s[stores] = np.minimum(wait_s**2 / (wait_s + plan_s / 2 + 1e-9), lottery.MAX_WAIT_S)
 
     def count_served(self, stores: IntArray) -> IntArray:
         """Return the shared decisions so far by store and run. All runs advance in proportion to their lengths."""
         ends = self.run_lengths[stores].cumsum(axis=1)
         total = np.maximum(ends[:, -1:], 1)
-        return np.diff(ends * (total - self.remaining_count[stores, None]) // total, axis=1, prepend=0)
+        return np.asarray(np.diff(ends * (total - self.remaining_count[stores, None]) // total, axis=1, prepend=0))
 
     def add_shared_decisions(self, stores: IntArray, counts: IntArray, time_s: FloatArray) -> None:
         """Record `counts` more shared decisions, the last of them at `time_s`."""
@@ -138,12 +165,17 @@ class SharingPolicy:
         return (self.remaining_count > 0) & (now_s < self.deadline_s)
 
     def is_due(self, now_s: float) -> BoolArray:
-        """Return, by store, whether its plan is over. It is sealed if it has a shared decision, and otherwise dropped."""
+        """Return, by store, whether its plan is over. It is sealed if it has a shared decision."""
         return self.has_plan & (now_s >= np.where(np.isfinite(self.seal_s), self.seal_s, self.deadline_s))
 
     def end_plans(self, stores: IntArray) -> None:
         self.offers[stores], self.run_lengths[stores] = NO_OFFER, 0
         self.remaining_count[stores], self.seal_s[stores] = 0, np.inf
+
+
+def may_start_plan(view_age_s: Number, seal_delay_s: Number) -> BoolArray:
+    """The demand must be recent, and the next upload allowed soon. The evidence would be late otherwise."""
+    return np.asarray((view_age_s <= MAX_VIEW_AGE_S) & (seal_delay_s <= MAX_SEAL_DELAY_S))
 
 
 def split_cost(cost: int) -> tuple[int, int]:

@@ -63,11 +63,12 @@ PRIOR_ROW_COUNT = PRIOR_PATH + MAX_EPOCH_COUNT
 # Entries of a packed prior's vector.
 PRIOR_TIME_S = 0
 PRIOR_DRIFT_PER_S = 1
-PRIOR_RISE_HAZARD_PER_S = 2
-PRIOR_LOADING_COUNT = 3
-PRIOR_CYCLE_COUNT = 4
-PRIOR_EPOCH_COUNT = 5
-PRIOR_EPOCH_START_S = 6
+PRIOR_LEVEL_DRIFT_PER_S = 2
+PRIOR_RISE_HAZARD_PER_S = 3
+PRIOR_LOADING_COUNT = 4
+PRIOR_CYCLE_COUNT = 5
+PRIOR_EPOCH_COUNT = 6
+PRIOR_EPOCH_START_S = 7
 PRIOR_CYCLE_PROFILE = PRIOR_EPOCH_START_S + MAX_EPOCH_COUNT
 PRIOR_ENTRY_COUNT = PRIOR_CYCLE_PROFILE + MAX_CYCLE_COUNT * HOURS_PER_WEEK
 
@@ -110,6 +111,7 @@ def pack_prior(prior: Prior, values: FloatArray) -> tuple[FloatArray, FloatArray
     vector[:PRIOR_EPOCH_START_S] = (
         prior.time_s,
         prior.drift_variance_per_day / DAY_S,
+        prior.level_drift_variance_per_day / DAY_S,
         prior.rise_hazard_per_day / DAY_S,
         2 + factor_count,
         cycle_count,
@@ -123,7 +125,7 @@ def pack_prior(prior: Prior, values: FloatArray) -> tuple[FloatArray, FloatArray
 def add_redemptions(
     tables: FloatArray, vectors: FloatArray, stores: IntArray, columns: IntArray, decision_s: FloatArray
 ) -> None:
-    """Count each redemption in the bucket of its decision. The first axis of `tables` and `vectors` runs over stores."""
+    """Count each redemption in the bucket of its decision. `tables` and `vectors` are by store."""
     buckets = (vectors[stores, BUCKET_START_S + 1 : BUCKET_TIME_S] <= decision_s[:, None]).sum(axis=1)
     rows = np.where(buckets == BUCKET_COUNT - 1, NEW_REDEEMED, REDEEMED + buckets)
     np.add.at(tables, (stores, rows, columns), tables[stores, WEIGHT + buckets, columns])

@@ -16,6 +16,7 @@ from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 
 KeyArray = NDArray[np.uint64]
 
+MAX_DEMAND_COUNT = 2
 MAX_RUN_COUNT = 64
 MAX_RUN_LENGTH = 20_000
 MAX_WAIT_S = 35 * 86_400.0
@@ -61,7 +62,7 @@ def compute_store_key(store_id: str) -> int:
 def get_slot_ids(store_keys: KeyArray, time_s: float, slot_exponent: int) -> IntArray:
     """Return odd multiples of the slot's length, so that an ID gives both length and time. Stores differ in phase."""
     phase = _draw_uniform(store_keys, np.zeros(1, np.int64), _PHASE_SALT)
-    return (2 * (max(time_s, 0.0) / 2**slot_exponent + phase).astype(np.int64) + 1) << slot_exponent
+    return np.asarray((2 * (max(time_s, 0.0) / 2**slot_exponent + phase).astype(np.int64) + 1) << slot_exponent)
 
 
 def get_slot_spans_s(slot_ids: IntArray) -> tuple[FloatArray, FloatArray]:
@@ -90,4 +91,4 @@ def _draw_uniform(store_keys: KeyArray, slot_ids: IntArray, salt: IntArray | int
         bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
         bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
         bits = bits ^ (bits >> np.uint64(31))
-    return ((bits >> np.uint64(12)).astype(float) + 0.5) * 2.0**-52
+    return np.asarray(((bits >> np.uint64(12)).astype(float) + 0.5) * 2.0**-52)

@@ -31,9 +31,10 @@ MAX_VARIANCE = 4.0
 @dataclass(frozen=True, slots=True)
 class SegmentModel:
     offer_numbers: IntArray
-    """Ascending. The arrays of `prior` and `demand` follow them."""
+    """Ascending. The arrays of `prior` and `demands` follow them."""
     prior: Prior
-    demand: Demand
+    demands: tuple[Demand, ...]
+    """In order of priority."""
     download_interval_s: float
 
     def get_prior(self, offer_numbers: IntArray, default: Prior) -> Prior:
@@ -49,16 +50,15 @@ class SegmentModel:
         fields = {
             name: np.where(is_known, getattr(prior, name), getattr(unknown, name)) for name in priors.OFFER_FIELDS
         }
-        return replace(prior, **fields)  # type: ignore[arg-type]
+        return replace(prior, **fields)
 
-    def get_demand(self, offer_numbers: IntArray) -> Demand:
-        """Return the demand for `offer_numbers`. An offer that the model lacks has the weight 0."""
+    def get_demands(self, offer_numbers: IntArray) -> tuple[Demand, ...]:
+        """Return the demands for `offer_numbers`. An offer that the model lacks has the weight 0."""
         if not len(self.offer_numbers):
-            zeros = np.zeros(len(offer_numbers))
-            return replace(self.demand, weight=zeros, run_length=zeros + 1, wait_s=zeros)
+            return ()
         indexes, is_known = self._find_offers(offer_numbers)
-        demand = self.demand.select_offers(indexes)
-        return replace(demand, weight=demand.weight * is_known)
+        selected = (demand.select_offers(indexes) for demand in self.demands)
+        return tuple(replace(demand, weight=demand.weight * is_known) for demand in selected)
 
     def _find_offers(self, offer_numbers: IntArray) -> tuple[IntArray, BoolArray]:
         indexes = np.minimum(np.searchsorted(self.offer_numbers, offer_numbers), len(self.offer_numbers) - 1)
@@ -106,19 +106,24 @@ _SCALES = {
 _Fraction = Annotated[float, Meta(ge=0, le=1)]
 
 
+class _WireDemand(msgspec.Struct, frozen=True, array_like=True):
+    panel_probability: _Fraction
+    final_probability: _Fraction
+    slot_exponent: Annotated[int, Meta(ge=0, le=demands.MAX_SLOT_EXPONENT)]
+    slot_run_count: Annotated[int, Meta(ge=1, le=demands.MAX_RUN_COUNT)]
+    plan_duration_s: Annotated[float, Meta(ge=0, le=demands.MAX_WAIT_S)]
+
+
 class _WireModel(msgspec.Struct, frozen=True, array_like=True):
     format_version: Literal[6]
     time_s: Seconds
     epoch_start_s: Annotated[list[int], Meta(min_length=1, max_length=priors.MAX_EPOCH_COUNT)]
     level_variance: Annotated[float, Meta(ge=0, le=MAX_VARIANCE)]
     drift_variance_per_day: _Fraction
+    level_drift_variance_per_day: _Fraction
     rise_hazard_per_day: _Fraction
-    panel_probability: _Fraction
-    final_probability: _Fraction
-    slot_exponent: Annotated[int, Meta(ge=0, le=demands.MAX_SLOT_EXPONENT)]
-    slot_run_count: Annotated[int, Meta(ge=1, le=demands.MAX_RUN_COUNT)]
-    plan_duration_s: Annotated[float, Meta(ge=0, le=demands.MAX_WAIT_S)]
     download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
+    demands: Annotated[list[_WireDemand], Meta(max_length=demands.MAX_DEMAND_COUNT)]
     offer_count: Annotated[int, Meta(ge=0, le=MAX_OFFER_COUNT)]
     factor_count: Annotated[int, Meta(ge=0, le=priors.MAX_FACTOR_COUNT)]
     cycle_count: Annotated[int, Meta(ge=0, le=priors.MAX_CYCLE_COUNT)]
@@ -127,33 +132,36 @@ class _WireModel(msgspec.Struct, frozen=True, array_like=True):
 
 
 def encode_model(model: SegmentModel) -> bytes:
-    prior, demand = model.prior, model.demand
+    prior = model.prior
+    arrays = {name: np.array([getattr(each, name) for each in model.demands]) for name in demands.OFFER_FIELDS}
     codes = {
-        name: scale.quantize(getattr(demand if hasattr(demand, name) else prior, name))
+        name: scale.quantize(arrays[name] if name in arrays else getattr(prior, name))
         for name, scale in _SCALES.items()
     }
     codes["log_path"] = np.diff(codes["log_path"], axis=0, prepend=0)
     integers = np.concatenate([np.diff(model.offer_numbers, prepend=0), *(each.ravel() for each in codes.values())])
     zigzag = ((integers << 1) ^ (integers >> 63)).astype("<u4")
+    wire_demands = [
+        _WireDemand(
+            float(each.panel_probability),
+            float(each.final_probability),
+            each.slot_exponent,
+            each.slot_run_count,
+            float(each.plan_duration_s),
+        )
+        for each in model.demands
+    ]
     return encode_message(
         _WireModel(
             FORMAT_VERSION,
             float(prior.time_s),
             [int(time_s) for time_s in prior.epoch_start_s],
-            *(
-                min(float(value), upper)
-                for value, upper in (
-                    (prior.level_variance, MAX_VARIANCE),
-                    (prior.drift_variance_per_day, 1.0),
-                    (prior.rise_hazard_per_day, 1.0),
-                )
-            ),
-            float(demand.panel_probability),
-            float(demand.final_probability),
-            demand.slot_exponent,
-            demand.slot_run_count,
-            float(demand.plan_duration_s),
+            min(float(prior.level_variance), MAX_VARIANCE),
+            min(float(prior.drift_variance_per_day), 1.0),
+            min(float(prior.level_drift_variance_per_day), 1.0),
+            min(float(prior.rise_hazard_per_day), 1.0),
             float(model.download_interval_s),
+            wire_demands,
             len(model.offer_numbers),
             len(prior.loadings),
             len(prior.cycle_profile),
@@ -169,6 +177,7 @@ def decode_model(data: bytes) -> SegmentModel:
     shapes: dict[str, tuple[int, ...]] = dict.fromkeys(["offer_numbers", *_SCALES], (count,))
     shapes["log_path"], shapes["loadings"] = (len(epoch_start_s), count), (wire.factor_count, count)
     shapes["cycle_loadings"], shapes["cycle_profile"] = (wire.cycle_count, count), (wire.cycle_count, HOURS_PER_WEEK)
+    shapes |= dict.fromkeys(demands.OFFER_FIELDS, (len(wire.demands), count))
     ends = np.cumsum([math.prod(shape) for shape in shapes.values()])
     byte_count = 4 * int(ends[-1])
     try:
@@ -184,20 +193,15 @@ def decode_model(data: bytes) -> SegmentModel:
     if (np.diff(offer_numbers, prepend=-1) <= 0).any() or (np.diff(epoch_start_s) < 0).any():
         raise ProtocolError("invalid model: offer_numbers or epoch_start_s is not ascending")
     arrays = {name: scale.restore(codes[name]) for name, scale in _SCALES.items()}
-    demand = Demand(
-        wire.panel_probability,
-        wire.final_probability,
-        wire.slot_exponent,
-        wire.slot_run_count,
-        wire.plan_duration_s,
-        *(arrays.pop(name) for name in demands.OFFER_FIELDS),
-    )
+    columns = zip(wire.demands, *(arrays.pop(name) for name in demands.OFFER_FIELDS), strict=True)
+    decoded_demands = tuple(Demand(*msgspec.structs.astuple(each), *rows) for each, *rows in columns)
     prior = Prior(
         time_s=wire.time_s,
         epoch_start_s=epoch_start_s,
         level_variance=wire.level_variance,
         drift_variance_per_day=wire.drift_variance_per_day,
+        level_drift_variance_per_day=wire.level_drift_variance_per_day,
         rise_hazard_per_day=wire.rise_hazard_per_day,
         **arrays,
     )
-    return SegmentModel(offer_numbers, prior, demand, wire.download_interval_s)
+    return SegmentModel(offer_numbers, prior, decoded_demands, wire.download_interval_s)

@@ -37,6 +37,7 @@ class Prior:
         cycle_loadings: One row per cycle.
         level_variance: The variance of the effect that is common to a store's offers.
         drift_variance_per_day: Of the change in a store's rates that the path does not show.
+        level_drift_variance_per_day: The same for the change that is common to its offers.
         rise_hazard_per_day: The rate at which an offer becomes a store's best without the path showing it.
     """
 
@@ -53,12 +54,14 @@ class Prior:
     cycle_loadings: FloatArray
     level_variance: float
     drift_variance_per_day: float
+    level_drift_variance_per_day: float
+
     rise_hazard_per_day: float
 
     @property
     def mean_rate(self) -> FloatArray:
         """The mean rate over stores and over the cycles."""
-        return np.minimum(np.exp(self.log_path[-1]) * (1 - self.zero_probability), 1.0)
+        return np.asarray(np.minimum(np.exp(self.log_path[-1]) * (1 - self.zero_probability), 1.0))
 
     def select_offers(self, offer_indexes: IndexArray) -> Self:
         return replace(self, **{name: getattr(self, name)[..., offer_indexes] for name in OFFER_FIELDS})
@@ -81,7 +84,7 @@ def get_initial_log_rates(values: FloatArray, prior_rates: FloatArray) -> FloatA
     is_known = np.isfinite(prior_rates)
     log_rates = np.log(np.clip(np.where(is_known, prior_rates, constants.DEFAULT_RATE), 1e-4, 1.0))
     typical = log_rates[is_known].mean() if is_known.any() else np.log(constants.DEFAULT_RATE)
-    return np.where(is_known, log_rates, typical + constants.VALUE_SLOPE * center_log_values(values))
+    return np.asarray(np.where(is_known, log_rates, typical + constants.VALUE_SLOPE * center_log_values(values)))
 
 
 def center_log_values(values: FloatArray) -> FloatArray:
@@ -105,5 +108,6 @@ def create_default_prior(values: FloatArray, prior_rates: FloatArray, time_s: fl
         cycle_loadings=np.zeros((0, len(values))),
         level_variance=constants.UNKNOWN_LEVEL_VARIANCE,
         drift_variance_per_day=constants.DRIFT_VARIANCE_PER_DAY,
+        level_drift_variance_per_day=constants.LEVEL_DRIFT_VARIANCE_PER_DAY,
         rise_hazard_per_day=constants.STORE.lone_rise_hazard_per_day,
     )

@@ -8,9 +8,9 @@ import numpy as np
 
 from fedbandit.learning.arrays import IntArray
 from fedbandit.learning.estimation.evidence import create_evidence_table
-from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, MAX_VIEW_AGE_S, SharingPolicy, split_cost
+from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, SharingPolicy, may_start_plan, split_cost
 from fedbandit.learning.view.model import SegmentModel
-from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
 from fedbandit.simulation.customers import CustomerPools
@@ -131,7 +131,7 @@ class FederatedLearner(Learner):
         self._pending = self._pending[~is_arriving]
         self._earliest_seal_s[stores] = self._arrival_s[stores] + DEFAULT_UPLOAD_INTERVAL_S
         self._arrival_s[stores] = np.inf
-        return stores
+        return np.asarray(stores)
 
     def _update_models(self, step: Step) -> None:
         """Skip the estimates that are too close to the last one to matter."""
@@ -140,8 +140,9 @@ class FederatedLearner(Learner):
         if not now_s or (is_due and step.decision_count.any() and step.online.any()):
             coordinator.update_models(now_s)
             if coordinator.estimate is not None:
-                interval_s = min(ESTIMATE_INTERVAL_SHARE * coordinator.estimate.request.response_s, HOUR_S / 2)
-                self._next_estimate_s = now_s + self._settings.step_scale * interval_s * bool(len(coordinator.table))
+                request = coordinator.estimate.request
+                interval_s = min(ESTIMATE_INTERVAL_SHARE * request.response_s, 3 * request.download_interval_s - 15)
+                self._next_estimate_s = now_s + self._settings.step_scale * interval_s
 
     def _download_views(self, step: Step, acknowledged: IntArray) -> None:
         now_s, coordinator = step.start_s, self.coordinator
@@ -171,9 +172,8 @@ class FederatedLearner(Learner):
         keyed = self._rng.binomial(checkouts, self._settings.keyed_share)
         unspent = keyed * self._pools.get_unspent_share(stores)
         policy.add_checkouts(stores, checkouts.astype(float), keyed.astype(float), unspent, duration_s)
-        self._start_plans(
-            step, stores[~policy.has_plan[stores] & (now_s - self._view_time_s[stores] <= MAX_VIEW_AGE_S)]
-        )
+        can_start = may_start_plan(now_s - self._view_time_s, self._earliest_seal_s - now_s) & ~policy.has_plan
+        self._start_plans(step, stores[can_start[stores]])
 
         is_serving = policy.is_serving(now_s)[stores]
         stores, checkouts, keyed = stores[is_serving], checkouts[is_serving], keyed[is_serving]
@@ -186,7 +186,8 @@ class FederatedLearner(Learner):
         visitors = self._pools.count_unspent_visitors(stores, keyed.astype(float)) + self._rng.random(len(stores))
         usable = keyless + np.minimum(visitors.astype(np.int64), keyed)
         counts = np.minimum(
-            usable * np.minimum((policy.deadline_s[stores] - now_s) / duration_s, 1), policy.remaining_count[stores]
+            usable * np.minimum((policy.deadline_s[stores] - now_s) / duration_s, 1),
+            np.minimum(policy.remaining_count, np.maximum(policy.allowance, 0))[stores],
         ).astype(np.int64)
         stores, keyless, usable, counts = (each[counts > 0] for each in (stores, keyless, usable, counts))
         keyless_share = keyless / usable
@@ -217,8 +218,8 @@ class FederatedLearner(Learner):
         )
         for number in np.unique(numbers).tolist():
             members = stores[numbers == number]
-            demand = self._views[number].get_demand(offers)
-            self._policy.start_plans(members, demand, offers, self._has_keyless_budget[members], step.start_s)
+            demands = self._views[number].get_demands(offers)
+            self._policy.start_plans(members, demands, offers, self._has_keyless_budget[members], step.start_s)
 
     def _add_traffic(self, step: Step, stores: IntArray, byte_count: float) -> None:
         self._daily_bytes[int(step.start_s // DAY_S), stores] += byte_count

@@ -14,7 +14,7 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
 from fedbandit.learning.estimation import cycles
-from fedbandit.learning.estimation.fit import Fit, _start_fit
+from fedbandit.learning.estimation.fit import Fit, start_fit
 from fedbandit.learning.estimation.paths import (
     Counts,
     Paths,
@@ -51,8 +51,8 @@ class RawFit:
     def __init__(self, records: Records, offers: Offers, now_s: float, previous: "RawFit | None") -> None:
         bounds = np.append(0, np.bincount(records.segments).cumsum()).tolist()
         self._records, self._spans = records, list(itertools.starmap(slice, itertools.pairwise(bounds)))
-        self.walks: Fit = _start_fit(offers, len(self._spans), now_s, previous.walks if previous else None)
-        self.means: Fit = _start_fit(offers, len(self._spans), now_s, previous.means if previous else None)
+        self.walks: Fit = start_fit(offers, len(self._spans), now_s, previous.walks if previous else None)
+        self.means: Fit = start_fit(offers, len(self._spans), now_s, previous.means if previous else None)
         self.retention = np.ones(len(offers.numbers))
         self._tables = posteriors.allocate_tables(len(records.segments), len(offers.numbers))
         self._refit_time_s, self._refit_information = now_s, np.zeros(len(offers.numbers))

@@ -11,7 +11,6 @@ from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import select_offers
 from fedbandit.learning.estimator import build_priors
 from fedbandit.learning.view import delay
-from fedbandit.learning.view.demand import Demand
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.simulation.coordinator_model import build_catalogue
@@ -132,10 +131,8 @@ class CentralizedLearner(Learner):
     def _publish_models(self, raw_fit: RawFit, step: Step, interval_checkout_count: float) -> None:
         fit = raw_fit.combine_paths()
         resolved_share = self._plan_probes(raw_fit, fit, step, interval_checkout_count)
-        zeros = np.zeros(len(resolved_share))
-        no_demand = Demand(0.0, 0.0, 0, 0, 0.0, zeros, zeros, zeros)
         for stores, prior in zip(self._members, build_priors(fit, resolved_share, step.start_s), strict=True):
-            self._population.set_model(stores, SegmentModel(fit.offers.numbers, prior, no_demand, 0.0))
+            self._population.set_model(stores, SegmentModel(fit.offers.numbers, prior, (), 0.0))
 
     def _plan_probes(self, raw_fit: RawFit, fit: Fit, step: Step, interval_checkout_count: float) -> FloatArray:
         """Set each offer's share of the next checkouts. Return the share of its mean's error that they remove."""
