@@ -7,9 +7,10 @@ import time
 
 from click.testing import CliRunner
 
-from fedbandit import StoreClient
+from fedbandit import StoreClient, TerminalClient
 from fedbandit.admin.client import AdminClient
 from fedbandit.cli.main import main
+from fedbandit.client.agent.server import AgentServer
 from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
 from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME, get_store_config_path
 from fedbandit.protocol.catalogue import Catalogue, Offer
@@ -76,6 +77,16 @@ def run_chain(directory, replica_count=1, **options):
     chain = Chain(directory, replica_count, **options)
     with chain.cluster:
         yield chain
+
+
+@contextlib.contextmanager
+def open_terminal(store):
+    """Yield a terminal that is connected to an agent for `store`."""
+    with AgentServer(store, "127.0.0.1", 0, None, None) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with TerminalClient(server.url, timeout_s=30) as terminal:
+            yield terminal
+        server.shutdown()
 
 
 def serve_customer(store):

@@ -62,6 +62,7 @@ def test_each_route_opens_only_with_its_own_token(chain):
     tokens = {
         "adminToken": chain.run_command("token", "admin").strip(),
         "metricsToken": chain.run_command("token", "metrics").strip(),
+        "viewerToken": chain.run_command("token", "viewer").strip(),
         "storeToken": chain.deployment.store_configs["001"].token,
     }
     for path, operations in get_openapi(chain)["paths"].items():
@@ -69,7 +70,14 @@ def test_each_route_opens_only_with_its_own_token(chain):
         if operation["security"] and not path.startswith("/v3"):
             for name, token in tokens.items():
                 status, _ = send_request(chain, path, token, b"" if method == "post" else None)
-                assert (status != 401) == (name in operation["security"][0]), (path, name)
+                accepted = {*operation["security"][0], *(["adminToken"] if path == schema.DASHBOARD_PATH else [])}
+                assert (status != 401) == (name in accepted), (path, name)
+    for path in (
+        schema.DASHBOARD_STORES_PATH,
+        schema.DASHBOARD_STORES_EXPORT_PATH,
+        schema.DASHBOARD_ESTIMATES_EXPORT_PATH,
+    ):
+        assert [send_request(chain, path, token)[0] for token in tokens.values()] == [200, 401, 200, 401]
 
 
 def test_repeated_command_id_is_applied_once(chain):

@@ -19,7 +19,7 @@ from fedbandit.protocol.refusals import RefusedError
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.deployment import ClusterOptions
 from fedbandit.server.http import hash_token
-from tests.admin.harness import run_chain, upload_increments, wait_for_sync
+from tests.admin.harness import open_terminal, run_chain, upload_increments, wait_for_sync
 from tests.waiting import wait_until
 
 
@@ -250,6 +250,8 @@ def test_segments_and_the_campaign_limit_what_stores_serve(chain):
         wait_for_sync(city_store, lambda _: list_ranking(city_store) == ["bread"])
         wait_for_sync(rural_store, lambda status: status.view_version)
         assert [store.select_offer(["apple"]).offer_id for store in (city_store, rural_store)] == [None, "apple"]
+        with open_terminal(city_store) as terminal:
+            assert terminal.select_offer(["apple"]).offer_id is None
         chain.run_command("offers", "set-campaign", "--start", "2001-01-01", "--end", "2001-12-31")
         wait_for_sync(rural_store, lambda _: rural_store.select_offer().offer_id is None)
     assert chain.run_command("offers", "list").count("ended") == 2
@@ -271,3 +273,33 @@ def test_new_store_files_keep_the_edited_settings(chain):
     assert replace(config, token=edited.token, catalogue=edited.catalogue) == edited
     assert load_toml(chain.get_store_path("002"), StoreConfig).privacy.epsilon == 1000
     assert chain.get_store_path("002").with_suffix(".toml.invalid").read_text() == "token ="
+
+
+def test_no_store_misses_a_recall_while_all_tokens_rotate(chain):
+    def list_waiting_ids():
+        return [record.store_id for record in chain.admin.get_stores(condition="previous-token")]
+
+    chain.run_command("stores", "revoke-token", "003")
+    with chain.open_store("002") as late_store, open_terminal(late_store) as terminal:
+        old_config = load_toml(chain.get_store_path("001"), StoreConfig)
+        assert "Wrote 2 store.toml" in chain.run_command("stores", "rotate-tokens")
+        new_config = load_toml(chain.get_store_path("001"), StoreConfig)
+        assert "under way" in chain.run_command("stores", "rotate-tokens")
+        assert load_toml(chain.get_store_path("001"), StoreConfig) == new_config
+        assert new_config.token != old_config.token
+        assert list_waiting_ids() == ["001", "002"]
+
+        with chain.open_store("001") as store:
+            wait_for_sync(store, lambda _: list_waiting_ids() == ["002"])
+        with StoreClient(old_config, chain.directory / "stolen") as store:
+            wait_for_refusal(store)
+
+        chain.run_command("offers", "pause", "bread")
+        wait_for_sync(late_store, lambda _: terminal.select_offer(["bread"]).offer_id is None)
+        upload_increments(late_store)
+        assert "1 stores have not used" in chain.run_command("stores", "finish-rotation", exit_code=1)
+        chain.run_command("stores", "finish-rotation", "--force")
+        wait_for_refusal(late_store)
+    with chain.open_store("002") as store:
+        upload_increments(store)
+    assert chain.admin.get_store("003").token_hash is None

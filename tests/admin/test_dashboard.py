@@ -4,11 +4,13 @@ import csv
 import json
 import os
 import shutil
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 import pytest
+from msgspec.structs import replace
 from selenium import webdriver
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 from fedbandit.protocol.catalogue import Offer
 from tests.admin.harness import OFFERS, run_chain, upload_increments
@@ -19,6 +21,8 @@ pytestmark = pytest.mark.skipif(shutil.which("chromedriver") is None, reason="ne
 MARKUP = '<img src=x onerror="document.title=1">'
 FORMULA = '=HYPERLINK("x","Crème")'
 SEGMENT = 'r&b <i>"#1"'
+LONG_NAME = "Apple" * 40
+LONG_ID = "9" * 64
 BROWSER_ARGUMENTS = (
     "--headless",
     "--disable-gpu",
@@ -41,12 +45,40 @@ def browser(tmp_path):
         options.add_argument(argument)
     options.add_experimental_option("prefs", {"download.default_directory": str(tmp_path)})
     with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as browser:
+        browser.set_window_size(1280, 800)
         yield browser
+
+
+@pytest.fixture(scope="module")
+def chain(tmp_path_factory):
+    """Only the store in `SEGMENT` has uploaded, and only about apples. No store is in "closed" any more."""
+    apple, bread = replace(OFFERS[0], name=LONG_NAME, value=100), OFFERS[1]
+    offers = (apple, bread, Offer("markup", name=MARKUP), Offer("formula", name=FORMULA, is_paused=True))
+    stores = {"001": "closed", "002": SEGMENT, LONG_ID: "x" * 64}
+    with run_chain(tmp_path_factory.mktemp("dashboard") / "chain", offers=offers, stores=stores) as chain:
+        chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n001,city\n"))
+        with chain.open_store("002") as store:
+            upload_increments(store)
+        wait_until(lambda: chain.admin.get_estimates(SEGMENT)[0].rank and chain.admin.get_store("002").last_contact_s)
+        yield chain
+
+
+def open_dashboard(browser, chain, path="/dashboard", password=None):
+    password = password or chain.run_command("token", "viewer").strip()
+    browser.get(f"https://viewer:{password}@{urlsplit(chain.admin.config.replica_urls[0]).netloc}{path}")
+
+
+def read_text(browser, element_id):
+    return browser.find_element(By.ID, element_id).text
 
 
 def read_rows(browser, section_id):
     rows = browser.find_elements(By.CSS_SELECTOR, f"#{section_id} tbody tr")
     return [[cell.text for cell in row.find_elements(By.CSS_SELECTOR, "th, td")] for row in rows]
+
+
+def refresh_page(browser):
+    browser.execute_async_script("refreshPage().then(arguments[0])")
 
 
 def download_file(browser, link_text, path):
@@ -55,42 +87,95 @@ def download_file(browser, link_text, path):
     return path.read_text(encoding="utf-8-sig")
 
 
-def test_dashboard(browser, tmp_path):
-    offers = (*OFFERS, Offer("markup", name=MARKUP), Offer("formula", name=FORMULA, is_paused=True))
-    with run_chain(tmp_path / "chain", 3, offers=offers, stores={"001": "city", "002": SEGMENT}) as chain:
-        with chain.open_store("002") as store:
-            upload_increments(store)
-        wait_until(lambda: chain.admin.get_estimates(SEGMENT)[0].rank and chain.admin.get_store("002").last_contact_s)
-        address = urlsplit(chain.admin.config.replica_urls[0]).netloc
-        browser.get(f"https://admin:wrong@{address}/dashboard")
-        assert "Apple" not in browser.page_source
+def find_store(browser, store_id):
+    browser.find_element(By.NAME, "store_id").send_keys(store_id, Keys.ENTER)
+    wait_until(lambda: urlencode({"store_id": store_id}) in browser.current_url)
 
-        browser.get(f"https://admin:{chain.admin.config.token}@{address}/dashboard")
-        assert read_rows(browser, "offers")[0][-1] == "0"
-        browser.find_element(By.LINK_TEXT, SEGMENT).click()
-        assert f"Offers in {SEGMENT}" in browser.find_element(By.ID, "offers").text
-        best, _, markup, formula = read_rows(browser, "offers")
-        assert best[:2] == ["1", "Apple apple"]
-        assert "% to " in best[3]
-        assert int(best[-1]) == chain.admin.get_status().merged_count
-        assert (markup[1], markup[3]) == (f"{MARKUP} markup", "no evidence yet")
-        assert formula[:2] == ["paused", f"{FORMULA} formula"]
-        assert not browser.find_elements(By.CSS_SELECTOR, "img, i, script, form")
-        assert [row[-1] for row in read_rows(browser, "stores")] == ["1", "0", "0", "0", "1"]
-        assert read_rows(browser, "budget")[-1][-1] == "2"
 
-        rows = csv.DictReader(download_file(browser, "CSV", tmp_path / "estimates.csv").splitlines())
-        assert {row["name"] for row in rows} == {"Apple", "Bread", MARKUP, f"'{FORMULA}"}
-        assert FORMULA in {
-            row["name"] for row in json.loads(download_file(browser, "JSON", tmp_path / "estimates.json"))
-        }
+def test_manager_sees_the_leaders_their_history_and_the_exports(browser, chain, tmp_path):
+    open_dashboard(browser, chain, password="wrong")
+    assert LONG_NAME not in browser.page_source
 
-        def wait_for_replica_states(expected):
-            wait_until(lambda: browser.refresh() or [row[1] for row in read_rows(browser, "replicas")] == expected)
+    open_dashboard(browser, chain)
+    assert LONG_NAME in read_text(browser, "leader") and "1 of 3 active offers" in read_text(browser, "leader")
+    assert "Not known until" in read_text(browser, "gain") and "Privacy hides" in read_text(browser, "gain")
+    leaders = {row[0]: row[2] for row in read_rows(browser, "segments")}
+    assert leaders == {"Whole chain": LONG_NAME, SEGMENT: LONG_NAME} | dict.fromkeys(
+        ["city", "x" * 64], "no evidence yet"
+    )
+    wait_until(lambda: refresh_page(browser) or browser.find_elements(By.CSS_SELECTOR, "#history path"))
 
-        wait_for_replica_states(["healthy", "healthy", "healthy"])
+    browser.find_element(By.LINK_TEXT, SEGMENT).click()
+    assert f"Offers in {SEGMENT}" in read_text(browser, "offers")
+    best, _, markup, formula = read_rows(browser, "offers")
+    assert best[:2] == ["1", f"{LONG_NAME}\napple"]
+    assert "% to " in best[3]
+    assert int(best[-1]) == chain.admin.get_status().merged_count
+    assert (markup[1], markup[3]) == (f"{MARKUP}\nmarkup", "no evidence yet")
+    assert formula[1] == f"{FORMULA}\nformula paused"
+    assert not browser.find_elements(By.CSS_SELECTOR, "img, i, main script")
+
+    rows = csv.DictReader(download_file(browser, "CSV", tmp_path / "estimates.csv").splitlines())
+    assert {row["name"] for row in rows} == {LONG_NAME, "Bread", MARKUP, f"'{FORMULA}"}
+    assert FORMULA in {row["name"] for row in json.loads(download_file(browser, "JSON", tmp_path / "estimates.json"))}
+
+
+def test_operator_finds_stores_and_gets_errors_as_pages(browser, chain):
+    open_dashboard(browser, chain)
+    assert [row[-1] for row in read_rows(browser, "stores")] == ["1", "0", "0", "0", "2"]
+    assert read_rows(browser, "budget")[-1][-1] == "3"
+    assert read_rows(browser, "attention")[0] == ["Silent for a day", "2"]
+    browser.find_element(By.LINK_TEXT, "Silent for a day").click()
+    assert [row[0] for row in read_rows(browser, "store-list")] == ["001", LONG_ID]
+    find_store(browser, "002")
+    assert dict(read_rows(browser, "store-list")).items() >= {"segment": SEGMENT, "offers": "current"}.items()
+    find_store(browser, MARKUP)
+    assert f"store_id {MARKUP!r} is unknown" in read_text(browser, "error")
+    for path, title in [("/dashboard?segment=closed", "Not found"), ("/dashboard/export/stores?format=xml", "Invalid")]:
+        open_dashboard(browser, chain, path)
+        assert read_text(browser, "error").startswith(title)
+
+
+@pytest.mark.parametrize("width", [320, 800, 1280])
+def test_long_names_leave_the_numbers_visible(browser, chain, width):
+    metrics = {"width": width, "height": 700, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    list_overflows = """return [...document.querySelectorAll("td, th, p")]
+        .filter(cell => cell.getBoundingClientRect().right
+            > (cell.closest("section") ?? document.body).getBoundingClientRect().right)
+        .map(cell => cell.innerText)"""
+    for path in ("/dashboard/stores", f"/dashboard/stores?store_id={LONG_ID}", f"/dashboard?segment={'x' * 64}"):
+        open_dashboard(browser, chain, path)
+        assert browser.execute_script(list_overflows) == []
+        assert browser.execute_script("return document.documentElement.scrollWidth") <= width
+    assert "% to " in read_text(browser, "offers")
+
+
+def test_refresh_keeps_the_position_and_shows_the_replicas(browser, tmp_path):
+    def wait_for_replica_states(is_expected):
+        wait_until(lambda: refresh_page(browser) or is_expected([row[1] for row in read_rows(browser, "replicas")]))
+
+    offers = tuple(Offer(f"offer-{index}") for index in range(60))
+    with run_chain(tmp_path / "chain", 3, offers=offers) as chain:
+        open_dashboard(browser, chain)
+        browser.find_element(By.NAME, "store_id").send_keys("00")
+        browser.execute_script("scrollTo(0, 900)")
+        wait_for_replica_states(lambda states: sorted(states) == ["follower", "follower", "leader"])
         chain.cluster.kill_replica(2)
-        wait_for_replica_states(["healthy", "healthy", "down"])
+        wait_for_replica_states(lambda states: states[2] == "down" and states[chain.cluster.find_leader()] == "leader")
+        assert browser.execute_script("return scrollY") == 900
+        assert browser.find_element(By.NAME, "store_id").get_property("value") == "00"
+
         chain.cluster.kill_replica(1)
-        wait_for_replica_states(["no quorum", "unknown", "unknown"])
-        assert "may be out of date" in browser.find_element(By.CSS_SELECTOR, "[role=alert]").text
+        wait_for_replica_states(lambda states: states == ["no quorum", "unknown", "unknown"])
+        assert "may be out of date" in read_text(browser, "quorum")
+        chain.cluster.kill_replica(0)
+        refresh_page(browser)
+        assert "refresh failed" in read_text(browser, "stale")
+        chain.cluster.start_replica(0)
+        wait_until(lambda: "waiting" in chain.run_command("status", exit_code=1))
+        open_dashboard(browser, chain)
+        assert "Not available" in browser.find_element(By.TAG_NAME, "body").text
+        chain.cluster.start_replica(1)
+        chain.cluster.start_replica(2)
+        wait_for_replica_states(lambda states: sorted(states) == ["follower", "follower", "leader"])

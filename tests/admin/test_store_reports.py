@@ -2,8 +2,9 @@ import asyncio
 
 import pytest
 
-from fedbandit.coordinator.admin.store_reports import build_chain_status
-from fedbandit.coordinator.changes import SetBudgets, SetStoreToken, UpdateOffers
+from fedbandit.coordinator.admin.schema import StoresQuery
+from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
+from fedbandit.coordinator.changes import RotateStoreTokens, SetBudgets, SetHoldout, SetStoreToken, UpdateOffers
 from fedbandit.coordinator.commands import Tick
 from fedbandit.protocol.version import VERSION
 from tests.admin.harness import STORES, run_chain
@@ -71,3 +72,22 @@ def test_store_with_customer_keys_spends_its_number_of_increments():
     coordinator.advance_time(DAY_S)
     budget = summarize_stores(coordinator).budget
     assert (budget.left_fraction, budget.exhaustion_s) == pytest.approx((0.9, START_S + 10 * DAY_S))
+
+
+def test_each_condition_lists_the_stores_that_it_counts():
+    async def list_store_ids(condition):
+        batches = iterate_store_records(coordinator.state, StoresQuery(condition=condition))
+        return [record.store_id async for batch in batches for record in batch]
+
+    coordinator = InMemoryCoordinator()
+    coordinator.exchange(seal_increment("b", 1, cost=1_000))
+    record_contact(coordinator, "a")
+    coordinator.advance_time(1)
+    record_contact(coordinator, "c")
+    coordinator.advance_time(DAY_S - 1)
+    coordinator.apply_change(SetHoldout(("c",)))
+    coordinator.apply_change(RotateStoreTokens({"a": bytes(32)}))
+    record_contact(coordinator, "b")
+    expected = {"silent": "a", "outdated": "ac", "out-of-budget": "b", "previous-token": "a", "holdout": "c"}
+    assert {condition: "".join(asyncio.run(list_store_ids(condition))) for condition in expected} == expected
+    assert summarize_stores(coordinator).counts_by_condition == {name: len(ids) for name, ids in expected.items()}

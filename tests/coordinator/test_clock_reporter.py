@@ -7,6 +7,7 @@ from tests.client.harness import ManualClock
 
 
 class FakeGroupCommit:
+    is_leading = False
     quorum_timeout_s = 3_600.0
 
     def __init__(self):

@@ -1,7 +1,16 @@
 import pytest
 
 from fedbandit.coordinator import changes
-from fedbandit.coordinator.changes import ChangeSummary, Enrolment, UpsertOffers, UpsertStores
+from fedbandit.coordinator.changes import (
+    ChangeSummary,
+    Enrolment,
+    RotateStoreTokens,
+    SetStoreToken,
+    UpsertOffers,
+    UpsertStores,
+)
+from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.uploads import authenticate_store
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.limits import MAX_SEGMENT_COUNT
 from fedbandit.server.http import hash_token
@@ -72,3 +81,26 @@ def test_rotated_admin_token_is_refused_when_applied(coordinator):
     coordinator.apply_change(changes.SetAdminToken(hash_token("rotated")))
     assert coordinator.apply_change(changes.SetExcluded("a", True)) is None
     assert not coordinator.state.accounts["a"].is_excluded
+
+
+def test_previous_token_ends_with_its_first_use_or_a_revocation():
+    def rotate_tokens(token):
+        coordinator.apply_change(RotateStoreTokens(dict.fromkeys("ab", hash_token(token))))
+
+    def report_use(token):
+        coordinator.apply(Tick("replica", 1, 0, first_used_tokens={"a": hash_token(token)}))
+
+    def list_valid_tokens(store_id):
+        tokens = (store_id, "first", "second")
+        return [token for token in tokens if authenticate_store(coordinator.state, store_id, hash_token(token))]
+
+    coordinator = InMemoryCoordinator()
+    rotate_tokens("first")
+    rotate_tokens("second")
+    report_use("first")
+    coordinator.restore_backup(coordinator.create_backup())
+    assert list_valid_tokens("a") == ["a", "second"]
+    report_use("second")
+    coordinator.apply_change(SetStoreToken("b", None))
+    rotate_tokens("second")
+    assert (list_valid_tokens("a"), list_valid_tokens("b")) == (["second"], [])

@@ -16,7 +16,13 @@ from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_settings import keep_own_settings
 from fedbandit.coordinator.admin.schema import StoreRecord
-from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
+from fedbandit.coordinator.changes import (
+    Enrolment,
+    RevokePreviousTokens,
+    RotateStoreTokens,
+    SetStoreToken,
+    UpsertStores,
+)
 from fedbandit.coordinator.enrolment import (
     build_store_config,
     create_enrolment,
@@ -71,13 +77,26 @@ def run_import(session: AdminSession, plan: StoreImport, *, is_dry_run: bool) ->
 def rotate_token(session: AdminSession, store_id: str) -> Path:
     """Replace the store's token, revoked or not, and return the path of its new store.toml."""
     session.client.get_store(store_id)
-    earlier_tokens = list(session.tokens.find_tokens([store_id]).values())
-    token = generate_token()
-    privacy = earlier_tokens[-1].privacy if earlier_tokens else session.client.config.privacy
-    session.tokens.add_tokens([(store_id, token)], privacy)
-    session.apply_change(SetStoreToken(store_id, hash_token(token)))
+    session.apply_change(SetStoreToken(store_id, _issue_tokens(session, [store_id])[store_id]))
     write_configs(session, [session.client.get_store(store_id)])
     return get_store_config_path(session.stores_directory, store_id)
+
+
+def rotate_all_tokens(session: AdminSession) -> None:
+    store_ids = list(_get_token_hashes(session.client.get_stores()))
+    session.apply_change(RevokePreviousTokens())  # For a restore, which does not know that the last rotation ended.
+    session.apply_change(RotateStoreTokens(_issue_tokens(session, store_ids)))
+
+
+def _issue_tokens(session: AdminSession, store_ids: Sequence[str]) -> dict[str, bytes]:
+    """Record a new token for each store, with the budget that it was last issued. Return the tokens' hashes."""
+    issued_privacy, default = session.tokens.list_privacy(store_ids), [session.client.config.privacy]
+    tokens, tokens_by_privacy = {store_id: generate_token() for store_id in store_ids}, defaultdict(list)
+    for store_id, token in tokens.items():
+        tokens_by_privacy[issued_privacy.get(store_id, default)[-1]].append((store_id, token))
+    for privacy, pairs in tokens_by_privacy.items():
+        session.tokens.add_tokens(pairs, privacy)
+    return {store_id: hash_token(token) for store_id, token in tokens.items()}
 
 
 def set_aggregator_key(session: AdminSession, stores: Sequence[StoreRecord], aggregator_key: str | None) -> None:

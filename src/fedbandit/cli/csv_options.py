@@ -25,6 +25,9 @@ def _load_time_zone(_context: click.Context, _parameter: click.Parameter, name: 
 encoding_option = click.option(
     "--encoding", default="utf-8", show_default=True, help="Text encoding of the CSV file, such as cp1252 or utf-16."
 )
+decimal_mark_option = click.option(
+    "--decimal-mark", type=click.Choice([".", ","]), help="Needed only for a value such as 1.234."
+)
 time_zone_option = click.option(
     "--time-zone",
     default="UTC",
@@ -38,7 +41,7 @@ def add_csv_options(command: Callable[..., None]) -> Callable[..., None]:
     """Add the options of `CsvOptions`, and pass them to `command` as the keyword argument `csv_options`."""
 
     @encoding_option
-    @click.option("--decimal-mark", type=click.Choice([".", ","]), help="Needed only for a value such as 1.234.")
+    @decimal_mark_option
     @click.option("--date-order", type=click.Choice(DATE_ORDERS), help="Needed only for a date such as 01/02/2027.")
     @time_zone_option
     @functools.wraps(command)

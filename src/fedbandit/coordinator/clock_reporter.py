@@ -75,7 +75,14 @@ class ClockReporter:
             versions, self.new_client_versions = self.new_client_versions, {}
             time_ms = to_milliseconds(report_s)
             tick = Tick(
-                self._replica_name, self._replica_count, time_ms, store_ids, catalogue_revision, tokens, versions
+                self._replica_name,
+                self._replica_count,
+                time_ms,
+                store_ids,
+                catalogue_revision,
+                tokens,
+                versions,
+                self._group_commit.is_leading,
             )
             catalogue_revision = machine.state.catalogue_revision
             try:

@@ -68,6 +68,7 @@ class Tick(LoggedCommand, frozen=True, tag=3):
     """By store ID, the hash of a new token that the store has used while its previous one was still valid."""
     new_client_versions: dict[str, str] = {}
     """By store ID, for the stores whose version differs from the logged one."""
+    is_leader: bool = False
 
 
 class SegmentEstimates(LoggedCommand, frozen=True):
@@ -103,6 +104,14 @@ class PublishReleasedEstimates(LoggedCommand, frozen=True, tag=4):
     def migrate_command(self) -> PublishEstimates:
         segments = (SegmentEstimates(name, extract_released_model(data), rule) for name, data, _, rule in self.segments)
         return PublishEstimates(self.previous_revision, self.basis, tuple(segments))
+
+
+class RecordEstimates(LoggedCommand, frozen=True, tag=10):
+    """A point of the dashboard's history."""
+
+    time_ms: int
+    values: dict[str, dict[int, float]]
+    """For each segment, and for the chain under "", the leading offers' values per checkout by offer number."""
 
 
 class ApplyChange(LoggedCommand, frozen=True, tag=5):
@@ -173,4 +182,5 @@ Command = (
     | MergeCohorts
     | DropIncrements
     | PublishReleasedEstimates
+    | RecordEstimates
 )

@@ -41,6 +41,11 @@ EVIDENCE_COLUMNS = {
 """
 
 EVIDENCE_ROW = struct.Struct("<" + "".join(EVIDENCE_COLUMNS.values()))
+INCREMENT_COLUMNS, OFFER_COLUMNS = (
+    struct.Struct(EVIDENCE_ROW.format[:-4]),
+    struct.Struct("<" + EVIDENCE_ROW.format[-4:]),
+)
+"""The part of a row that all rows of an increment share, and the rest."""
 EVIDENCE_ROW_DTYPE = np.dtype([(name, "<" + code) for name, code in EVIDENCE_COLUMNS.items()])
 
 

@@ -17,6 +17,7 @@ from fedbandit.coordinator.commands import (
     Merge,
     PublishEstimates,
     PublishReleasedEstimates,
+    RecordEstimates,
     Reserve,
     Tick,
 )
@@ -53,6 +54,8 @@ class CoordinatorMachine:
                 _apply_estimates(state, command)
             elif isinstance(command, PublishReleasedEstimates):
                 _apply_estimates(state, command.migrate_command())
+            elif isinstance(command, RecordEstimates):
+                state.history = state.history.add_point(command)
             elif isinstance(command, ApplyChange):
                 apply_operator_command(state, command)
             else:
@@ -72,6 +75,8 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     for store_id, version in tick.new_client_versions.items():
         if (contact := state.contacts.get(store_id)) is not None:
             state.contacts[store_id] = replace(contact, client_version=version)
+    if tick.is_leader:
+        state.leader_name = tick.replica_name
     for store_id, token_hash in tick.first_used_tokens.items():
         if (account := state.accounts.get(store_id)) and account.token_hash == token_hash:
             state.accounts[store_id] = replace(account, previous_token_hash=None)

@@ -13,6 +13,7 @@ import msgspec
 
 from fedbandit.coordinator import store_api
 from fedbandit.coordinator.accounts import Account
+from fedbandit.coordinator.admin.history import record_history
 from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.aggregation.holding import HeldUploads
 from fedbandit.coordinator.changes import Change, ChangeSummary
@@ -77,6 +78,7 @@ class Coordinator:
             tasks.create_task(self._held_uploads.run())
             tasks.create_task(self.held_downloads.run())
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
+            tasks.create_task(record_history(self.group_commit))
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
 

@@ -13,6 +13,7 @@ from fedbandit.coordinator import evidence
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import DEFAULT_COHORT_RULE, EstimationBasis, Merge
+from fedbandit.coordinator.estimate_history import EstimateHistory
 from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.learning.cohorts import CohortRule
 from fedbandit.protocol.catalogue import Catalogue
@@ -116,6 +117,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """The summaries or error messages of the most recent operator commands, by command ID."""
     estimates_revision: int = 0
     estimation_basis: EstimationBasis = EstimationBasis()
+    history: EstimateHistory = EstimateHistory()
+    leader_name: str = ""
+    """The replica that last reported that it leads."""
     aggregation: Aggregation = msgspec.field(default_factory=Aggregation)
     granted_cost_by_hour: dict[int, int] = {}
     """The chain's spending in the most recent hours in which it spent, by hours since `created_ms`.

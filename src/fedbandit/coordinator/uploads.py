@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Reserve
-from fedbandit.coordinator.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.evidence import INCREMENT_COLUMNS, OFFER_COLUMNS
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.protocol.increment import unpack_values
 from fedbandit.protocol.refusals import Refusal, RefusalCode
@@ -135,7 +135,7 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         return
 
     segment, evidence = state.segments[account.segment], state.evidence
-    shared_columns = (
+    shared_columns = INCREMENT_COLUMNS.pack(
         account.index,
         command.sequence,
         segment.index,
@@ -154,7 +154,7 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
     totals = []
     for number, offer_id, decision_count, (noised_count, noised_sum) in zip(*columns, strict=True):
         totals.append((offer_id, 1, decision_count, noised_count, noised_sum))
-        evidence += EVIDENCE_ROW.pack(*shared_columns, number, decision_count, noised_count, noised_sum)
+        evidence += shared_columns + OFFER_COLUMNS.pack(number, decision_count, noised_count, noised_sum)
     segment.add_rows(totals)
     state.trim_evidence()
     record_merge(state, account, command.sequence)

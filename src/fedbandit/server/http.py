@@ -13,6 +13,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode
 
 JSON_TYPE = "application/json"
 CONTINUE_STATUS = 100
+BASIC_CHALLENGE = ("www-authenticate", 'Basic realm="fedbandit"')
 UNAVAILABLE = Refusal(RefusalCode.UNAVAILABLE, "no quorum answered in time; the request may still take effect", 0.2)
 
 
@@ -79,7 +80,7 @@ def encode_json_refusal(refusal: Refusal) -> Response:
     """For every other path."""
     headers = [("content-type", JSON_TYPE)]
     if refusal.code is RefusalCode.UNAUTHENTICATED:
-        headers.append(("www-authenticate", 'Basic realm="fedbandit"'))
+        headers.append(BASIC_CHALLENGE)
     body = msgspec.json.encode(ErrorBody(refusal.code, refusal.message))
     return _build_refusal_response(refusal, body, headers)
 

@@ -35,7 +35,8 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_STORE_COLUMNS = (Column("store_id", ("id", "store", "store_number", "store_no")), Column("segment"))
+STORE_ID_COLUMN = Column("store_id", ("id", "store", "store_number", "store_no"))
+_STORE_COLUMNS = (STORE_ID_COLUMN, Column("segment"))
 _OFFER_COLUMNS = (
     Column("offer_id", ("id",)),
     Column("name", ("offer_name",)),
@@ -64,7 +65,7 @@ class CsvOptions:
 
 def read_stores(path: Path, options: CsvOptions) -> dict[str, str]:
     """Return each store's segment by store ID, in the order of the file."""
-    table = _read_columns(path, _STORE_COLUMNS, options, MAX_STORE_COUNT)
+    table = read_columns(path, _STORE_COLUMNS, options, MAX_STORE_COUNT)
     keys = KeyColumn("store_id")
     segments = dict(table.parse_rows(lambda row: (keys.parse_key(row), row.parse_cell("segment", parse_identifier))))
     segments = unify_segments(path, segments)
@@ -94,7 +95,7 @@ def _normalize_segment(segment: str) -> str:
 
 def read_offers(path: Path, options: CsvOptions, listed: Collection[Offer] | None = None) -> list[Offer]:
     """An offer in `listed` keeps the fields whose columns the file lacks, so only `offer_id` is then required."""
-    table = _read_columns(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options, MAX_OFFER_COUNT)
+    table = read_columns(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options, MAX_OFFER_COUNT)
     return table.parse_rows(_OfferParser(table.rows, options, listed or ()).parse_offer)
 
 
@@ -182,7 +183,7 @@ def _parse_segments(text: str) -> tuple[str, ...]:
     return tuple(sorted(names))
 
 
-def _read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int) -> Table:
+def read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int) -> Table:
     table = read_table(path, columns, options.encoding, max_row_count)
     if table.ignored_columns:
         known_names = ", ".join(column.name for column in columns)

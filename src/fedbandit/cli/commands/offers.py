@@ -55,9 +55,13 @@ def list_offers(session: AdminSession, json_path: Path | None) -> None:
 @command.command("rank")
 @session_option
 @click.option("--segment", type=parse_argument_id, metavar="NAME", help="Show only this segment.")
+@click.option("--chain", "is_chain_wide", is_flag=True, help="Rank the offers over all stores instead.")
 @format_option
-def rank_offers(session: AdminSession, segment: str | None, output_format: str) -> None:
+def rank_offers(session: AdminSession, segment: str | None, is_chain_wide: bool, output_format: str) -> None:
     """Rank the offers in each segment by redemption rate times value, with 95% intervals."""
+    if is_chain_wide and segment:
+        raise click.UsageError("give either --chain or --segment")
+    segment = "" if is_chain_wide else segment
     if output_format != "table":
         click.echo(
             session.client.export_records(schema.ESTIMATES_PATH, format=output_format, segment=segment), nl=False
@@ -158,7 +162,12 @@ def _report_offers(rows: list[dict[str, object]], json_path: Path | None) -> Non
 
 
 def _format_estimate(item: schema.OfferEstimate) -> list[object]:
-    cells: list[object] = [item.segment, item.rank if item.state == "active" else item.state, item.offer_id, item.value]
+    cells: list[object] = [
+        item.segment or "(chain)",
+        item.rank if item.state == "active" else item.state,
+        item.offer_id,
+        item.value,
+    ]
     if item.evidence_age_s is None:
         return [*cells, None, None, None, "no evidence yet"]
     interval = f"{item.rate_lower:.2%} to {item.rate_upper:.2%}"

@@ -12,8 +12,8 @@ from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, sessi
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.admin.formatting import format_duration
-from fedbandit.coordinator.changes import SetBudgets, SetExcluded, SetStoreToken
+from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_store
+from fedbandit.coordinator.changes import RevokePreviousTokens, SetBudgets, SetExcluded, SetStoreToken
 from fedbandit.coordinator.enrolment import convert_to_renewal_ms
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.errors import InputError
@@ -70,27 +70,18 @@ def import_stores(
 
 @command.command("list")
 @session_option
-@click.option("--outdated", is_flag=True, help="Show only the stores that have not received the current offers.")
+@click.option("--condition", type=click.Choice(list(CONDITION_TITLES)), help="Show only the stores in this condition.")
+@click.option("--outdated", is_flag=True, help="The same as --condition outdated.")
 @format_option
-def list_stores(session: AdminSession, outdated: bool, output_format: str) -> None:
+def list_stores(session: AdminSession, condition: str | None, outdated: bool, output_format: str) -> None:
     """Show each store's last contact, client version, increments and budget."""
-    query = {"outdated": "true" if outdated else None}
+    query = {"condition": "outdated" if outdated else condition}
     if output_format != "table":
         click.echo(session.client.export_records(schema.STORES_PATH, format=output_format, **query), nl=False)
         return
     records, time_s = session.client.get_stores(**query), session.client.get_status().time_s
-    titles = (
-        "store_id",
-        "segment",
-        "last contact",
-        "client",
-        "offers",
-        "increments",
-        "of the period's limit",
-        "keyless budget spent",
-        "state",
-    )
-    print_table(titles, (_format_store(record, time_s) for record in records))
+    rows = [{"store_id": record.store_id} | describe_store(record, time_s) for record in records]
+    print_table(list(rows[0]) if rows else ["no stores"], (list(row.values()) for row in rows))
 
 
 @command.command("write-configs")
@@ -163,6 +154,36 @@ def rotate_token(store_id: str, session: AdminSession) -> None:
     click.echo(f"Wrote {path}. Copy it to the store and restart its client; until then the store decides offline.")
 
 
+@command.command("rotate-tokens")
+@session_option
+def rotate_tokens(session: AdminSession) -> None:
+    """Issue new tokens to all stores. A store's old token works until it first uses the new one.
+
+    While a rotation is under way, the command only writes the files again.
+    """
+    if waiting_count := session.client.get_status().stores.counts_by_condition["previous-token"]:
+        click.echo(f"A rotation is under way, so no token was issued. Stores on their old token: {waiting_count:,}.")
+    else:
+        stores.rotate_all_tokens(session)
+    _write_configs(session, session.client.get_stores())
+    click.echo("Copy each file to its store and restart its client. Then run `fedbandit stores finish-rotation`.")
+
+
+@command.command("finish-rotation")
+@click.option("--force", is_flag=True, help="Also cut off the stores that have not used their new token.")
+@session_option
+def finish_rotation(force: bool, session: AdminSession) -> None:
+    """Check that every store has used its new token, and end the overlap."""
+    waiting_count = session.client.get_status().stores.counts_by_condition["previous-token"]
+    if waiting_count and not force:
+        raise InputError(
+            f"{waiting_count:,} stores have not used their new token, and would receive no more recalls; "
+            "`fedbandit stores list --condition previous-token` names them, and --force cuts them off"
+        )
+    session.apply_change(RevokePreviousTokens())  # Recorded, so that a restore does not revive an old token.
+    click.echo(f"No old token is valid any more. Stores that are cut off: {waiting_count:,}.")
+
+
 @command.command("revoke-token")
 @_store_id_argument
 @session_option
@@ -202,20 +223,6 @@ def _print_changes(plan: stores.StoreImport) -> None:
         print_table(("action", "store_id", "segment"), rows[:MAX_PRINTED_CHANGE_COUNT])
     if len(rows) > MAX_PRINTED_CHANGE_COUNT:
         click.echo(f"... and {len(rows) - MAX_PRINTED_CHANGE_COUNT:,} more; --json FILE lists all.")
-
-
-def _format_store(record: schema.StoreRecord, time_s: float) -> list[object]:
-    return [
-        record.store_id,
-        record.segment,
-        "never" if record.last_contact_s is None else f"{format_duration(time_s - record.last_contact_s)} ago",
-        record.client_version,
-        "current" if record.has_current_catalogue else "outdated",
-        record.merged_count,
-        f"{record.period_increment_count / record.max_increment_count:.0%}",
-        f"{record.period_cost / max(1, record.period_limit):.0%}",
-        "revoked" if record.token_hash is None else "excluded" if record.is_excluded else "active",
-    ]
 
 
 def _write_configs(session: AdminSession, records: Sequence[schema.StoreRecord]) -> None:

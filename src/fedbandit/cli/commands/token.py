@@ -5,7 +5,7 @@ import msgspec
 
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
-from fedbandit.coordinator.admin.metrics import derive_metrics_token
+from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.changes import SetAdminToken
 from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.codec import load_toml
@@ -22,7 +22,7 @@ def command() -> None:
 @command.command("admin")
 @session_option
 def print_admin_token(session: AdminSession) -> None:
-    """Print the admin token, which is also the dashboard's password."""
+    """Print the admin token."""
     click.echo(session.client.config.token)
 
 
@@ -30,13 +30,20 @@ def print_admin_token(session: AdminSession) -> None:
 @session_option
 def print_metrics_token(session: AdminSession) -> None:
     """Print the token for Prometheus. It opens only /metrics."""
-    click.echo(derive_metrics_token(hash_token(session.client.config.token)))
+    click.echo(derive_token(hash_token(session.client.config.token), "metrics"))
+
+
+@command.command("viewer")
+@session_option
+def print_viewer_token(session: AdminSession) -> None:
+    """Print the dashboard's password. It can change nothing."""
+    click.echo(derive_token(hash_token(session.client.config.token), "viewer"))
 
 
 @command.command("rotate")
 @session_option
 def rotate_admin_token(session: AdminSession) -> None:
-    """Replace the admin token in the cluster and in admin.toml. The metrics token changes with it.
+    """Replace the admin token in the cluster and in admin.toml. The metrics and viewer tokens change with it.
 
     Repeat the command if it was interrupted.
     """
@@ -54,5 +61,6 @@ def rotate_admin_token(session: AdminSession) -> None:
     pending_path.replace(session.config_path)
     sync_directory(session.config_path.parent)
     click.echo(
-        f"Wrote the new admin token to {session.config_path}. Give Prometheus the new `fedbandit token metrics`."
+        f"Wrote the new admin token to {session.config_path}. Give Prometheus the new `fedbandit token metrics`, "
+        "and the dashboard's readers the new `fedbandit token viewer`."
     )

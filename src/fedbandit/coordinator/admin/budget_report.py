@@ -3,8 +3,11 @@
 A store often spends much of its budget on one increment, so only the chain's spending has a rate to extrapolate.
 """
 
-import bisect
 import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.schema import BudgetSummary
@@ -20,16 +23,18 @@ class BudgetTally:
     def __init__(self, state: CoordinatorState) -> None:
         self._state = state
         self._cost_per_ms = _compute_cost_per_ms(state)
-        self._counts = [0] * len(_LIMITS)
-        self._limit_sum = self._left_sum = 0
+        self._counts = np.zeros(len(_LIMITS), np.int64)
+        self._limit_sum = self._left_sum = 0.0
         self._renewals_ms: set[int | None] = set()
 
-    def add_account(self, account: Account) -> None:
-        left_fraction = account.compute_left_fraction(self._state.get_period_index(account))
-        self._counts[bisect.bisect(_LIMITS, left_fraction)] += 1
-        self._limit_sum += account.period_limit
-        self._left_sum += round(left_fraction * account.period_limit)
-        self._renewals_ms.add(account.renewal_ms)
+    def add_accounts(self, accounts: Sequence[Account]) -> None:
+        get_period_index = self._state.get_period_index
+        left_fractions = np.array([account.compute_left_fraction(get_period_index(account)) for account in accounts])
+        limits = np.array([account.period_limit for account in accounts], np.float64)
+        self._counts += count_in_ranges(left_fractions, _LIMITS)
+        self._limit_sum += float(limits.sum())
+        self._left_sum += float(left_fractions @ limits)
+        self._renewals_ms.update([account.renewal_ms for account in accounts])
 
     def build_summary(self) -> BudgetSummary:
         state = self._state
@@ -39,10 +44,15 @@ class BudgetTally:
         exhaustion_s = (state.time_ms + (0 if is_exhausted else duration_ms)) / 1000
         return BudgetSummary(
             left_fraction=self._left_sum / self._limit_sum if self._limit_sum else 1.0,
-            store_counts_by_left=dict(zip(BUDGET_LEFT_LIMITS, self._counts, strict=True)),
+            store_counts_by_left=dict(zip(BUDGET_LEFT_LIMITS, self._counts.tolist(), strict=True)),
             exhaustion_s=exhaustion_s if exhaustion_s < (renewal_s or MAX_TIME_S) else None,
             renewal_s=renewal_s,
         )
+
+
+def count_in_ranges(values: ArrayLike, upper_limits: Sequence[float]) -> NDArray[np.int64]:
+    """Each range excludes its upper limit."""
+    return np.bincount(np.searchsorted(upper_limits, np.asarray(values), "right"), minlength=len(upper_limits))
 
 
 def _compute_cost_per_ms(state: CoordinatorState) -> float:

@@ -2,8 +2,45 @@
 
 from datetime import UTC, datetime
 
-from fedbandit.coordinator.admin.schema import BudgetSummary
+from fedbandit.coordinator.admin.schema import BudgetSummary, Condition, StoreRecord
 from fedbandit.protocol.catalogue import Offer
+
+CONDITION_TITLES: dict[Condition, str] = {
+    "silent": "Silent for a day",
+    "outdated": "Outdated offers",
+    "out-of-budget": "Out of budget",
+    "previous-token": "New token unused",
+    "holdout": "In the holdout",
+}
+
+
+def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
+    flags = {
+        "revoked": record.token_hash is None,
+        "excluded": record.is_excluded,
+        "holdout": record.is_holdout,
+        "new token unused": record.has_previous_token,
+    }
+    contact_s = record.last_contact_s
+    return {
+        "segment": record.segment,
+        "last contact": "never" if contact_s is None else f"{format_duration(time_s - contact_s)} ago",
+        "client": record.client_version or "-",
+        "offers": "current" if record.has_current_catalogue else "outdated",
+        "increments": record.merged_count,
+        "of the period's limit": f"{record.period_increment_count / record.max_increment_count:.0%}",
+        "keyless budget spent": f"{record.period_cost / max(1, record.period_limit):.0%}",
+        "state": ", ".join(name for name, is_set in flags.items() if is_set) or "active",
+    }
+
+
+def format_value(value: float) -> str:
+    """An amount per checkout is usually a fraction of the smallest coin."""
+    return f"{value:,.0f}" if value >= 100 else f"{value:.2f}" if value >= 1 else f"{value:.4f}"
+
+
+def format_probability(probability: float) -> str:
+    return ">99%" if probability > 0.99 else "<1%" if probability < 0.01 else f"{probability:.0%}"
 
 
 def get_offer_state(offer: Offer, time_s: float) -> str:

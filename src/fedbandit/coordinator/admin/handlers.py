@@ -9,12 +9,14 @@ from urllib.parse import parse_qsl
 
 import msgspec
 
-from fedbandit.coordinator.admin import dashboard, schema
+from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.backup_file import encode_backup
 from fedbandit.coordinator.admin.exports import encode_csv, encode_json_array
-from fedbandit.coordinator.admin.metrics import Scrape, derive_metrics_token
+from fedbandit.coordinator.admin.metrics import Scrape
 from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterate_rankings
+from fedbandit.coordinator.admin.rankings import CHAIN
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
+from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.operator_commands import check_new_change, plan_change
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.errors import ProtocolError
@@ -33,7 +35,6 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 CSV_TYPE = "text/csv; charset=utf-8"
-HTML_TYPE = "text/html; charset=utf-8"
 BINARY_TYPE = "application/octet-stream"
 METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -55,15 +56,15 @@ async def get_totals(coordinator: Coordinator, request: HttpRequest) -> Response
 
 
 async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = _parse_query(request, schema.StoresQuery), coordinator.state
-    _check_key(state.accounts, "store_id", query.store_id)
+    query, state = parse_query(request, schema.StoresQuery), coordinator.state
+    check_key(state.accounts, "store_id", query.store_id)
     return await _export_records("stores", query.format, schema.StoreRecord, iterate_store_records(state, query))
 
 
 async def get_estimates(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = _parse_query(request, schema.EstimatesQuery), coordinator.state
-    _check_key(state.segments, "segment", query.segment)
-    rankings = iterate_rankings(state, state.list_populated_segments() if query.segment is None else [query.segment])
+    query, state = parse_query(request, schema.EstimatesQuery), coordinator.state
+    check_key([CHAIN, *state.segments], "segment", query.segment)
+    rankings = iterate_rankings(state, query.segment)
     return await _export_records("estimates", query.format, schema.OfferEstimate, rankings)
 
 
@@ -88,14 +89,6 @@ async def post_change(coordinator: Coordinator, request: HttpRequest) -> Respons
     return build_json_response(summary)
 
 
-async def get_dashboard(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = _parse_query(request, schema.DashboardQuery), coordinator.state
-    _check_key(state.segments, "segment", query.segment)
-    replica_names = [member.name for member in coordinator.config.replication.members]
-    page = await dashboard.render_dashboard(state, query.segment, coordinator.build_status(), replica_names)
-    return build_operator_response(page, HTML_TYPE, ("content-security-policy", dashboard.CONTENT_SECURITY_POLICY))
-
-
 async def redirect_to_dashboard(coordinator: Coordinator, request: HttpRequest) -> Response:
     return Response(302, b"", [("location", schema.DASHBOARD_PATH)])
 
@@ -104,7 +97,7 @@ async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Respons
     if not coordinator.group_commit.has_state:
         raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, "the replica has not loaded its state"))
     state = coordinator.state
-    if not hmac.compare_digest(request.token_hash, hash_token(derive_metrics_token(state.admin_token_hash))):
+    if not hmac.compare_digest(request.token_hash, hash_token(derive_token(state.admin_token_hash, "metrics"))):
         message = "the metrics token is missing or wrong; `fedbandit token metrics` prints it"
         raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, message))
     scrape = Scrape(
@@ -117,14 +110,14 @@ async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Respons
     return build_operator_response(scrape.encode_metrics(), METRICS_TYPE)
 
 
-def _parse_query(request: HttpRequest, query_type: type[T]) -> T:
+def parse_query(request: HttpRequest, query_type: type[T]) -> T:
     try:
         return msgspec.convert(dict(parse_qsl(request.query, keep_blank_values=True)), query_type, strict=False)
     except msgspec.ValidationError as error:
         raise ProtocolError(f"invalid query: {error}") from error
 
 
-def _check_key(keys: Container[str], parameter_name: str, key: str | None) -> None:
+def check_key(keys: Container[str], parameter_name: str, key: str | None) -> None:
     if key is not None and key not in keys:
         raise RefusedError(Refusal(RefusalCode.NOT_FOUND, f"{parameter_name} {key[:100]!r} is unknown"))
 

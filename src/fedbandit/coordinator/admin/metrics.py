@@ -1,6 +1,5 @@
 """Prometheus metrics. Their labels are bounded: none names a store or an offer."""
 
-import hmac
 import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
@@ -11,11 +10,6 @@ from prometheus_client.registry import Collector
 
 from fedbandit.coordinator.admin.schema import ChainStatus
 from fedbandit.server.replica_status import ReplicaStatus
-
-
-def derive_metrics_token(admin_token_hash: bytes) -> str:
-    """Return a token that opens only /metrics. It changes with the admin token, and does not reveal it."""
-    return hmac.new(admin_token_hash, b"fedbandit metrics token", "sha256").hexdigest()
 
 
 @dataclass(eq=False)

@@ -1,15 +1,14 @@
-"""Reports over the offers: exact totals, and rankings from the models that the stores receive."""
+"""Reports over the offers: exact totals, and rankings as records."""
 
 import asyncio
-import math
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 
-import msgspec
+import numpy as np
 
 from fedbandit.coordinator.admin.formatting import get_offer_state
+from fedbandit.coordinator.admin.rankings import CHAIN, INTERVAL_SD, Ranking, Rankings
 from fedbandit.coordinator.admin.schema import ChainTotals, OfferEstimate, OfferTotals
-from fedbandit.coordinator.state import CoordinatorState, Segment
-from fedbandit.learning.model import decode_model
+from fedbandit.coordinator.state import CoordinatorState
 
 
 async def build_chain_totals(state: CoordinatorState) -> ChainTotals:
@@ -21,53 +20,54 @@ async def build_chain_totals(state: CoordinatorState) -> ChainTotals:
     return result
 
 
-async def iterate_rankings(state: CoordinatorState, segment_names: Iterable[str]) -> AsyncIterator[list[OfferEstimate]]:
-    for name in sorted(segment_names):
-        await asyncio.sleep(0)
-        yield rank_offers(state, name)
+async def iterate_rankings(state: CoordinatorState, segment_name: str | None) -> AsyncIterator[list[OfferEstimate]]:
+    """Yield the records of one segment, of the chain for `CHAIN`, or of each segment that has stores for None."""
+    if segment_name:
+        yield rank_offers(state, segment_name)
+        return
+    rankings = Rankings(state)
+    for name, ranking in (await rankings.build_all_rankings()).items():
+        if (name == CHAIN) == (segment_name == CHAIN):
+            await asyncio.sleep(0)
+            yield list_estimates(state, rankings, ranking)
 
 
 def rank_offers(state: CoordinatorState, segment_name: str) -> list[OfferEstimate]:
+    rankings = Rankings(state)
+    return list_estimates(state, rankings, rankings.build_segment_ranking(segment_name))
+
+
+def list_estimates(
+    state: CoordinatorState, rankings: Rankings, ranking: Ranking, max_count: int | None = None
+) -> list[OfferEstimate]:
     """Return the active offers with evidence, best first, and then the others without a rank."""
-    segment, time_s = state.segments[segment_name], state.time_ms / 1000
-    rates = _decode_rates(segment, time_s)
-    estimates = []
-    for offer in state.catalogue.limit_to_campaign().offers:
-        if not offer.is_in_segment(segment_name):
-            continue
-        rate, lower, upper, evidence_age_s = rates.get(offer.number, (None, None, None, None))
-        increment_count, decision_count = segment.totals.get(offer.offer_id, ("", 0, 0))[1:3]
+    ranks = {index: rank for rank, index in enumerate(rankings.sort_offers(ranking).tolist(), 1)}
+    others = [index for index in np.flatnonzero(ranking.is_served).tolist() if index not in ranks]
+    segments = list(state.segments.values()) if ranking.name == CHAIN else [state.segments[ranking.name]]
+    is_estimated, probabilities = rankings.find_estimated(ranking), rankings.compute_best_probabilities(ranking)
+    factors, estimates = np.exp(INTERVAL_SD * ranking.log_sd), []
+    for index in [*ranks, *sorted(others, key=lambda index: not rankings.is_active[index])][:max_count]:
+        offer, rate, factor = rankings.offers[index], float(ranking.rate[index]), float(factors[index])
+        totals = [row for segment in segments if (row := segment.totals.get(offer.offer_id))]
+        estimate = {
+            "rate": rate,
+            "rate_lower": rate / factor,
+            "rate_upper": min(rate * factor, 1.0),
+            "expected_value": rate * offer.value,
+            "evidence_age_s": float(rankings.evidence_age_s[index]),
+            "best_probability": float(probabilities[index]),
+        }
         estimates.append(
             OfferEstimate(
-                segment=segment_name,
-                rank=None,
+                segment=ranking.name,
+                rank=ranks.get(index),
                 offer_id=offer.offer_id,
                 name=offer.name,
-                state=get_offer_state(offer, time_s),
+                state=get_offer_state(offer, rankings.time_s),
                 value=offer.value,
-                rate=rate,
-                rate_lower=lower,
-                rate_upper=upper,
-                expected_value=None if rate is None else rate * offer.value,
-                evidence_age_s=evidence_age_s,
-                increment_count=increment_count,
-                decision_count=decision_count,
+                increment_count=sum(row[1] for row in totals),
+                decision_count=sum(row[2] for row in totals),
+                **{name: value if is_estimated[index] else None for name, value in estimate.items()},
             )
         )
-    estimates.sort(key=lambda item: (item.state != "active", item.rate is None, -(item.expected_value or 0)))
-    return [
-        msgspec.structs.replace(item, rank=rank) if item.state == "active" and item.rate is not None else item
-        for rank, item in enumerate(estimates, 1)
-    ]
-
-
-def _decode_rates(segment: Segment, time_s: float) -> dict[int, tuple[float, float, float, float]]:
-    """Return (rate, lower bound, upper bound, evidence age) by offer number, for the offers that have evidence."""
-    encoded = segment.estimates.encoded
-    if not encoded:
-        return {}
-    model = decode_model(encoded)
-    ages_s = model.evidence_age_s + max(0.0, time_s - model.prior.time_s)
-    columns = (model.prior.mean_rate[:-1], *model.get_rate_intervals(), ages_s)
-    rows = zip(model.offer_numbers, *(column.tolist() for column in columns), strict=True)
-    return {int(number): (rate, low, high, age_s) for number, rate, low, high, age_s in rows if math.isfinite(age_s)}
+    return estimates

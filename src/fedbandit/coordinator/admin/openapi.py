@@ -16,6 +16,7 @@ from fedbandit.server.routes import HEALTH_PATH, READY_PATH
 _TOKEN_DESCRIPTIONS = {
     "storeToken": "The `token` in the store's store.toml.",
     "adminToken": "The `token` in admin.toml. A GET also accepts it as the password of HTTP Basic authentication.",
+    "viewerToken": "The output of `fedbandit token viewer`, or the admin token, also as a Basic password.",
     "metricsToken": "The output of `fedbandit token metrics`.",
 }
 _DESCRIPTION = (
@@ -72,6 +73,8 @@ def _describe_operation(operation: Operation, schemas: dict[str, Any]) -> dict[s
     refusals: dict[str, Any] = {"application/json": ErrorBody}
     if CONTENT_TYPE in operation.replies:
         refusals = {CONTENT_TYPE: Refusal}
+    elif operation.token == "viewerToken":
+        refusals = dict(operation.replies)
     description: dict[str, Any] = {
         "summary": operation.summary,
         "security": [{operation.token: []}] if operation.token else [],

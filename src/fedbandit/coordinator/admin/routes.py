@@ -1,7 +1,8 @@
 """The admin routes. One table defines both their dispatch and their OpenAPI description."""
 
-from fedbandit.coordinator.admin import handlers, schema
-from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, HTML_TYPE, METRICS_TYPE
+from fedbandit.coordinator.admin import dashboard, handlers, schema
+from fedbandit.coordinator.admin.dashboard import HTML_TYPE
+from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.service import Coordinator
@@ -67,8 +68,15 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
         Operation("GET", schema.BACKUP_PATH, "Download the replicated state", {BINARY_TYPE: str}),
     ),
     (
-        Route(handlers.get_dashboard, needs_quorum=False),
-        Operation("GET", schema.DASHBOARD_PATH, "Show the dashboard", {HTML_TYPE: str}, query=schema.DashboardQuery),
+        Route(dashboard.get_overview, is_public=True, needs_quorum=False),
+        Operation(
+            "GET",
+            schema.DASHBOARD_PATH,
+            "Show the dashboard",
+            {HTML_TYPE: str},
+            query=schema.DashboardQuery,
+            token="viewerToken",
+        ),
     ),
     (
         Route(handlers.get_metrics, is_public=True, needs_quorum=False),
@@ -80,8 +88,16 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
     ),
 ]
 
+_BROWSER_HANDLERS = {
+    "/": handlers.redirect_to_dashboard,
+    f"{schema.DASHBOARD_PATH}/": handlers.redirect_to_dashboard,
+    schema.DASHBOARD_STORES_PATH: dashboard.get_stores,
+    schema.DASHBOARD_STORES_EXPORT_PATH: dashboard.serve_viewers(handlers.get_stores),
+    schema.DASHBOARD_ESTIMATES_EXPORT_PATH: dashboard.serve_viewers(handlers.get_estimates),
+}
+
 ROUTES: Routes[Coordinator] = {
-    ("GET", "/"): Route(handlers.redirect_to_dashboard, is_public=True, needs_quorum=False),
+    **{("GET", path): Route(item, is_public=True, needs_quorum=False) for path, item in _BROWSER_HANDLERS.items()},
     **{(operation.method, operation.path): route for route, operation in _TABLE},
 }
 _DOCUMENT = build_document([*STORE_OPERATIONS, *(operation for _, operation in _TABLE), *PROBE_OPERATIONS])

@@ -15,8 +15,14 @@ ESTIMATES_PATH = "/admin/v2/estimates"
 CHANGES_PATH = "/admin/v2/changes"
 BACKUP_PATH = "/admin/v2/backup"
 DASHBOARD_PATH = "/dashboard"
+DASHBOARD_STORES_PATH = "/dashboard/stores"
+DASHBOARD_STORES_EXPORT_PATH = "/dashboard/export/stores"
+DASHBOARD_ESTIMATES_EXPORT_PATH = "/dashboard/export/estimates"
 METRICS_PATH = "/metrics"
 OPENAPI_PATH = "/openapi.json"
+
+Condition = Literal["silent", "outdated", "out-of-budget", "previous-token", "holdout"]
+"""A revoked store is in none."""
 
 
 class Body(msgspec.Struct, frozen=True, gc=False):
@@ -37,6 +43,7 @@ class StoreSummary(Body, frozen=True):
     revoked_count: int
     excluded_count: int
     outdated_catalogue_count: int
+    counts_by_condition: dict[Condition, int]
     counts_by_last_contact: dict[str, int]
     budget: BudgetSummary
 
@@ -119,6 +126,7 @@ class OfferEstimate(Body, frozen=True):
     evidence_age_s: float | None
     increment_count: int
     decision_count: int
+    best_probability: float | None
 
 
 class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -133,13 +141,15 @@ class StoresQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     format: Literal["json", "csv"] = "json"
     store_id: str | None = None
     outdated: bool = False
-    """Keeps only the stores that are not revoked and have not received the current catalogue."""
+    """Stands for the condition `outdated`."""
+    condition: Condition | None = None
 
 
 class EstimatesQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     format: Literal["json", "csv"] = "json"
     segment: str | None = None
+    """Empty for the whole chain. By default, every segment that has stores."""
 
 
 class DashboardQuery(msgspec.Struct, frozen=True):
-    segment: str | None = None
+    segment: str = ""

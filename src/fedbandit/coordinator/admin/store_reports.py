@@ -5,22 +5,24 @@ stores, so that it delays no store's request by more than about a millisecond at
 """
 
 import asyncio
-import bisect
 import math
 from collections.abc import AsyncIterator
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account
-from fedbandit.coordinator.admin.budget_report import BudgetTally
-from fedbandit.coordinator.admin.schema import ChainStatus, StoreRecord, StoresQuery, StoreSummary
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.admin.budget_report import BUDGET_LEFT_LIMITS, BudgetTally, count_in_ranges
+from fedbandit.coordinator.admin.schema import ChainStatus, Condition, StoreRecord, StoresQuery, StoreSummary
+from fedbandit.coordinator.state import Contact, CoordinatorState
 from fedbandit.protocol.clock import DAY_S
 
 STORES_PER_STEP = 500
 CONTACT_AGE_LIMITS_S = {"under_30m": 1_800, "30m_to_2h": 7_200, "2h_to_24h": 86_400, "over_24h": math.inf}
 """A settled view is downloaded about every ten minutes, so a connected store is in the first range."""
 NEVER_CONTACTED = "never"
+SILENCE_MS = 86_400_000
+SPENT_RANGE = "under_1%"
 
 
 def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecord:
@@ -54,10 +56,28 @@ async def iterate_store_records(state: CoordinatorState, query: StoresQuery) -> 
     else:
         state = replace(state, accounts={query.store_id: state.accounts[query.store_id]})
     async for accounts in _iterate_accounts(state):
-        records = [_build_store_record(state, account) for account in accounts]
-        if query.outdated:
-            records = [record for record in records if record.token_hash and not record.has_current_catalogue]
-        yield records
+        if condition := "outdated" if query.outdated else query.condition:
+            accounts = _filter_accounts(state, accounts, condition)
+        yield [_build_store_record(state, account) for account in accounts]
+
+
+def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition: Condition) -> list[Account]:
+    accounts = [account for account in accounts if account.token_hash is not None]
+    get_contact, never = state.contacts.get, Contact(-SILENCE_MS, -1)
+    match condition:
+        case "silent":
+            latest_ms = state.time_ms - SILENCE_MS
+            return [each for each in accounts if get_contact(each.store_id, never).time_ms <= latest_ms]
+        case "outdated":
+            revision = state.catalogue_revision
+            return [each for each in accounts if get_contact(each.store_id, never).catalogue_revision != revision]
+        case "out-of-budget":
+            limit = BUDGET_LEFT_LIMITS[SPENT_RANGE]
+            return [each for each in accounts if each.compute_left_fraction(state.get_period_index(each)) < limit]
+        case "previous-token":
+            return [each for each in accounts if each.previous_token_hash is not None]
+        case "holdout":
+            return [each for each in accounts if each.is_holdout]
 
 
 async def build_chain_status(state: CoordinatorState) -> ChainStatus:
@@ -96,26 +116,33 @@ async def _iterate_accounts(state: CoordinatorState) -> AsyncIterator[list[Accou
 async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
     """A revoked store counts only as enrolled and revoked, so that a closed store raises no alert."""
     age_limits_ms = [limit_s * 1000 for limit_s in CONTACT_AGE_LIMITS_S.values()]
-    contact_counts = [0] * (len(age_limits_ms) + 1)
-    revoked_count = excluded_count = current_count = 0
-    budget = BudgetTally(state)
-    async for accounts in _iterate_accounts(state):
-        for account in accounts:
-            if account.token_hash is None:
-                revoked_count += 1
-                continue
-            excluded_count += account.is_excluded
-            budget.add_account(account)
-            if (contact := state.contacts.get(account.store_id)) is None:
-                contact_counts[-1] += 1
-            else:
-                contact_counts[bisect.bisect(age_limits_ms, state.time_ms - contact.time_ms)] += 1
-                current_count += contact.catalogue_revision == state.catalogue_revision
+    age_counts, budget = np.zeros(len(age_limits_ms), np.int64), BudgetTally(state)
+    time_ms, revision = state.time_ms, state.catalogue_revision
+    valid_count = excluded_count = current_count = previous_token_count = holdout_count = 0
+    async for batch in _iterate_accounts(state):
+        accounts = [account for account in batch if account.token_hash is not None]
+        contacts = list(filter(None, map(state.contacts.get, [account.store_id for account in accounts])))
+        valid_count += len(accounts)
+        excluded_count += sum([account.is_excluded for account in accounts])
+        previous_token_count += sum([account.previous_token_hash is not None for account in accounts])
+        holdout_count += sum([account.is_holdout for account in accounts])
+        current_count += [contact.catalogue_revision for contact in contacts].count(revision)
+        age_counts += count_in_ranges([time_ms - contact.time_ms for contact in contacts], age_limits_ms)
+        budget.add_accounts(accounts)
+    contact_counts = [*age_counts.tolist(), valid_count - int(age_counts.sum())]
+    outdated_count, budget_summary = valid_count - current_count, budget.build_summary()
     return StoreSummary(
         enrolled_count=len(state.accounts),
-        revoked_count=revoked_count,
+        revoked_count=len(state.accounts) - valid_count,
         excluded_count=excluded_count,
-        outdated_catalogue_count=len(state.accounts) - revoked_count - current_count,
+        outdated_catalogue_count=outdated_count,
+        counts_by_condition={
+            "silent": sum(contact_counts[-2:]),
+            "outdated": outdated_count,
+            "out-of-budget": budget_summary.store_counts_by_left[SPENT_RANGE],
+            "previous-token": previous_token_count,
+            "holdout": holdout_count,
+        },
         counts_by_last_contact=dict(zip([*CONTACT_AGE_LIMITS_S, NEVER_CONTACTED], contact_counts, strict=True)),
-        budget=budget.build_summary(),
+        budget=budget_summary,
     )

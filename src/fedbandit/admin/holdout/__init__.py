@@ -1,0 +1,1 @@
+"""A randomized experiment over stores, which measures what learning earns."""

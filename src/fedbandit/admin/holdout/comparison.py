@@ -1,0 +1,102 @@
+"""Compares the value per checkout of the learning stores with that of the holdout.
+
+Each group's value per checkout is a stratified ratio estimate for all stores of the experiment. The interval is for the
+log of their ratio, with Neyman's variance of the linearized estimate and Satterthwaite's degrees of freedom. Its only
+source of randomness is the assignment, so it assumes nothing about customers.
+"""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from fedbandit.admin.holdout.assignment import STORES_PER_GROUP, Block
+from fedbandit.protocol.errors import InputError
+
+CONFIDENCE = 0.95
+
+StoreTotals = Mapping[str, Sequence[float]]
+"""Each store's checkout count and redeemed value."""
+
+
+class Comparison(msgspec.Struct, frozen=True, kw_only=True):
+    """A gain is relative to the holdout's value per checkout. `gained_value` is over the learning stores' checkouts."""
+
+    learning_store_count: int
+    holdout_store_count: int
+    learning_value_per_checkout: float
+    holdout_value_per_checkout: float
+    gain: float
+    gain_lower: float
+    gain_upper: float
+    gained_value: float
+
+
+class _GroupEstimate(NamedTuple):
+    value_per_checkout: float
+    log_variance: float
+    variance_of_variance: float
+    """Half of it, which is the denominator of Satterthwaite's formula."""
+
+
+def compare_groups(blocks: Iterable[Block], totals: StoreTotals) -> Comparison:
+    """Stores that `totals` lacks are left out."""
+    blocks = _merge_small_blocks(blocks, totals)
+    sizes = [len(block.holdout_ids) + len(block.learning_ids) for block in blocks]
+    learning = _estimate_group([block.learning_ids for block in blocks], sizes, totals, "learning")
+    holdout = _estimate_group([block.holdout_ids for block in blocks], sizes, totals, "holdout")
+    variance = learning.log_variance + holdout.log_variance
+    degrees = variance**2 / (learning.variance_of_variance + holdout.variance_of_variance) if variance else 1.0
+    margin = compute_t_quantile(degrees) * math.sqrt(variance)
+    ratio = learning.value_per_checkout / holdout.value_per_checkout
+    learning_ids = [store_id for block in blocks for store_id in block.learning_ids]
+    return Comparison(
+        learning_store_count=len(learning_ids),
+        holdout_store_count=sum(sizes) - len(learning_ids),
+        learning_value_per_checkout=learning.value_per_checkout,
+        holdout_value_per_checkout=holdout.value_per_checkout,
+        gain=ratio - 1,
+        gain_lower=ratio * math.exp(-margin) - 1,
+        gain_upper=ratio * math.exp(margin) - 1,
+        gained_value=(1 - 1 / ratio) * sum(totals[store_id][1] for store_id in learning_ids),
+    )
+
+
+def compute_t_quantile(degrees: float) -> float:
+    """Return the two-sided quantile of Student's t. The density of atan(t / sqrt(degrees)) is cos^(degrees - 1)."""
+    angles = np.linspace(0, min(math.pi / 2, 8 / math.sqrt(degrees)), 2_001)
+    cumulative = np.append(0, np.cumsum(np.cos((angles[1:] + angles[:-1]) / 2) ** (degrees - 1)))
+    return math.sqrt(degrees) * math.tan(np.interp(CONFIDENCE * cumulative[-1], cumulative, angles))
+
+
+def _merge_small_blocks(blocks: Iterable[Block], totals: StoreTotals) -> list[Block]:
+    """Join a block that has too few listed stores in a group with the next, which has similar stores."""
+    merged, current = [], Block([], [])
+    for block in blocks:
+        current.holdout_ids.extend(store_id for store_id in block.holdout_ids if store_id in totals)
+        current.learning_ids.extend(store_id for store_id in block.learning_ids if store_id in totals)
+        if min(len(current.holdout_ids), len(current.learning_ids)) >= STORES_PER_GROUP:
+            merged.append(current)
+            current = Block([], [])
+    if not merged:
+        raise InputError(f"the file must list at least {STORES_PER_GROUP} stores of the holdout and as many others")
+    merged[-1].holdout_ids.extend(current.holdout_ids)
+    merged[-1].learning_ids.extend(current.learning_ids)
+    return merged
+
+
+def _estimate_group(groups: list[list[str]], sizes: list[int], totals: StoreTotals, name: str) -> _GroupEstimate:
+    """`groups` holds the group's stores in each block, and `sizes` the number of all stores in that block."""
+    counts = np.array([len(group) for group in groups])
+    block_indexes, weights = np.repeat(np.arange(len(groups)), counts), np.repeat(np.array(sizes) / counts, counts)
+    checkouts, values = weights * np.array([totals[store_id] for group in groups for store_id in group]).T
+    if not values.sum() > 0:
+        raise InputError(f"the {name} stores have no redeemed value, so there is no ratio; use a longer period")
+    residuals = values / values.sum() - checkouts / checkouts.sum()
+    residuals -= (np.bincount(block_indexes, residuals) / counts)[block_indexes]
+    variances = np.bincount(block_indexes, residuals**2) * counts / (counts - 1)
+    return _GroupEstimate(
+        float(values.sum() / checkouts.sum()), float(variances.sum()), float(np.sum(variances**2 / (counts - 1)))
+    )

@@ -1,0 +1,128 @@
+"""fedbandit holdout"""
+
+import random
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from fedbandit.admin.holdout.assignment import FILE_NAME, Assignment, draw_blocks, load_assignment, save_assignment
+from fedbandit.admin.holdout.comparison import compare_groups
+from fedbandit.admin.respelling import check_respelled_ids
+from fedbandit.admin.session import AdminSession
+from fedbandit.cli.admin_options import parse_argument_id, session_option
+from fedbandit.cli.csv_options import INPUT_FILE, decimal_mark_option, encoding_option
+from fedbandit.cli.output import json_option, print_table, write_json
+from fedbandit.coordinator.admin.formatting import format_minute, format_value
+from fedbandit.coordinator.changes import SetHoldout
+from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.readers import CsvOptions
+from fedbandit.spreadsheets.store_totals import read_store_totals
+
+
+@click.group()
+def command() -> None:
+    """Measure the gain against a random holdout of stores that do not learn."""
+
+
+@command.command("start")
+@click.argument("csv_path", metavar="TRAFFIC.csv", type=INPUT_FILE)
+@click.option("--share", type=float, default=0.05, show_default=True, help="The holdout's share of the stores.")
+@click.option(
+    "--offer",
+    "offer_ids",
+    metavar="OFFER_ID",
+    multiple=True,
+    type=parse_argument_id,
+    help="The holdout serves this offer, or one of several at random.  [default: any offer at random]",
+)
+@session_option
+@encoding_option
+@decimal_mark_option
+def start_holdout(
+    csv_path: Path,
+    share: float,
+    offer_ids: tuple[str, ...],
+    session: AdminSession,
+    encoding: str,
+    decimal_mark: str | None,
+) -> None:
+    """Draw the holdout from the listed stores, stratified by segment and traffic.
+
+    Columns: store_id, and checkouts in any past period. Repeating the command applies the same draw again.
+    """
+    if not 1e-6 <= share <= 0.5:
+        raise InputError(f"--share must be above 0 and at most 0.5, not {share:g}")
+    path = session.config_path.with_name(FILE_NAME)
+    assignment = load_assignment(path) if path.exists() else None
+    if assignment is not None and assignment.end_s is None:
+        click.echo(f"Keeping the draw and the offers in {path}. For others, run `fedbandit holdout stop` first.")
+    else:
+        totals = read_store_totals(csv_path, CsvOptions(encoding, decimal_mark), has_value=False)
+        segments = {record.store_id: record.segment for record in session.client.get_stores() if record.token_hash}
+        if unknown_ids := sorted(totals.keys() - segments.keys()):
+            raise InputError(
+                f"{csv_path}: {len(unknown_ids):,} stores are unknown or revoked, such as {unknown_ids[0]!r}"
+            )
+        blocks = draw_blocks({key: row[0] for key, row in totals.items()}, segments, share, random.SystemRandom())
+        session.client.submit_change(SetHoldout((), offer_ids), is_dry_run=True)
+        if assignment is not None:
+            click.echo(
+                f"The last holdout is now in {path.replace(path.with_stem(f'holdout-{assignment.start_s:.0f}'))}."
+            )
+        assignment = Assignment(start_s=session.client.get_status().time_s, offer_ids=offer_ids, blocks=blocks)
+        save_assignment(path, assignment)
+    session.apply_change(SetHoldout(assignment.holdout_ids, assignment.offer_ids))
+    click.echo(
+        f"{len(assignment.holdout_ids):,} stores serve {' or '.join(assignment.offer_ids) or 'random offers'} from "
+        "their next download. Start counting once `fedbandit stores list --outdated` names none of them."
+    )
+
+
+@command.command("stop")
+@session_option
+def stop_holdout(session: AdminSession) -> None:
+    """Let every store learn again. The draw stays in holdout.json for `compare`."""
+    summary = session.apply_change(SetHoldout(()))
+    path = session.config_path.with_name(FILE_NAME)
+    if path.exists() and (assignment := load_assignment(path)).end_s is None:
+        save_assignment(path, replace(assignment, end_s=session.client.get_status().time_s))
+    click.echo(f"{summary.updated_count:,} stores learn again from their next download.")
+
+
+@command.command("compare")
+@click.argument("csv_path", metavar="TOTALS.csv", type=INPUT_FILE)
+@click.option("--draw", "draw_path", type=Path, default=FILE_NAME, show_default=True, help="The file from `start`.")
+@json_option
+@encoding_option
+@decimal_mark_option
+def compare_holdout(
+    csv_path: Path, draw_path: Path, json_path: Path | None, encoding: str, decimal_mark: str | None
+) -> None:
+    """Estimate the gain, with a 95% interval. Needs no cluster.
+
+    Columns: store_id, checkouts, and the value of the redeemed coupons that the store printed, all for one period
+    within the holdout's.
+    """
+    assignment = load_assignment(draw_path)
+    totals = read_store_totals(csv_path, CsvOptions(encoding, decimal_mark), has_value=True)
+    store_ids = {store_id for block in assignment.blocks for store_id in block.holdout_ids + block.learning_ids}
+    absent_ids, other_ids = sorted(store_ids - totals.keys()), sorted(totals.keys() - store_ids)
+    check_respelled_ids("store_id", other_ids, absent_ids)
+    for description, ids in {"the file lacks": absent_ids, "were not in the draw": other_ids}.items():
+        if ids:
+            click.echo(f"Warning: leaving out {len(ids):,} stores that {description}, such as {ids[0]!r}.", err=True)
+    result = compare_groups(assignment.blocks, totals)
+    write_json(json_path, result)
+    end = "now" if assignment.end_s is None else format_minute(assignment.end_s)
+    click.echo(f"The holdout ran from {format_minute(assignment.start_s)} until {end}.")
+    rows = [
+        ("learning", result.learning_store_count, format_value(result.learning_value_per_checkout)),
+        ("holdout", result.holdout_store_count, format_value(result.holdout_value_per_checkout)),
+    ]
+    print_table(("group", "stores", "value per checkout"), rows)
+    click.echo(f"Gain: {result.gain:+.1%} (95% interval {result.gain_lower:+.1%} to {result.gain_upper:+.1%})")
+    if result.gain_lower <= 0 <= result.gain_upper:
+        click.echo("The interval includes 0, so these totals show no difference.")
+    else:
+        click.echo(f"In the learning stores, that is a value of {result.gained_value:+,.0f}.")

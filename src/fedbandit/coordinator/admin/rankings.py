@@ -1,0 +1,151 @@
+"""The value per checkout of each offer, in each segment and in the chain, from the models that the stores receive."""
+
+import asyncio
+import contextlib
+import functools
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.coordinator.evidence import view_rows
+from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.model import decode_model
+from fedbandit.protocol.errors import ProtocolError
+
+INTERVAL_SD = 1.96
+MAX_CONTENDER_COUNT = 64
+DRAW_COUNT = 2_000
+"""A probability of being the best offer has a standard error of at most 1.1%."""
+CHAIN = ""
+"""The name of the whole chain's ranking. No segment can have it."""
+
+
+def read_rates(encoded_model: bytes) -> tuple[IntArray, FloatArray, FloatArray]:
+    """Return a model's offer numbers, their mean rates in the segment, and the error variances of the rates' logs."""
+    model = decode_model(encoded_model)
+    return model.offer_numbers, model.prior.mean_rate[:-1], model.prior.mean_variance[:-1]
+
+
+@dataclass(frozen=True)
+class Ranking:
+    """Arrays follow the catalogue's offers. `rate` and `log_sd` are NaN for an offer that has no estimate here."""
+
+    name: str
+    store_count: int
+    has_own_evidence: bool
+    is_served: BoolArray
+    rate: FloatArray
+    log_sd: FloatArray
+
+
+class Gain(NamedTuple):
+    """Values per checkout, averaged over the stores, and the 95% interval of their ratio."""
+
+    leading_value: float
+    uniform_value: float
+    ratio_lower: float
+    ratio_upper: float
+
+
+class Rankings:
+    """Describes the state as it was at construction."""
+
+    def __init__(self, state: CoordinatorState) -> None:
+        self.time_s = state.time_ms / 1000
+        self.offers = state.catalogue.limit_to_campaign().offers
+        self.values = np.array([offer.value for offer in self.offers], np.float64)
+        self.is_active = np.array([offer.is_active(self.time_s) for offer in self.offers], np.bool_)
+        self._numbers = np.array([offer.number for offer in self.offers], np.int64)
+        self._limited_offers = [(index, offer) for index, offer in enumerate(self.offers) if offer.segments]
+        segments = {name: state.segments[name] for name in sorted(state.list_populated_segments())}
+        self._segments = {name: (item.store_count, item.estimates.encoded) for name, item in segments.items()}
+        self._offer_number_count = len(state.offer_numbers)
+        newest_s, self._segments_with_evidence = _scan_evidence(state)
+        self.evidence_age_s: FloatArray = self.time_s - newest_s[self._numbers]
+        """Of the offer's newest evidence from any segment. Infinite if there is none."""
+
+    def build_segment_ranking(self, name: str) -> Ranking:
+        store_count, encoded_model = self._segments.get(name, (0, b""))
+        columns, is_served = np.full((2, self._offer_number_count), np.nan), np.ones(len(self.offers), np.bool_)
+        with contextlib.suppress(ProtocolError):  # No model yet, or one that an earlier release published.
+            numbers, *estimates = read_rates(encoded_model)
+            columns[:, numbers] = estimates
+        for index, offer in self._limited_offers:
+            is_served[index] = offer.is_in_segment(name)
+        rate, variance = np.where(is_served, columns[:, self._numbers], np.nan)
+        return Ranking(name, store_count, name in self._segments_with_evidence, is_served, rate, np.sqrt(variance))
+
+    async def build_all_rankings(self) -> dict[str, Ranking]:
+        """Return the chain's ranking and each segment's, yielding to the event loop between them.
+
+        The chain's rate is the mean over the stores that serve the offer. The segments' errors are added as if they
+        were fully correlated, because their estimates share evidence.
+        """
+        rankings = {}
+        store_counts, rate_sums, error_sums = np.zeros((3, len(self.offers)))
+        for name in self._segments:
+            await asyncio.sleep(0)
+            ranking = rankings[name] = self.build_segment_ranking(name)
+            store_counts += ranking.store_count * np.isfinite(ranking.rate)
+            rate_sums += ranking.store_count * np.nan_to_num(ranking.rate)
+            error_sums += ranking.store_count * np.nan_to_num(ranking.rate * ranking.log_sd)
+        with np.errstate(invalid="ignore"):
+            rate, log_sd = rate_sums / store_counts, error_sums / rate_sums
+        store_count = sum(ranking.store_count for ranking in rankings.values())
+        chain = Ranking(CHAIN, store_count, bool(self._segments_with_evidence), np.ones(len(rate), bool), rate, log_sd)
+        return {CHAIN: chain} | rankings
+
+    def find_estimated(self, ranking: Ranking) -> BoolArray:
+        return np.isfinite(ranking.rate) & np.isfinite(self.evidence_age_s)
+
+    def sort_offers(self, ranking: Ranking) -> IntArray:
+        """Return the indexes of the active offers that have evidence, best first."""
+        indexes = np.flatnonzero(self.is_active & self.find_estimated(ranking))
+        return indexes[np.argsort(-(self.values * ranking.rate)[indexes], kind="stable")]
+
+    def compute_best_probabilities(self, ranking: Ranking) -> FloatArray:
+        """Return the probability that each offer is the best. One without evidence competes by its prior."""
+        log_value = np.log(self.values * ranking.rate) - ranking.log_sd**2 / 2
+        indexes = np.flatnonzero(self.is_active & np.isfinite(ranking.rate))
+        indexes = indexes[np.argsort(-(log_value + 3 * ranking.log_sd)[indexes])[:MAX_CONTENDER_COUNT]]
+        if not len(indexes):
+            return np.zeros(len(self.offers))
+        draws = log_value[indexes] + ranking.log_sd[indexes] * _draw_normals()[:, : len(indexes)]
+        return np.bincount(indexes[draws.argmax(axis=1)], minlength=len(self.offers)) / DRAW_COUNT
+
+    def estimate_gain(self, rankings: dict[str, Ranking]) -> Gain | None:
+        """Compare each segment's leading offer with a uniform choice. None until half of the offers have evidence."""
+        if not 0 < self.is_active.sum() <= 2 * len(self.sort_offers(rankings[CHAIN])):
+            return None
+        sums, store_count = np.zeros(4), 0
+        for ranking in rankings.values():
+            if ranking.name != CHAIN and len(order := self.sort_offers(ranking)):
+                value, is_candidate = self.values * ranking.rate, self.is_active & np.isfinite(ranking.rate)
+                error = value * ranking.log_sd
+                uniform_error = np.linalg.norm(error[is_candidate]) / is_candidate.sum()
+                columns = (value[order[0]], value[is_candidate].mean(), error[order[0]], uniform_error)
+                sums, store_count = sums + ranking.store_count * np.array(columns), store_count + ranking.store_count
+        leading, uniform, leading_error, uniform_error = (sums / store_count).tolist()
+        factor = float(np.exp(INTERVAL_SD * np.hypot(leading_error / leading, uniform_error / uniform)))
+        return Gain(leading, uniform, leading / uniform / factor, leading / uniform * factor)
+
+
+@functools.cache
+def _draw_normals() -> FloatArray:
+    """The draws are fixed, so that a probability changes only with the estimates."""
+    return np.random.default_rng(0).standard_normal((DRAW_COUNT, MAX_CONTENDER_COUNT))
+
+
+def _scan_evidence(state: CoordinatorState) -> tuple[FloatArray, set[str]]:
+    """Return the time of the newest row by offer number, and the segments that have a row. Exclusions apply."""
+    rows, accounts = view_rows(state.evidence), list(state.accounts.values())
+    excluded_indexes = [account.index for account in accounts if account.is_excluded]
+    is_used = (rows["decision_count"] > 0) & ~np.isin(rows["store_index"], excluded_indexes)
+    newest_s = np.full(len(state.offer_numbers), -np.inf)
+    np.maximum.at(newest_s, rows["offer_number"][is_used].astype(np.intp), rows["time_ms"][is_used] / 1000)
+    owners, names = rows["owner_index"][is_used], list(state.segments)
+    owner_indexes = np.flatnonzero(np.bincount(owners[owners >= 0])).tolist()
+    unowned = {names[index] for index in np.unique(rows["segment_index"][is_used][owners < 0])}
+    return newest_s, {accounts[index].segment for index in owner_indexes} | unowned

@@ -1,0 +1,118 @@
+"""The holdout's draw, its interval against simulated truth, and its commands on a running cluster."""
+
+import json
+import random
+from collections import Counter
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from scipy import stats
+
+from benchmarks.holdout_coverage import measure_coverage
+from fedbandit import StoreClient
+from fedbandit.admin.holdout.assignment import Block, draw_blocks, load_assignment
+from fedbandit.admin.holdout.comparison import compare_groups, compute_t_quantile
+from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.readers import CsvOptions
+from fedbandit.spreadsheets.store_totals import read_store_totals
+from tests.admin.harness import open_terminal, run_chain, wait_for_sync
+from tests.waiting import wait_until
+
+
+@given(st.lists(st.integers(1, 60), min_size=1, max_size=6), st.sampled_from([0.05, 0.2, 0.45, 0.5]))
+def test_blocks_partition_the_stores_with_two_of_each_in_the_holdout(segment_sizes, share):
+    segments = {f"{name}-{index}": name for name, size in enumerate(segment_sizes) for index in range(size)}
+    traffic = {store_id: int(store_id.partition("-")[2]) for store_id in segments}
+    if len(segments) < round(2 / share):
+        with pytest.raises(InputError, match="needs at least"):
+            draw_blocks(traffic, segments, share, random.Random(0))
+        return
+    blocks = draw_blocks(traffic, segments, share, random.Random(0))
+    assert sorted(each for block in blocks for each in block.holdout_ids + block.learning_ids) == sorted(segments)
+    assert all(len(block.holdout_ids) == 2 <= len(block.learning_ids) for block in blocks)
+
+
+def test_draw_is_balanced_by_segment_and_traffic():
+    segments = {str(index): "city" if index < 800 else "rural" for index in range(1_200)}
+    traffic = {store_id: int(store_id) % 400 for store_id in segments}
+    holdout_ids = [
+        each for block in draw_blocks(traffic, segments, 0.05, random.Random(0)) for each in block.holdout_ids
+    ]
+    counts = Counter((segments[store_id], traffic[store_id] // 200) for store_id in holdout_ids)
+    assert counts == {("city", 0): 20, ("city", 1): 20, ("rural", 0): 10, ("rural", 1): 10}
+
+
+@pytest.mark.parametrize("degrees", [1, 1.5, 4, 30, 1e5])
+def test_t_quantile(degrees):
+    assert compute_t_quantile(degrees) == pytest.approx(stats.t.ppf(0.975, degrees), rel=1e-3)
+
+
+def test_one_block_of_equal_traffic_gives_welchs_interval():
+    holdout, learning = np.array([9.0, 11, 13]), np.array([14.0, 15, 17, 22])
+    totals = {str(value): (100, value) for value in [*holdout, *learning]}
+    result = compare_groups([Block(list(totals)[:3], [*list(totals)[3:], "absent"])], totals)
+    welch = stats.ttest_ind(learning / learning.mean(), holdout / holdout.mean(), equal_var=False)
+    expected = learning.mean() / holdout.mean() * np.exp(welch.confidence_interval()) - 1
+    assert (result.gain_lower, result.gain_upper) == pytest.approx(expected, rel=1e-3)
+    assert result.gained_value == pytest.approx(4 * (17 - 11))
+
+
+@pytest.mark.parametrize(("store_count", "share", "missing_share"), [(40, 0.2, 0), (1_000, 0.05, 0), (1_000, 0.1, 0.1)])
+def test_interval_covers_the_true_gain(store_count, share, missing_share):
+    """Three standard errors of 600 draws are 2.7%. An interval twice as wide as needed would cover all of them."""
+    coverage, _ = measure_coverage(store_count, share, missing_share, 600)
+    assert 0.95 - 0.027 <= coverage <= 0.995
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [("1,10,-1", "from 0 to"), ("1,0,5", "no checkouts"), ('1,"1,234",5', "ambiguous"), ("1,10,", "not a number")],
+)
+def test_invalid_totals_are_refused(tmp_path, rows, message):
+    (path := tmp_path / "totals.csv").write_text(f"store_id,checkouts,value\n{rows}\n")
+    with pytest.raises(InputError, match=message):
+        read_store_totals(path, CsvOptions(), has_value=True)
+
+
+def test_holdout_on_a_running_chain(tmp_path):
+    """Only bread is redeemed, at a rate of 0.5. A learning store earns 0.5 per checkout, and the holdout 0.25."""
+    stores = {f"{index:03}": "city" for index in range(8)}
+    with run_chain(tmp_path / "chain", stores=stores) as chain:
+        traffic_path = chain.write_file("traffic.csv", "store,checkouts\n" + "".join(f"{key},900\n" for key in stores))
+        start = ("holdout", "start", traffic_path, "--share", 0.5)
+        assert "'pear' is unknown" in chain.run_command(*start, "--offer", "pear", exit_code=1)
+        chain.run_command(*start)
+        holdout_ids = load_assignment(draw_path := chain.directory / "holdout.json").holdout_ids
+        assert "Keeping the draw" in chain.run_command(*start)
+        assert {record.store_id for record in chain.admin.get_stores(condition="holdout")} == set(holdout_ids)
+
+        lines, generator = ["Store;Checkouts;Value"], random.Random(0)
+        for store_id in stores:
+            with StoreClient.open(chain.get_store_path(store_id)) as store:
+                wait_for_sync(store, lambda status: status.view_version)
+                lines.append(f"{store_id};2000;{serve_customers(store, generator)},00 €")
+        totals_path = chain.write_file("totals.csv", "\n".join([*lines, "Total;16000;0"]))
+        output = chain.run_command("holdout", "compare", totals_path, "--draw", draw_path, "--json", tmp_path / "json")
+        result = json.loads((tmp_path / "json").read_text())
+        assert result["holdout_value_per_checkout"] == pytest.approx(0.25, abs=0.025)
+        assert 0 < result["gain_lower"] < result["gain"] < 1.3 and "Gain: +" in output
+
+        chain.run_command("holdout", "stop")
+        assert not chain.admin.get_stores(condition="holdout")
+        assert "last holdout is now in" in chain.run_command(*start, "--offer", "apple")
+        with chain.open_store(load_assignment(draw_path).holdout_ids[0]) as store, open_terminal(store) as terminal:
+            wait_for_sync(store, lambda _: len(store.get_ranking()) == 1)
+            wait_until(lambda: terminal.get_status().is_connected)
+            assert {terminal.select_offer().offer_id for _ in range(20)} == {"apple"}
+
+
+def serve_customers(store, generator):
+    value = 0
+    for _ in range(2_000):
+        decision = store.select_offer()
+        is_redeemed = decision.offer_id == "bread" and generator.random() < 0.5
+        store.record_outcome(decision.decision_id, is_redeemed)
+        value += is_redeemed
+    return value

@@ -1,0 +1,90 @@
+"""Chain-wide rankings, certainty, gain and history, against closed forms."""
+
+import asyncio
+import math
+
+import msgspec
+import numpy as np
+import pytest
+from scipy import stats
+
+from fedbandit.coordinator.admin import rankings as rankings_module
+from fedbandit.coordinator.admin.history import build_chart
+from fedbandit.coordinator.admin.offer_reports import list_estimates
+from fedbandit.coordinator.admin.rankings import CHAIN, Rankings
+from fedbandit.coordinator.changes import SetExcluded, UpsertOffers
+from fedbandit.coordinator.commands import PublishEstimates, RecordEstimates, SegmentEstimates
+from fedbandit.coordinator.estimate_history import MAX_POINT_COUNT
+from fedbandit.protocol.catalogue import Offer
+from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+
+RATES = {"city": [0.10, 0.09, 0.01], "rural": [0.04, 0.16, 0.01]}
+"""Of tea, coffee and cocoa. Two stores are in the city, and one is rural."""
+LOG_SD = 0.1
+
+
+@pytest.fixture
+def coordinator(monkeypatch):
+    def read_rates(encoded):
+        return np.arange(3), np.array(msgspec.json.decode(encoded)), np.full(3, LOG_SD**2)
+
+    monkeypatch.setattr(rankings_module, "read_rates", read_rates)
+    coordinator = InMemoryCoordinator()
+    coordinator.exchange(seal_increment("a", 1, {"tea": (10, 1), "coffee": (10, 1)}))
+    segments = tuple(SegmentEstimates(name, msgspec.json.encode(rates)) for name, rates in RATES.items())
+    coordinator.apply(PublishEstimates(0, coordinator.state.estimation_basis, segments))
+    return coordinator
+
+
+def build_rankings(coordinator):
+    rankings = Rankings(coordinator.state)
+    return rankings, asyncio.run(rankings.build_all_rankings())
+
+
+def test_chain_weighs_the_segments_that_serve_an_offer_by_their_stores(coordinator):
+    rankings, by_name = build_rankings(coordinator)
+    estimates = list_estimates(coordinator.state, rankings, by_name[CHAIN])
+    assert [(item.rank, item.offer_id, item.rate) for item in estimates] == [
+        (1, "coffee", pytest.approx(0.34 / 3)),
+        (2, "tea", pytest.approx(0.08)),
+        (None, "cocoa", None),
+    ]
+    assert estimates[1].rate_upper == pytest.approx(0.08 * math.exp(1.96 * LOG_SD))
+    coordinator.apply_change(UpsertOffers((Offer("tea", segments=("rural",)),)))
+    assert build_rankings(coordinator)[1][CHAIN].rate[0] == pytest.approx(0.04)
+
+
+def test_probability_of_being_best(coordinator):
+    rankings, by_name = build_rankings(coordinator)
+    expected = stats.norm.cdf(math.log(0.10 / 0.09) / (LOG_SD * math.sqrt(2)))
+    assert rankings.compute_best_probabilities(by_name["city"]) == pytest.approx([expected, 1 - expected, 0], abs=0.03)
+
+
+def test_gain_and_leaders_need_evidence(coordinator):
+    rankings, by_name = build_rankings(coordinator)
+    gain = rankings.estimate_gain(by_name)
+    assert gain[:2] == pytest.approx((0.36 / 3, 0.61 / 9))
+    assert gain.ratio_lower < gain.leading_value / gain.uniform_value * math.exp(-1.96 * LOG_SD)
+    assert [ranking.has_own_evidence for ranking in by_name.values()] == [True, True, False]
+    coordinator.apply_change(SetExcluded("a", True))
+    rankings, by_name = build_rankings(coordinator)
+    assert rankings.estimate_gain(by_name) is None
+    assert not any(ranking.has_own_evidence for ranking in by_name.values())
+
+
+def test_history_is_bounded_and_spans_the_campaign(coordinator):
+    for minute in range(10_000):
+        coordinator.apply(RecordEstimates(60_000 * minute, {CHAIN: {0: 1.0}}))
+    coordinator.restore_backup(coordinator.create_backup())
+    minutes = [point.time_ms // 60_000 for point in coordinator.state.history.points]
+    assert MAX_POINT_COUNT / 2 <= len(minutes) <= MAX_POINT_COUNT
+    assert max(np.diff([0, *minutes, 10_000])) <= 2 * 10_000 / MAX_POINT_COUNT
+
+
+def test_chart_breaks_a_line_where_the_offer_was_not_recorded():
+    values = [{}, {0: 1.0}, {0: 0.5}, {1: 1.0}, {0: 1.0}, {0: 1.0}]
+    points = [RecordEstimates(1000 * index, {CHAIN: item}) for index, item in enumerate(values)]
+    assert build_chart(points[:2], CHAIN, [Offer("tea")]) is None
+    assert build_chart(points, CHAIN, [Offer("tea")]).lines == [
+        (Offer("tea"), "M0.0 9.1h0L25.0 54.5M75.0 9.1h0L100.0 9.1")
+    ]
