@@ -103,7 +103,7 @@ def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray)
         structure,
         level_variance=level_variance,
         loadings=loadings,
-        store_variance=_shrink_variances(spread - (loadings**2).sum(axis=0), information),
+        store_variance=shrink_variances(spread - (loadings**2).sum(axis=0), information),
         information=sum_by_index(offers, precision * others / (1 + others), offer_count),
     )
 
@@ -221,7 +221,7 @@ def _fit_level_variance(stores: IndexArray, precision: FloatArray, residual: Flo
     return float(np.clip(estimate, constants.CELL_VARIANCE, 1.0))
 
 
-def _shrink_variances(estimates: FloatArray, information: FloatArray) -> FloatArray:
+def shrink_variances(estimates: FloatArray, information: FloatArray) -> FloatArray:
     """Return each offer's posterior mean, under a lognormal prior whose median and spread are fitted on a grid."""
     grid = np.geomspace(1e-3, 1.0, 40)
     log_likelihood = -0.5 * information[:, None] * (estimates[:, None] - grid) ** 2

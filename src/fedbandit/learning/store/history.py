@@ -18,6 +18,7 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 _LAST = layout.BUCKET_COUNT - 1
 _TINY = 1e-9
+_MAX_EXPOSURE = 1e12  # No sequence of views can make it overflow.
 
 
 def compute_cycle_factor(prior: FloatArray, scalars: FloatArray, time_s: float) -> FloatArray:
@@ -104,7 +105,7 @@ def merge_buckets(
     table[layout.OFFSET_S + old] = old_offset_s + (new_offset_s - old_offset_s) * new_exposure / (exposure + _TINY)
     table[layout.WEIGHT + old] = np.maximum((exposure + _TINY) / (unweighted + _TINY), 1e-6)
     table[layout.REDEEMED + old] = retention * table[layout.REDEEMED + old] + table[layout.REDEEMED + new]
-    table[layout.EXPOSURE + old] = exposure
+    table[layout.EXPOSURE + old] = np.minimum(exposure, _MAX_EXPOSURE)
     store[layout.BUCKET_TIME_S + old], store[layout.BUCKET_CHECKOUT_COUNT + old] = time_s, old_count + new_count
     for later in range(new, _LAST):
         for row in (layout.EXPOSURE, layout.REDEEMED, layout.WEIGHT, layout.OFFSET_S):
@@ -217,6 +218,7 @@ def filter_buckets(
             shift = (
                 level_variance * level_score / (1.0 + level_precision * (level_variance + level_drift_per_s * later_s))
             )
+            shift = min(max(shift, -1.0), 1.0)
         variance = variance * inverse_dispersion
         if bucket == merged_bucket:
             retention = 1.0 / (1.0 + variance * 0.5 * (bucket_redeemed + pooled_rate * bucket_exposure))

@@ -13,7 +13,7 @@ from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT, MAX_E
 from fedbandit.protocol.clock import DAY_S
 
 BUCKET_COUNT = 9
-"""The oldest comes first. The last is empty except during a refresh."""
+"""The oldest comes first. The last is used only during a refresh."""
 
 # Rows of the offer table, which has one column per offer. The first eight are all that a decision reads.
 NEW_COUNT = 0  # Decisions since the last refresh.
