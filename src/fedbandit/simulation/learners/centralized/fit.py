@@ -31,11 +31,15 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.learners.centralized import posteriors
 from fedbandit.simulation.learners.centralized.records import Records
 
-REFIT_GROWTH = 0.2
+REFIT_GROWTH = 0.1
 """The new evidence that makes a refit of the structure and the cycles due, as a share of the earlier evidence."""
 REFIT_INTERVAL_S = 12 * HOUR_S
 MIN_CELL_REDEMPTIONS = 0.02
 OFFSET_STORE_COUNT = 20.0
+OFFSET_STEP = 0.5
+OWN_VARIANCE = 1
+CYCLE_DAYS = 0
+RESCALE = 1
 WALK_NOISE = 1e-5
 LEVEL_OFFER_VARIANCE = 0.01
 """Bounds one offer's weight in the change that is common to all."""
@@ -93,8 +97,11 @@ class RawFit:
         chain_rate = np.exp(self.means.paths.offer[0])
         records.weigh_new_steps(cells[:, posteriors.RATE], chain_rate)
 
-        total = information.sum(axis=0) + 1
-        growth = np.mean(total / (self._refit_information + 1)) - 1
+        if RESCALE:
+            scale = (counts.exposure * mean_rate)[epochs].sum(axis=1) / chain_rate / (np.add.reduceat(timeline.effective_decisions * cycle * reported_shares[:, None], first_steps) + 1e-9)
+            timeline.effective_decisions *= np.repeat(scale, np.diff(first_steps, append=len(cycle)), axis=0)
+        total = (reported * chain_rate).sum(axis=0) + 1
+        growth = np.mean(np.log(total / (self._refit_information + 1)))
         is_refit_due = growth > REFIT_GROWTH or now_s - self._refit_time_s >= REFIT_INTERVAL_S
         if is_refit_due:
             self._refit_time_s, self._refit_information = now_s, total - 1
@@ -115,7 +122,7 @@ class RawFit:
         totals = Counts((information + score)[None], (information / mean_rate / change)[None])
         self.means = replace(self.means, paths=fit_paths(means, totals, prior, now_s, is_refit_due))
         self.walks = replace(self.walks, paths=walks)
-        if is_refit_due:
+        if is_refit_due and now_s - timeline.span_s[0, 0] > CYCLE_DAYS * DAY_S:
             self._refit_cycles(reported_shares, cycle, now_s)
 
     def _infer_stores(self, factors: FloatArray, mean_rate: FloatArray) -> FloatArray:
@@ -143,7 +150,7 @@ class RawFit:
         log_ratio = np.log(ratio_sums / store_counts / (1 - structure.zero_probability))
         log_ratio -= structure.store_variance * score / store_counts
         directions = np.vstack([np.ones(score.shape[1]), structure.loadings])
-        offset = log_ratio @ np.linalg.pinv(directions) @ directions
+        offset = OFFSET_STEP * np.clip(log_ratio, -0.5, 0.5) @ np.linalg.pinv(directions) @ directions
         common = np.average(offset, axis=0, weights=store_counts[:, 0])
         return np.asarray(common + (offset - common) * store_counts / (store_counts + OFFSET_STORE_COUNT))
 
@@ -165,7 +172,14 @@ class RawFit:
             weight=np.ones(len(stores)),
             best_ratio=(revenue.max(axis=1, keepdims=True) / revenue)[segments[stores], offers],
         )
-        self.walks = replace(self.walks, structure=fit_structure(structure, data, np.zeros(mean_rate.shape[1])))
+        new = fit_structure(structure, data, np.zeros(mean_rate.shape[1]))
+        if OWN_VARIANCE:
+            from fedbandit.learning.estimation.structure import _shrink_variances
+            score, information = (self._tables[:, row, : mean_rate.shape[1]] for row in (posteriors.SCORE, posteriors.INFORMATION))
+            weight = (information**2).sum(axis=0) + 1e-9
+            estimate = structure.spread + (score**2 - information - score * (1 - information * structure.store_variance)).sum(axis=0) / weight - (new.loadings**2).sum(axis=0)
+            new = replace(new, store_variance=_shrink_variances(estimate, weight / 2))
+        self.walks = replace(self.walks, structure=new)
 
     def _refit_cycles(self, reported_shares: FloatArray, cycle: FloatArray, now_s: float) -> None:
         timeline, paths, offer_count = self._records.timeline, self.walks.paths, cycle.shape[1]

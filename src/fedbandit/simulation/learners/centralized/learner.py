@@ -29,7 +29,7 @@ MAX_UPDATE_CHECKOUT_COUNT = 60.0
 PROBE_ROUND_COUNT = 2
 """A step stands for this many rounds of the product's demand, which a learner without links can repeat at once."""
 PROBE_SCALE = 1.0
-MONITORING_SCALE = 1.0
+MONITORING_SCALE = 0.6
 RUN_REDEMPTIONS = 1.0
 PENDING_SCALE = 1.0
 
