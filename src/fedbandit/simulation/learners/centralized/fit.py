@@ -80,7 +80,7 @@ class RawFit:
         offer_count = len(prior.log_rate)
         walks = move_to_epochs(self.walks.paths, choose_epoch_starts_s(timeline.span_s[0, 0], now_s), now_s)
         epochs = records.merge_buckets(walks.epoch_start_s)
-        cycle = np.exp(self.walks.cycles.get_log_factors(timeline.time_s[:, None], np.arange(offer_count)))
+        cycle = np.exp(self.walks.cycles.get_log_factors(*np.broadcast_arrays(timeline.time_s[:, None], np.arange(offer_count))))
         first_steps = [bucket.first_step for bucket in records.buckets]
         reported = np.add.reduceat(timeline.decisions * cycle * reported_shares[:, None], first_steps)
         correction = (reported / (np.add.reduceat(timeline.exposure, first_steps) + 1e-9))[:, None]
@@ -214,5 +214,5 @@ def _fit_walks(paths: Paths, counts: Counts, fit: Fit, now_s: float, is_refit: b
     limit = constants.RESIDUAL_LIMIT * np.sqrt((expected + 1) / level_weight)
     observed = np.clip(observed, expected - limit, expected + limit)
     totals = (level_weight * observed).sum(axis=1), (level_weight * expected).sum(axis=1) * np.exp(-paths.level)
-    paths = fit_level(paths, Counts(*totals), now_s)
+    paths = fit_level(paths, Counts(*totals), now_s, is_refit)
     return fit_paths(paths, Counts(*(weight * each for each in counts)), fit.offers.prior, now_s, is_refit)
