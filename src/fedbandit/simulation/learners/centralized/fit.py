@@ -25,7 +25,7 @@ from fedbandit.learning.estimation.paths import (
 )
 from fedbandit.learning.estimation.rows import Offers
 from fedbandit.learning.estimation.smoother import linearize_counts
-from fedbandit.learning.estimation.structure import Cells, fit_structure
+from fedbandit.learning.estimation.structure import Cells, fit_structure, shrink_variances
 from fedbandit.learning.store.state import MAX_RATE
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.learners.centralized import posteriors
@@ -80,7 +80,9 @@ class RawFit:
         offer_count = len(prior.log_rate)
         walks = move_to_epochs(self.walks.paths, choose_epoch_starts_s(timeline.span_s[0, 0], now_s), now_s)
         epochs = records.merge_buckets(walks.epoch_start_s)
-        cycle = np.exp(self.walks.cycles.get_log_factors(*np.broadcast_arrays(timeline.time_s[:, None], np.arange(offer_count))))
+        cycle = np.exp(
+            self.walks.cycles.get_log_factors(*np.broadcast_arrays(timeline.time_s[:, None], np.arange(offer_count)))
+        )
         first_steps = [bucket.first_step for bucket in records.buckets]
         reported = np.add.reduceat(timeline.decisions * cycle * reported_shares[:, None], first_steps)
         correction = (reported / (np.add.reduceat(timeline.exposure, first_steps) + 1e-9))[:, None]
@@ -98,7 +100,11 @@ class RawFit:
         records.weigh_new_steps(cells[:, posteriors.RATE], chain_rate)
 
         if RESCALE:
-            scale = (counts.exposure * mean_rate)[epochs].sum(axis=1) / chain_rate / (np.add.reduceat(timeline.effective_decisions * cycle * reported_shares[:, None], first_steps) + 1e-9)
+            scale = (
+                (counts.exposure * mean_rate)[epochs].sum(axis=1)
+                / chain_rate
+                / (np.add.reduceat(timeline.effective_decisions * cycle * reported_shares[:, None], first_steps) + 1e-9)
+            )
             timeline.effective_decisions *= np.repeat(scale, np.diff(first_steps, append=len(cycle)), axis=0)
         total = (reported * chain_rate).sum(axis=0) + 1
         growth = np.mean(np.log(total / (self._refit_information + 1)))
@@ -174,11 +180,16 @@ class RawFit:
         )
         new = fit_structure(structure, data, np.zeros(mean_rate.shape[1]))
         if OWN_VARIANCE:
-            from fedbandit.learning.estimation.structure import _shrink_variances
-            score, information = (self._tables[:, row, : mean_rate.shape[1]] for row in (posteriors.SCORE, posteriors.INFORMATION))
+            score, information = (
+                self._tables[:, row, : mean_rate.shape[1]] for row in (posteriors.SCORE, posteriors.INFORMATION)
+            )
             weight = (information**2).sum(axis=0) + 1e-9
-            estimate = structure.spread + (score**2 - information - score * (1 - information * structure.store_variance)).sum(axis=0) / weight - (new.loadings**2).sum(axis=0)
-            new = replace(new, store_variance=_shrink_variances(estimate, weight / 2))
+            estimate = (
+                structure.spread
+                + (score**2 - information - score * (1 - information * structure.store_variance)).sum(axis=0) / weight
+                - (new.loadings**2).sum(axis=0)
+            )
+            new = replace(new, store_variance=shrink_variances(estimate, weight / 2))
         self.walks = replace(self.walks, structure=new)
 
     def _refit_cycles(self, reported_shares: FloatArray, cycle: FloatArray, now_s: float) -> None:

@@ -152,7 +152,11 @@ class CentralizedLearner(Learner):
         )
         self._rate = rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=store_counts), 1.0)
         information = rate / np.maximum(1 - rate, constants.STORE.min_dispersion)
-        self_learning_s = constants.SELF_LEARNING_COUNT * store_counts.sum() / (checkouts_per_s * float(rate.mean() * np.median(fit.structure.spread)))
+        self_learning_s = (
+            constants.SELF_LEARNING_COUNT
+            * store_counts.sum()
+            / (checkouts_per_s * float(rate.mean() * np.median(fit.structure.spread)))
+        )
 
         probe_counts, resolved_share = np.zeros((2, len(columns)))
         for paths, per_decision in (
@@ -163,7 +167,13 @@ class CentralizedLearner(Learner):
             for _ in range(PROBE_ROUND_COUNT):
                 after = replace(fit, paths=replace(paths, offer_variance=variance / (1 + variance * deficit)))
                 need = compute_need(
-                    after, market, per_decision / PROBE_SCALE**-2, remaining_s, self_learning_s, response_s, now_s - np.maximum(offers.prior.start_s, self._first_checkout_s)
+                    after,
+                    market,
+                    per_decision / PROBE_SCALE**-2,
+                    remaining_s,
+                    self_learning_s,
+                    response_s,
+                    now_s - np.maximum(offers.prior.start_s, self._first_checkout_s),
                 )
                 deficit = deficit + need.deficit
             probe_counts = np.maximum(probe_counts, deficit / per_decision)
@@ -176,7 +186,13 @@ class CentralizedLearner(Learner):
             else 0
         )
         shares += np.maximum(
-            MONITORING_SCALE * (need.monitoring_rate + need.suspicion_rate) / PROBE_SCALE / information / checkouts_per_s - private_shares, 0
+            MONITORING_SCALE
+            * (need.monitoring_rate + need.suspicion_rate)
+            / PROBE_SCALE
+            / information
+            / checkouts_per_s
+            - private_shares,
+            0,
         )
         self._probe_shares = shares / max(shares.sum(), 1.0)
         return PENDING_SCALE * resolved_share / max(shares.sum(), 1.0)
