@@ -10,6 +10,7 @@ from fedbandit.coordinator.deployment import DeploymentOptions, create_deploymen
 from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import compute_tag
 
 SEGMENT_COUNT = 8
@@ -22,9 +23,12 @@ class Chain:
     catalogue: Catalogue
     tokens: dict[str, str]
     exchanges: list[Exchange]
+    first_store_config: StoreConfig
 
 
-def create_chain(directory: Path, store_count: int, offer_count: int, **cluster_options) -> Chain:
+def create_chain(
+    directory: Path, store_count: int, offer_count: int, exchange_count: int | None = None, **cluster_options
+) -> Chain:
     offers = tuple(Offer(f"offer-{index:04}", name=f"Coupon number {index}") for index in range(offer_count))
     options = DeploymentOptions(catalogue=Catalogue(offers), **cluster_options)
     stores = {f"store-{index:06}": f"segment-{index % SEGMENT_COUNT}" for index in range(store_count)}
@@ -37,5 +41,6 @@ def create_chain(directory: Path, store_count: int, offer_count: int, **cluster_
         deployment.admin_config,
         catalogue,
         {config.store_id: config.token for config in configs},
-        [build_exchange(config, catalogue_tag, time.time(), random_source) for config in configs],
+        [build_exchange(config, catalogue_tag, time.time(), random_source) for config in configs[:exchange_count]],
+        configs[0],
     )

@@ -5,10 +5,10 @@ import functools
 import random
 import re
 import socket
+from collections.abc import Callable
 
 from benchmarks.storm.tls import ClientHello, TlsSession
 from fedbandit.client.transport import create_tls_context
-from fedbandit.protocol.codec import CONTENT_TYPE
 
 _IP_BIND_ADDRESS_NO_PORT = 24
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
@@ -16,8 +16,7 @@ _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
 
 def encode_request(path: str, token: str, body: bytes) -> bytes:
     head = (
-        f"POST {path} HTTP/1.1\r\nHost: replica\r\nAuthorization: Bearer {token}\r\n"
-        f"Content-Type: {CONTENT_TYPE}\r\nContent-Length: {len(body)}\r\n\r\n"
+        f"POST {path} HTTP/1.1\r\nHost: replica\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
     )
     return head.encode() + body
 
@@ -28,9 +27,9 @@ def _get_client_hello(ca_certificate: str, host: str) -> ClientHello:
 
 
 class Connection:
-    """Each wait raises `TimeoutError` after `timeout_s` without progress, as in the real client."""
+    """Each wait raises `TimeoutError` after `timeout_s` without progress, unless that is None."""
 
-    def __init__(self, timeout_s: float) -> None:
+    def __init__(self, timeout_s: float | None) -> None:
         self.timeout_s = timeout_s
         self._loop = asyncio.get_running_loop()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
@@ -39,7 +38,9 @@ class Connection:
     def close(self) -> None:
         self._socket.close()
 
-    async def connect(self, host: str, port: int, ca_certificate: str) -> None:
+    async def connect(
+        self, host: str, port: int, ca_certificate: str, on_connect: Callable[[], None] = lambda: None
+    ) -> None:
         if host == "127.0.0.1":  # One source address has too few ports for an overload.
             self._socket.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
             self._socket.bind((f"127.0.0.{random.randint(2, 254)}", 0))
@@ -50,6 +51,7 @@ class Connection:
         except BlockingIOError:
             await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer)
             self._socket.send(hello.record)  # Raises the error of a failed connection attempt.
+        on_connect()
         self._session = TlsSession(hello)
         while not self._session.finished_records:
             await self._receive()
@@ -87,10 +89,11 @@ class Connection:
 
         descriptor = self._socket.fileno()
         add_callback(descriptor, finish_wait, True)
-        timer = self._loop.call_later(self.timeout_s, finish_wait, False)
+        timer = self.timeout_s and self._loop.call_later(self.timeout_s, finish_wait, False)
         try:
             if not await future:
                 raise TimeoutError
         finally:
-            timer.cancel()
+            if timer:
+                timer.cancel()
             remove_callback(descriptor)

@@ -1,6 +1,6 @@
 """The open-loop load generator: every store starts at its scheduled time, whatever happened to the others.
 
-Timeouts, backoff and replica rotation are the real client's `Failover`.
+Timeouts, hedging, backoff and replica rotation are the real client's `Failover` and `HedgedRequest`.
 """
 
 import asyncio
@@ -13,18 +13,18 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from urllib.parse import urlsplit
 
 import uvloop
 
-from benchmarks.storm.connection import Connection
 from benchmarks.storm.exchanges import Exchange
+from benchmarks.storm.link import Link
 from fedbandit.client.failover import Failover
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import PENDING_HOLD_S, UploadReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.https import raise_file_limit
 
+YOUNG_GENERATION_THRESHOLD = 1_000_000
 DUPLICATE_PROBABILITY = 0.1
 DEADLINE_S = 120.0
 """A store gives up this long after its scheduled start."""
@@ -38,10 +38,23 @@ class Load:
     window_s: float
     checks_digest: bool = True
     lost_reply_probability: float = 0.0
+    is_hedging: bool = True
+
+    async def run_share(self, index: int, share_count: int, start_s: float) -> "LoadResult":
+        exchanges = self.exchanges[index::share_count]
+        generator = _Generator(self, seed=exchanges[0].digest if exchanges else b"")
+        await generator.run_stores(exchanges, start_s)
+        return generator.result
+
+
+class Summable:
+    def add_result(self, other: "Summable") -> None:
+        for name, value in vars(other).items():
+            setattr(self, name, getattr(self, name) + value)
 
 
 @dataclass
-class LoadResult:
+class LoadResult(Summable):
     """Times are Unix times. A store that gave up has no entry in `scheduled_s` and `finished_s`."""
 
     scheduled_s: list[float] = field(default_factory=list)
@@ -50,16 +63,11 @@ class LoadResult:
     error_counts: Counter[str] = field(default_factory=Counter)
     cpu_s: float = 0.0
 
-    def add_result(self, other: "LoadResult") -> None:
-        for name, value in vars(other).items():
-            setattr(self, name, getattr(self, name) + value)
-
 
 class _Generator:
-    def __init__(self, load: Load, seed: int) -> None:
+    def __init__(self, load: Load, seed: bytes) -> None:
         self._load = load
         self._random_source = random.Random(seed)
-        self._addresses = {url: (urlsplit(url).hostname, urlsplit(url).port) for url in load.replica_urls}
         self.result = LoadResult()
 
     async def run_stores(self, exchanges: Sequence[Exchange], start_s: float) -> None:
@@ -73,17 +81,24 @@ class _Generator:
     async def _run_store(self, exchange: Exchange, scheduled_s: float) -> None:
         self.result.start_lags_s.append(time.time() - scheduled_s)
         failover = Failover(self._load.replica_urls, self._random_source, clock_scale=1.0)
-        is_granted = False
+        load, counts = self._load, self.result.error_counts
+        link = Link(
+            load.replica_urls,
+            load.ca_certificate,
+            self._random_source,
+            counts,
+            load.lost_reply_probability,
+            load.is_hedging,
+        )
+        is_granted, hold_s = False, PENDING_HOLD_S if exchange.increment.envelope else 0.0
         while (attempt_s := time.time()) < scheduled_s + DEADLINE_S:
             retry_after_s = 0.0
             try:
-                with contextlib.closing(Connection(failover.timeout_s)) as connection:
-                    await connection.connect(*self._addresses[failover.replica_url], self._load.ca_certificate)
+                with contextlib.closing(link):
                     if not is_granted:
-                        await self._post(connection, exchange.reserve_request)
-                        is_granted = True
-                    connection.timeout_s += PENDING_HOLD_S if exchange.increment.envelope else 0.0
-                    self._check_replies(exchange, await self._post(connection, exchange.upload_request))
+                        await self._post(link, failover, exchange.reserve_request)
+                        is_granted, attempt_s = True, time.time()
+                    self._check_replies(exchange, await self._post(link, failover, exchange.upload_request, hold_s))
                     self.result.scheduled_s.append(scheduled_s)
                     self.result.finished_s.append(time.time())
                     return
@@ -96,20 +111,18 @@ class _Generator:
                 retry_after_s = error.refusal.retry_after_s or 0.0
             await asyncio.sleep(failover.record_failure(time.time() - attempt_s, retry_after_s))
 
-    async def _post(self, connection: Connection, request: bytes) -> list[bytes]:
+    async def _post(self, link: Link, failover: Failover, request: bytes, hold_s: float = 0.0) -> list[bytes]:
         """Send `request` once, or twice with `DUPLICATE_PROBABILITY`, and return the replies."""
         replies = []
         for _ in range(1 + (self._random_source.random() < DUPLICATE_PROBABILITY)):
-            sent_s = time.time()
-            status, body = await connection.post(request)
-            if self._random_source.random() < self._load.lost_reply_probability:
-                await asyncio.sleep(sent_s + connection.timeout_s - time.time())
-                raise TimeoutError
+            sent_s, arguments = time.time(), (failover.replica_url, request, failover.timeout_s + hold_s, hold_s > 0)
+            status, body = await link.post(*arguments)
             while status == RefusalCode.PENDING.http_status:
                 await asyncio.sleep(decode_message(body, Refusal).retry_after_s)
-                status, body = await connection.post(request)
+                status, body = await link.post(*arguments)
             if status != 200:
                 raise RefusedError(decode_message(body, Refusal))
+            failover.record_success(time.time() - sent_s - hold_s)
             replies.append(body)
         return replies
 
@@ -125,28 +138,27 @@ class _Generator:
                 raise AssertionError(f"store {exchange.increment.store_id} got a wrong reply: {reply}")
 
 
-def _run_process(load: Load, index: int, cpus: Sequence[int], pipe) -> None:
+def _run_process(load, index: int, cpus: Sequence[int], pipe) -> None:
     os.sched_setaffinity(0, cpus)
-    gc.disable()
+    gc.freeze()
+    gc.set_threshold(YOUNG_GENERATION_THRESHOLD)
     raise_file_limit()
-    generator = _Generator(load, seed=index)
-    exchanges = load.exchanges[index :: len(cpus)]
     pipe.send(None)
     start_s = pipe.recv()
     cpu_start_s = time.process_time()
-    uvloop.run(generator.run_stores(exchanges, start_s))
-    generator.result.cpu_s = time.process_time() - cpu_start_s
-    pipe.send(generator.result)
+    result = uvloop.run(load.run_share(index, len(cpus), start_s))
+    result.cpu_s = time.process_time() - cpu_start_s
+    pipe.send(result)
 
 
 def run_load(
-    load: Load,
+    load,
     cpus: Sequence[int],
     on_start: Callable[[], None] = lambda: None,
     on_finish: Callable[[], None] = lambda: None,
     start_s: float | None = None,
-) -> LoadResult:
-    """Run one generator process per CPU, and call the callbacks just before the first store and after the last."""
+):
+    """Sum `load.run_share` over one process per CPU. Callbacks run just before the first store and after the last."""
     context = multiprocessing.get_context("fork")
     pipes, processes = [], []
     try:
@@ -163,8 +175,8 @@ def run_load(
             pipe.send(start_s)
         time.sleep(max(0.0, start_s - 0.02 - time.time()))
         on_start()
-        result = LoadResult()
-        for pipe in pipes:
+        result = pipes[0].recv()
+        for pipe in pipes[1:]:
             result.add_result(pipe.recv())
         on_finish()
         return result

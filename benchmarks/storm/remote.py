@@ -23,6 +23,7 @@ CHAIN_FILE_NAME = "chain.pickle"
 
 directory_argument = click.argument("directory", type=click.Path(path_type=Path))
 store_count_option = click.option("--stores", "store_count", type=int, required=True, help="On all machines together.")
+shard_option = click.option("--shard", type=(int, int), default=(0, 1), help="This machine's index, and their number.")
 
 
 def load_chain(directory: Path) -> Chain:
@@ -51,9 +52,10 @@ def prepare_chain(directory: Path, hosts: tuple[str, ...], **options) -> None:
 @click.argument("result_path", type=click.Path(path_type=Path))
 @store_count_option
 @click.option("--first-store", "first_index", default=0, help="The number of stores in earlier storms.")
-@click.option("--shard", type=(int, int), default=(0, 1), help="This machine's index, and the number of machines.")
+@shard_option
 @click.option("--window", "window_s", default=1.0)
 @click.option("--lost-replies", "lost_reply_probability", default=0.0, help="The fraction that a store never gets.")
+@click.option("--hedging/--no-hedging", "is_hedging", default=True)
 @click.option("--start-at", "start_s", type=float, help="Unix time.")
 def generate_load(
     directory: Path,
@@ -63,12 +65,15 @@ def generate_load(
     shard: tuple[int, int],
     window_s: float,
     lost_reply_probability: float,
+    is_hedging: bool,
     start_s: float | None,
 ) -> None:
     chain = load_chain(directory)
     exchanges = chain.exchanges[first_index + shard[0] : first_index + store_count : shard[1]]
     config = chain.admin_config
-    load = Load(config.replica_urls, config.ca_certificate, exchanges, window_s, True, lost_reply_probability)
+    load = Load(
+        config.replica_urls, config.ca_certificate, exchanges, window_s, True, lost_reply_probability, is_hedging
+    )
     result_path.write_bytes(pickle.dumps(run_load(load, sorted(os.sched_getaffinity(0)), start_s=start_s)))
 
 

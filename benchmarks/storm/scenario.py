@@ -41,22 +41,21 @@ class Scenario:
     privacy: Literal["local", "distributed"] = "local"
 
 
-def divide_cpus(scenario: Scenario) -> tuple[list[list[int]], list[int]]:
+def divide_cpus(replica_count: int, cores_per_replica: int) -> tuple[list[list[int]], list[int]]:
     """Return a CPU set for each replica, and the generator's CPUs. A small machine gives each replica fewer."""
     cpus = sorted(os.sched_getaffinity(0))
     if len(cpus) < 2:
         raise SystemExit("the benchmark needs at least 2 cores")
-    server_count = min(scenario.replica_count * scenario.cores_per_replica, max(len(cpus) // 2, len(cpus) - 8))
-    size = max(1, server_count // scenario.replica_count)
+    server_count = min(replica_count * cores_per_replica, max(len(cpus) // 2, len(cpus) - 8))
+    size = max(1, server_count // replica_count)
     cpu_sets = [
-        [cpus[(index * size + offset) % server_count] for offset in range(size)]
-        for index in range(scenario.replica_count)
+        [cpus[(index * size + offset) % server_count] for offset in range(size)] for index in range(replica_count)
     ]
     return cpu_sets, cpus[server_count:]
 
 
 def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
-    cpu_sets, generator_cpus = divide_cpus(scenario)
+    cpu_sets, generator_cpus = divide_cpus(scenario.replica_count, scenario.cores_per_replica)
     active_count = WARM_UP_STORE_COUNT + scenario.store_count
     with contextlib.ExitStack() as stack:
         directory, aggregator = Path(stack.enter_context(tempfile.TemporaryDirectory())), None

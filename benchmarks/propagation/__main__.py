@@ -1,0 +1,104 @@
+"""`python -m benchmarks.propagation`."""
+
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import click
+import numpy as np
+
+from benchmarks.propagation.changes import submit_changes, summarize_arrivals
+from benchmarks.propagation.stores import INTERVAL_JITTER, WatchLoad
+from benchmarks.propagation.traffic import STEADY_INTERVAL_S, compute_daily_bytes, measure_exchanges
+from benchmarks.storm.chain import create_chain
+from benchmarks.storm.generator import Load, run_load
+from benchmarks.storm.monitor import ServerMonitor
+from benchmarks.storm.scenario import divide_cpus
+from fedbandit.cli.output import json_option, write_json
+from fedbandit.protocol.clock import DAY_S
+from fedbandit.server.https import raise_file_limit
+from fedbandit.server.local_cluster import LocalCluster
+
+UPLOAD_COUNT = 600
+"""Before the measurement, so that the models have their full size."""
+CONNECTIONS_PER_CORE_S = 300
+CHANGES_PER_CORE_S = 400
+"""For each core of the generator. These two only space the phases."""
+MIN_PHASE_S = 5.0
+CHANGE_COUNT = 3
+MAX_PUBLICATIONS_PER_DAY = 60
+POSITIVE = click.IntRange(min=1)
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--stores", "store_count", type=POSITIVE, default=12_000)
+@click.option("--offers", "offer_count", type=click.IntRange(min=8), default=60)
+@click.option("--replicas", "replica_count", type=click.Choice([1, 3, 5]), default=3)
+@click.option("--cores", "cores_per_replica", type=POSITIVE, default=4, help="Per replica.")
+@click.option("--mode", type=click.Choice(["held", "polling"]), default="held")
+@click.option(
+    "--interval",
+    "interval_s",
+    type=click.FloatRange(min=1),
+    default=STEADY_INTERVAL_S,
+    help="The download interval, which is 5 s at a launch. Polling is measured for about five of them.",
+)
+@json_option
+def main(
+    store_count: int,
+    offer_count: int,
+    replica_count: int,
+    cores_per_replica: int,
+    mode: str,
+    interval_s: float,
+    json_path: Path | None,
+) -> None:
+    """Time three recalls of an offer until they reach connected stores, and then their return after a replica dies."""
+    raise_file_limit()
+    cpu_sets, generator_cpus = divide_cpus(replica_count, cores_per_replica)
+    core_count = min(len(generator_cpus), 2 * len({cpu for cpus in cpu_sets for cpu in cpus}))
+    window_s, phase_s = store_count / core_count / CONNECTIONS_PER_CORE_S, store_count / core_count / CHANGES_PER_CORE_S
+    phase_s = max(MIN_PHASE_S, phase_s)
+    if mode == "polling":
+        window_s, phase_s = max(window_s, interval_s), phase_s + interval_s * (1 + INTERVAL_JITTER)
+    with tempfile.TemporaryDirectory() as directory:
+        options = {"replica_count": replica_count, "worker_count": max(1, len(cpu_sets[0]) - 1)}
+        chain = create_chain(Path(directory), store_count, offer_count, exchange_count=UPLOAD_COUNT, **options)
+        config = chain.admin_config
+        with LocalCluster(chain.replica_config_paths, cpu_sets=cpu_sets) as cluster, ThreadPoolExecutor(1) as executor:
+            run_load(Load(config.replica_urls, config.ca_certificate, chain.exchanges, 1.0), generator_cpus)
+            time.sleep(MIN_PHASE_S)
+            monitor = ServerMonitor({cpu for cpus in cpu_sets for cpu in cpus})
+            monitor.start_measurement()
+            idle_memory_bytes = monitor.peak_memory_bytes
+
+            def run_operator() -> tuple[list, float | None]:
+                times_s = time.time() + window_s + phase_s * (1 + np.arange(CHANGE_COUNT + 1))
+                changes = submit_changes(chain, times_s[:-1].tolist())
+                time.sleep(max(0.0, times_s[-1] - time.time()))
+                monitor.sample_processes()
+                if replica_count == 1:
+                    return changes, None
+                leader, fault_s = cluster.find_leader(), time.time()
+                cluster.kill_replica(leader)
+                return changes, fault_s
+
+            duration_s, futures = window_s + phase_s * (CHANGE_COUNT + 2.5), []
+            load = WatchLoad(chain, list(chain.tokens), window_s, duration_s, interval_s, mode == "held")
+            result = run_load(load, generator_cpus, lambda: futures.append(executor.submit(run_operator)))
+            figures = summarize_arrivals(result, *futures[0].result())
+            sizes = measure_exchanges(chain.first_store_config)
+    publication_interval_s = DAY_S / MAX_PUBLICATIONS_PER_DAY
+    figures |= {
+        "server_bytes_per_store": (monitor.peak_memory_bytes - idle_memory_bytes) / store_count,
+        "exchange_bytes": sizes._asdict(),
+        "idle_bytes_per_store_day": compute_daily_bytes(sizes, publication_interval_s, can_hold=mode == "held"),
+        "idle_bytes_if_always_new": compute_daily_bytes(sizes, 1.0, can_hold=mode == "held"),
+    }
+    click.echo("\n".join(f"{name}: {value}" for name, value in figures.items()))
+    write_json(json_path, figures)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,64 @@
+"""The operator's changes, and how long they took to arrive."""
+
+import bisect
+import math
+import time
+from collections.abc import Sequence
+
+import numpy as np
+
+from benchmarks.propagation.stores import WatchResult
+from benchmarks.storm.chain import Chain
+from fedbandit.admin.client import AdminClient
+from fedbandit.coordinator.changes import UpdateOffers
+
+Change = tuple[float, float]
+"""The Unix times of its submission and its acknowledgement."""
+
+
+def submit_changes(chain: Chain, times_s: Sequence[float]) -> list[Change]:
+    """At each time, pause an offer that is not paused yet."""
+    client, changes = AdminClient(chain.admin_config), []
+    offer_ids = (offer.offer_id for offer in client.get_catalogue().offers if not offer.is_paused)
+    for time_s in times_s:
+        time.sleep(max(0.0, time_s - time.time()))
+        submitted_s = time.time()
+        client.submit_change(UpdateOffers((next(offer_ids),), is_paused=True))
+        changes.append((submitted_s, time.time()))
+    return changes
+
+
+def summarize_arrivals(result: WatchResult, changes: Sequence[Change], fault_s: float | None) -> dict[str, object]:
+    """A store that a change did not reach counts as infinitely late. The quantiles are those of the worst change."""
+    catalogue_delays_s, model_delays_s = [], []
+    for submitted_s, acknowledged_s in changes:
+        arrivals_s = np.array([_find_next_s(store.catalogue_arrivals_s, submitted_s) for store in result.stores])
+        catalogue_delays_s.append(arrivals_s - acknowledged_s)
+        arrivals_s = np.array([_find_next_s(store.model_arrivals_s, submitted_s) for store in result.stores])
+        if arrivals_s.min() < math.inf:
+            model_delays_s.append(arrivals_s - arrivals_s.min())
+    figures = {
+        "store_count": len(result.stores),
+        "p50_s": _compute_quantile(catalogue_delays_s, 0.5),
+        "p99_s": _compute_quantile(catalogue_delays_s, 0.99),
+        "max_s": _compute_quantile(catalogue_delays_s, 1),
+        "p99_by_change_s": [_compute_quantile([delays_s], 0.99) for delays_s in catalogue_delays_s],
+        # From the first store that received a new model after the change.
+        "model_p50_s": _compute_quantile(model_delays_s, 0.5),
+        "model_p99_s": _compute_quantile(model_delays_s, 0.99),
+        "event_counts": dict(result.event_counts),
+    }
+    if fault_s is not None:
+        ends_s = [store.outages[-1][1] for store in result.stores if store.outages and store.outages[-1][1] > fault_s]
+        figures["reconnected_count"] = len(ends_s)
+        figures["reconnect_p99_s"] = _compute_quantile([np.array(ends_s) - fault_s] if ends_s else [], 0.99)
+    return figures
+
+
+def _find_next_s(times_s: list[float], start_s: float) -> float:
+    index = bisect.bisect(times_s, start_s)
+    return times_s[index] if index < len(times_s) else math.inf
+
+
+def _compute_quantile(samples: Sequence[np.ndarray], probability: float) -> float | None:
+    return max((np.quantile(sample, probability, method="higher").item() for sample in samples), default=None)

@@ -1,0 +1,122 @@
+"""Stores that only download, on the real client's `DownloadSchedule`, `Failover` and snapshot grid."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from benchmarks.storm.chain import Chain
+from benchmarks.storm.connection import encode_request
+from benchmarks.storm.generator import Summable
+from benchmarks.storm.link import Link
+from fedbandit.client.download_schedule import DownloadSchedule
+from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S
+from fedbandit.client.exchanger import HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
+from fedbandit.client.failover import Failover
+from fedbandit.privacy.padding import find_next_slot_s
+from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
+from fedbandit.protocol.view import KnownSections, View, ViewVersion, compute_tag
+
+INTERVAL_JITTER = 0.3
+
+
+class StoreRecord(NamedTuple):
+    """Unix times. The first arrivals are those of the store's first view."""
+
+    catalogue_arrivals_s: list[float]
+    model_arrivals_s: list[float]
+    outages: list[tuple[float, float]]
+    """From a failed request until the next view."""
+
+
+@dataclass
+class WatchResult(Summable):
+    stores: list[StoreRecord] = field(default_factory=list)
+    event_counts: Counter[str] = field(default_factory=Counter)
+    cpu_s: float = 0.0
+
+
+@dataclass(frozen=True)
+class WatchLoad:
+    chain: Chain
+    store_ids: Sequence[str]
+    window_s: float
+    """In which the stores connect."""
+    duration_s: float
+    interval_s: float
+    """What the learner would suggest."""
+    can_hold: bool
+
+    async def run_share(self, index: int, share_count: int, start_s: float) -> WatchResult:
+        result, random_source = WatchResult(), random.Random(f"{self.store_ids[0]} {index}")
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(start_s + self.duration_s - time.time()), asyncio.TaskGroup() as tasks:
+                for store_id in self.store_ids[index::share_count]:
+                    result.stores.append(record := StoreRecord([], [], []))
+                    first_s = start_s + random_source.uniform(0, self.window_s)
+                    tasks.create_task(self._run_store(store_id, first_s, record, result.event_counts, random_source))
+        return result
+
+    async def _run_store(
+        self, store_id: str, first_s: float, record: StoreRecord, counts: Counter[str], random_source: random.Random
+    ) -> None:
+        config, token = self.chain.admin_config, self.chain.tokens[store_id]
+        link = Link(config.replica_urls, config.ca_certificate, random_source, counts)
+        failover = Failover(config.replica_urls, random_source, clock_scale=1.0)
+        schedule = DownloadSchedule(Clock(), 0.0, can_hold=self.can_hold)
+        known, version, failure_s, next_s = KnownSections(), ViewVersion(0, 0), None, first_s
+        while True:
+            if (delay_s := max(next_s, schedule.next_request_s) - time.time()) > KEEP_ALIVE_REAL_S:
+                link.close()
+            await asyncio.sleep(delay_s + 0.001)
+            sent_s = time.time()
+            hold = schedule.build_hold(sent_s) if failure_s is None else None
+            body = encode_message(ViewRequest(store_id, known, hold=hold))
+            timeout_s = failover.timeout_s + (hold.timeout_s + HOLD_GRACE_REAL_S if hold else 0)
+            try:
+                status, reply_body = await link.post(
+                    failover.replica_url, encode_request(VIEW_PATH, token, body), timeout_s, is_held=bool(hold)
+                )
+            except OSError as error:
+                status = type(error).__name__
+            counts[str(status)] += 1
+            now_s = time.time()
+            next_s = find_next_slot_s(first_s, PERSIST_INTERVAL_REAL_S, now_s) if hold else now_s
+            if status != 200:
+                link.close()
+                failure_s = failure_s or now_s
+                next_s = max(next_s, now_s + failover.record_failure(0.0 if hold else now_s - sent_s, 0.0))
+                continue
+            failover.record_success(0.0 if hold else now_s - sent_s)
+            reply = decode_message(reply_body, ViewReply)
+            if reply.view.version < version or reply.held_s > now_s - sent_s:
+                raise AssertionError(f"{store_id} got {reply.view.version} after {version}, held {reply.held_s} s")
+            previous, known, version = known, _record_sections(reply.view, known, record, now_s), reply.view.version
+            if failure_s is not None:
+                record.outages.append((failure_s, now_s))
+                failure_s = None
+            schedule.record_view(len(body) + len(reply_body), now_s)
+            if hold and known == previous:
+                schedule.record_hold_without_news(hold, sent_s)
+            schedule.schedule_download(sent_s + reply.held_s, draw_interval_s(self.interval_s, random_source))
+
+
+def draw_interval_s(interval_s: float, random_source: random.Random) -> float:
+    return interval_s * random_source.uniform(1 - INTERVAL_JITTER, 1 + INTERVAL_JITTER)
+
+
+def _record_sections(view: View, known: KnownSections, record: StoreRecord, now_s: float) -> KnownSections:
+    if view.catalogue is not None:
+        record.catalogue_arrivals_s.append(now_s)
+    if view.estimates is not None:
+        record.model_arrivals_s.append(now_s)
+    return KnownSections(
+        known.catalogue_tag if view.catalogue is None else compute_tag(view.catalogue),
+        known.estimates_tag if view.estimates is None else compute_tag(view.estimates),
+    )

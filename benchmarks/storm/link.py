@@ -1,0 +1,123 @@
+"""One store's requests in the load generator. When to hedge and when to give up is the real `HedgedRequest`."""
+
+import asyncio
+import contextlib
+import functools
+import random
+import time
+from collections import Counter
+from collections.abc import Sequence
+from urllib.parse import urlsplit
+
+from benchmarks.storm.connection import Connection
+from fedbandit.client.hedging import HedgedRequest, LinkTimes, Stage
+
+
+@functools.cache
+def _get_address(url: str) -> tuple[str, int]:
+    return urlsplit(url).hostname, urlsplit(url).port
+
+
+class _Attempt:
+    def __init__(self, url: str, connection: Connection | None) -> None:
+        self.url, self.connection = url, connection
+        self.task: asyncio.Task
+
+    def close(self) -> None:
+        self.task.cancel()
+        self.task.add_done_callback(lambda _: self.connection and self.connection.close())
+
+
+class Link:
+    """Keeps one connection between requests, like `HttpsTransport`."""
+
+    def __init__(
+        self,
+        replica_urls: Sequence[str],
+        ca_certificate: str,
+        random_source: random.Random,
+        event_counts: Counter[str],
+        lost_reply_probability: float = 0.0,
+        is_hedging: bool = True,
+    ) -> None:
+        self._hedge_urls = random_source.sample(replica_urls, len(replica_urls)) if is_hedging else []
+        self._ca_certificate = ca_certificate
+        self._random_source = random_source
+        self._event_counts = event_counts
+        self._lost_reply_probability = lost_reply_probability
+        self._link_times = LinkTimes()
+        self._kept: _Attempt | None = None
+
+    def close(self) -> None:
+        if self._kept is not None:
+            self._kept.connection.close()
+            self._kept = None
+
+    async def post(self, url: str, request: bytes, timeout_s: float, is_held: bool = False) -> tuple[int, bytes]:
+        """Return the reply's status and body, or raise `OSError`. Call `close` before `url` changes."""
+        loop = asyncio.get_running_loop()
+        outcome = loop.create_future()
+
+        def start_attempt(url: str, connection: Connection | None = None) -> _Attempt:
+            attempt = _Attempt(url, connection)
+            attempt.task = loop.create_task(run_attempt(attempt))
+            return attempt
+
+        def start_hedge(url: str) -> _Attempt:
+            self._event_counts["hedge"] += 1
+            return start_attempt(url)
+
+        async def run_attempt(attempt: _Attempt) -> None:
+            try:
+                reply = await self._send_request(attempt, request, hedged)
+            except OSError as error:
+                if not hedged.record_failure(attempt, time.monotonic()):
+                    outcome.set_exception(error)
+                return
+            if reply[0] == 503 and len(hedged.attempts) > 1:
+                hedged.record_failure(attempt, time.monotonic())
+                return
+            hedged.select_winner(attempt, time.monotonic())
+            self._kept = attempt
+            outcome.set_result(reply)
+
+        def check_timers() -> None:
+            nonlocal timer
+            if outcome.done():
+                return
+            try:
+                timer = loop.call_later(hedged.check_timers(time.monotonic()) - time.monotonic() + 0.001, check_timers)
+            except TimeoutError as error:
+                hedged.close()
+                outcome.set_exception(error)
+
+        kept, self._kept, timer = self._kept, None, None
+        first = start_attempt(url) if kept is None else start_attempt(kept.url, kept.connection)
+        hedged = HedgedRequest(
+            first,
+            start_hedge,
+            spare_urls=[each for each in self._hedge_urls if each != first.url],
+            link_times=self._link_times,
+            timeout_s=timeout_s,
+            is_held=is_held,
+            now_s=time.monotonic(),
+        )
+        check_timers()
+        with contextlib.closing(hedged):
+            try:
+                return await outcome
+            finally:
+                timer.cancel()
+
+    async def _send_request(self, attempt: _Attempt, request: bytes, hedged: HedgedRequest) -> tuple[int, bytes]:
+        def record_connection() -> None:
+            hedged.record_progress(attempt, Stage.SENDING, time.monotonic(), is_measurement=True)
+
+        if attempt.connection is None:
+            attempt.connection = Connection(None)
+            await attempt.connection.connect(*_get_address(attempt.url), self._ca_certificate, record_connection)
+        hedged.record_progress(attempt, Stage.WAITING, time.monotonic())
+        reply = await attempt.connection.post(request)
+        if self._random_source.random() < self._lost_reply_probability:
+            await asyncio.Future()
+        return reply

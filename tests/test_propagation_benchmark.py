@@ -1,0 +1,29 @@
+import json
+import math
+import subprocess
+import sys
+
+import pytest
+
+from benchmarks.propagation.changes import summarize_arrivals
+from benchmarks.propagation.stores import StoreRecord, WatchResult
+from benchmarks.propagation.traffic import ExchangeBytes, compute_daily_bytes
+
+
+def test_every_recall_reaches_every_store(tmp_path, pytestconfig):
+    options = ["--stores", "20", "--replicas", "1", "--cores", "1", "--json", tmp_path / "out.json"]
+    subprocess.run([sys.executable, "-m", "benchmarks.propagation", *options], check=True, cwd=pytestconfig.rootpath)
+    figures = json.loads((tmp_path / "out.json").read_text())
+    assert figures["store_count"] == 20 and figures["p99_s"] is not None
+    assert figures["idle_bytes_per_store_day"] > 144 * figures["exchange_bytes"]["download"] > 0
+
+
+def test_store_that_a_change_misses_is_infinitely_late():
+    stores = [StoreRecord([0.0, 11.5], [], []), StoreRecord([0.0], [], [])]
+    assert summarize_arrivals(WatchResult(stores[:1]), [(10.0, 11.0)], None)["p99_s"] == 0.5
+    assert summarize_arrivals(WatchResult(stores), [(10.0, 11.0)], None)["p99_s"] == math.inf
+
+
+def test_polling_pays_for_a_connection_every_ten_minutes():
+    daily_bytes = compute_daily_bytes(ExchangeBytes(3_000, 700, 2_000), 1.0, can_hold=False)
+    assert daily_bytes == pytest.approx(144 * 5_700, rel=0.02)
