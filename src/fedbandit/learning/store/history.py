@@ -218,6 +218,7 @@ def filter_buckets(
             shift = (
                 level_variance * level_score / (1.0 + level_precision * (level_variance + level_drift_per_s * later_s))
             )
+            shift = min(max(shift, -1.0), 1.0)  # One Newton step overshoots without bound if little was expected.
             shift = min(max(shift, -1.0), 1.0)
         variance = variance * inverse_dispersion
         if bucket == merged_bucket:
