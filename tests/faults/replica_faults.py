@@ -13,6 +13,8 @@ from fedbandit.client.transport import create_tls_context
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
 from fedbandit.protocol.view import KnownSections
+from fedbandit.replication.checksums import DamagedDataError
+from fedbandit.replication.etcd.wal import read_raft_state
 from fedbandit.server.https import raise_file_limit
 from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 from tests.faults.cluster import Part
@@ -26,6 +28,7 @@ DIVERGENCE_S = 2.0
 ELECTION_TIMEOUT_S = 8.0
 PROCESS_START_TIMEOUT_S = 20.0
 OVERLOAD_TIMEOUT_S = 2.0
+FENCE_TIMEOUT_S = 30.0
 
 define_replica_fault = functools.partial(define_fault, REPLICA_FAULTS, Requirement.REPLICAS)
 define_disk_loss = define_replica_fault(Requirement.PEERS, exclusion_group="disk loss")
@@ -173,6 +176,31 @@ def interrupt_replacement(system, random_source):
         yield f"{replicas[0]} wiped, {len(killed)} killed after {delay_s:.1f} s"
 
 
+def _is_fenced_pair(replicas) -> bool:
+    with contextlib.suppress(OSError, DamagedDataError):
+        states = [read_raft_state(replica.data_directory / "etcd") for replica in replicas]
+        return all(state and len(state.previous_voter_ids | state.latest_voter_ids) == 2 for state in states)
+    return False
+
+
+@define_disk_loss
+def restart_second_replica(system, random_source):
+    """Keep one replica down until it is fenced, and restart another. With a good disk, those two serve again."""
+    absent, second, *others = random_source.sample(system.cluster.replicas, len(system.cluster.replicas))
+    is_paused, disk = random_source.random() < 0.5, random_source.choice(["intact", "intact", "old", "early", "empty"])
+    with absent.pause(Part.ALL) if is_paused else absent.stop():
+        is_fenced = len(others) == 1 and wait_until(lambda: _is_fenced_pair([second, *others]), FENCE_TIMEOUT_S)
+        second.back_up_disk()
+        time.sleep(DIVERGENCE_S)
+        with second.stop():
+            if disk == "empty":
+                second.wipe_disk()
+            elif disk != "intact":
+                second.restore_disk(-1 if disk == "old" else 0)
+        _wait_until_serving(system, second)
+        yield f"{absent} {'paused' if is_paused else 'stopped'}{', fenced' * is_fenced}; {second} with {disk} disk"
+
+
 def _flip_bytes(path, random_source) -> None:
     data = path.read_bytes().rstrip(b"\0")  # The write-ahead log is preallocated with zeros.
     with open(path, "r+b") as file:
@@ -205,6 +233,13 @@ def slow_down_disk(system, random_source):
     replica, delay_ms = _choose_replica(system, random_source), random_source.choice([50, 400, 2_000])
     with inject_into_syscalls(replica.get_pids(Part.ALL), SYNC_CALLS, f"delay_enter={delay_ms}ms"):
         yield f"{replica}: {delay_ms} ms per fsync"
+
+
+@define_replica_fault(Requirement.STRACE, exclusion_group="strace")
+def slow_down_all_disks(system, random_source):
+    pids = [pid for replica in system.cluster.replicas for pid in replica.get_pids(Part.ALL)]
+    with inject_into_syscalls(pids, SYNC_CALLS, "delay_enter=600ms"):
+        yield ""
 
 
 @define_replica_fault(Requirement.STRACE, exclusion_group="strace")
@@ -276,3 +311,25 @@ def jump_replica_clock(system, random_source):
     replica, offset_s = _choose_replica(system, random_source), random_source.choice(CLOCK_JUMPS_S)
     with replica.shift_clock(offset_s):
         yield f"{replica} by {offset_s:+.0f} s"
+
+
+@define_replica_fault(Requirement.PEERS, exclusion_group="replica clock")
+def restart_all_with_wrong_clock(system, random_source):
+    replicas, offset_s = _shuffle_replicas(system, random_source), random_source.choice([-60, 60]) * 86_400
+    with replicas[0].shift_clock(offset_s):
+        with enter_all(replica.stop() for replica in replicas):
+            pass
+        _wait_until_serving(system, replicas[0])
+        yield f"{replicas[0]} by {offset_s:+} s"
+
+
+@define_partition
+def cut_power_silently(system, random_source):
+    """No peer or store receives a reset."""
+    replica, *others = _shuffle_replicas(system, random_source)
+    with (
+        _cut_links(system, [replica], others),
+        system.cluster.network.drop_packets_to_clients(replica.index),
+        replica.stop(),
+    ):
+        yield str(replica)

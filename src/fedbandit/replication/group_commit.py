@@ -5,6 +5,7 @@ entry that committed before the request was queued. False means that the command
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 import time
@@ -22,9 +23,12 @@ logger = logging.getLogger(__name__)
 ROUND_INTERVAL_S = 0.02
 """At most one round starts in each such interval, because a round costs milliseconds of CPU time whatever its size."""
 RETRY_DELAY_S = 0.02
-PROPOSAL_TIMEOUT_S = 0.25
+MIN_PROPOSAL_TIMEOUT_S = 0.25
+PROPOSAL_TIMEOUT_PER_COMMIT = 4
+"""On slow disks, the timeout is this multiple of a recent commit's duration. Each duplicate would cost an fsync."""
+COMMIT_DURATION_DECAY = 0.8
 PROPOSAL_PAUSE_S = 5.0
-"""After a proposal times out, records are appended for this long, so that a slow disk gets few duplicates."""
+"""After a proposal times out although an append is fast, records are appended for this long."""
 TIMER_RESOLUTION_S = 0.001
 FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
 ENTRY_OVERHEAD_BYTES = 500
@@ -62,6 +66,7 @@ class GroupCommit(Generic[MachineT]):
         self._proposed_record: Record | None = None
         self._took_effect: bool | None = None
         self._next_proposal_s = 0.0
+        self._commit_duration_s = 0.0
         self._min_snapshot_interval_bytes = min_snapshot_interval_bytes
         self._snapshot_bytes = 0
         self._logged_bytes = 0
@@ -187,19 +192,23 @@ class GroupCommit(Generic[MachineT]):
         async def append_unless_seen() -> int:
             return self.replicated.position if self._proposed_record is None else await self.log.append(encoded)
 
-        if time.monotonic() >= self._next_proposal_s and self.log.propose(encoded):
-            await self._wait_for_proposal()
+        start_s = time.monotonic()
+        timeout_s = max(MIN_PROPOSAL_TIMEOUT_S, PROPOSAL_TIMEOUT_PER_COMMIT * self._commit_duration_s)
+        if is_proposed := start_s >= self._next_proposal_s and self.log.propose(encoded):
+            await self._wait_for_proposal(min(timeout_s, self.quorum_timeout_s / 2))
         if self._proposed_record is not None:
+            start_s = time.monotonic()
             await self._reach_position(append_unless_seen)
+            if is_proposed and time.monotonic() - start_s < timeout_s / 2:
+                self._next_proposal_s = time.monotonic() + PROPOSAL_PAUSE_S
+        self._commit_duration_s = max(time.monotonic() - start_s, COMMIT_DURATION_DECAY * self._commit_duration_s)
         return self._took_effect
 
-    async def _wait_for_proposal(self) -> None:
-        try:
-            async with asyncio.timeout(PROPOSAL_TIMEOUT_S):
+    async def _wait_for_proposal(self, timeout_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
                 while self._proposed_record is not None:
                     await self.wait_for_next_entry()
-        except TimeoutError:
-            self._next_proposal_s = time.monotonic() + PROPOSAL_PAUSE_S
 
     async def _reach_position(self, get_position: Callable[[], Awaitable[int]]) -> None:
         """Call `get_position` until it succeeds, and apply the log up to its result, or raise `TimeoutError`."""

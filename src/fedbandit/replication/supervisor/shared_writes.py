@@ -1,7 +1,7 @@
 """Joins the records that the replicas propose at the same time into one etcd write, on the leader.
 
-A write costs every member milliseconds of CPU time whatever its size. This path only saves that time: a record may be
-lost on it, and its proposer then appends it directly.
+A write costs every member milliseconds of CPU time whatever its size, and an fsync that all others wait behind. This path
+only saves that time: a record may be lost on it, and its proposer then appends it directly.
 """
 
 import asyncio
@@ -17,8 +17,12 @@ from fedbandit.replication.supervisor.peers import Peers
 MAX_SHARED_RECORD_BYTES = MAX_RECORD_BYTES // 5
 """One record from each of five replicas fits in an entry."""
 ACTIVE_DURATION_S = 0.1
-"""A write waits for the replicas that proposed this recently."""
+"""A write waits for the replicas that proposed this recently, or whose record committed this recently."""
 MAX_COLLECTION_S = 0.004
+SLOW_WRITE_S = 0.15
+"""After a slower write, only one is open at a time. etcd's loop blocks on each fsync, so overlapping writes take up to
+four fsyncs each, and a lone write takes one."""
+SLOW_COLLECTION_S = 0.05
 MAX_OPEN_WRITE_COUNT = 16
 
 
@@ -29,6 +33,7 @@ class SharedWrites:
         self._records: dict[str, bytes] = {}
         self._active_until_s: dict[str, float] = {}
         self._timer: asyncio.TimerHandle | None = None
+        self._write_duration_s = 0.0
         self._writes: set[asyncio.Task[None]] = set()
 
     def propose_record(self, record: bytes) -> bool:
@@ -48,22 +53,36 @@ class SharedWrites:
     def _collect_record(self, name: str, record: bytes) -> None:
         if name in self._records:
             self._start_write()
-        now_s = time.monotonic()
-        self._records[name], self._active_until_s[name] = record, now_s + ACTIVE_DURATION_S
+        self._records[name], self._active_until_s[name] = record, time.monotonic() + ACTIVE_DURATION_S
+        self._schedule_write()
+
+    def _schedule_write(self) -> None:
+        now_s, is_slow = time.monotonic(), self._write_duration_s > SLOW_WRITE_S
+        if not self._records or (is_slow and self._writes):
+            return
         if all(name in self._records or until_s < now_s for name, until_s in self._active_until_s.items()):
             self._start_write()
         elif self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(MAX_COLLECTION_S, self._start_write)
+            delay_s = SLOW_COLLECTION_S if is_slow else MAX_COLLECTION_S
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._start_write)
 
     def _start_write(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
         records, self._records, self._timer = self._records, {}, None
         if len(self._writes) < MAX_OPEN_WRITE_COUNT:
-            self._writes.add(task := asyncio.create_task(self._write_entry(b"".join(records.values()))))
-            task.add_done_callback(self._writes.discard)
+            self._writes.add(task := asyncio.create_task(self._write_entry(records)))
+            task.add_done_callback(self._finish_write)
 
-    async def _write_entry(self, records: bytes) -> None:
+    def _finish_write(self, task: asyncio.Task[None]) -> None:
+        self._writes.discard(task)
+        self._schedule_write()
+
+    async def _write_entry(self, records: dict[str, bytes]) -> None:
         if self._local.client is not None and self._local.is_available:
             with contextlib.suppress(LogUnavailableError):
-                await store.append_record(self._local.client, records)
+                start_s = time.monotonic()
+                await store.append_record(self._local.client, b"".join(records.values()))
+                self._write_duration_s = time.monotonic() - start_s
+                if self._write_duration_s > SLOW_WRITE_S:
+                    self._active_until_s.update(dict.fromkeys(records, time.monotonic() + ACTIVE_DURATION_S))
