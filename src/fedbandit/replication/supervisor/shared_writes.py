@@ -1,7 +1,7 @@
 """Joins the records that the replicas propose at the same time into one etcd write, on the leader.
 
-A write costs every member milliseconds of CPU time whatever its size, and an fsync that all others wait behind. This path
-only saves that time: a record may be lost on it, and its proposer then appends it directly.
+A write costs every member milliseconds of CPU time whatever its size, and an fsync that all others wait behind. This
+path only saves that time: a record may be lost on it, and its proposer then appends it directly.
 """
 
 import asyncio
