@@ -58,3 +58,28 @@ pathlib. An import instead skips the files that exist, which makes a repeat abou
 The first forecast extrapolated each store's spending, and showed the first and the median store. On a running cluster
 of 600 stores it said "now" for both after four hours: 391 stores had spent everything on one increment and 209 nothing.
 A store has no spending rate. The forecast now divides the chain's remaining budget by the chain's spending in the last day.
+
+## Command times of release 0.1.0
+
+`python -m benchmarks.admin_commands --stores N`: three replicas and 60 offers on one otherwise idle 32-vCPU AMD EPYC
+virtual machine, on commit `7482c21`: median (worst) of three runs, Python's start included. The wait is the longest time that a store's download
+took meanwhile, at the same replica; without a command it is about one round, 20 ms.
+
+| Command | Seconds, 12,000 stores | Seconds, 120,000 | Wait in ms, 12,000 | Wait in ms, 120,000 |
+|---|---|---|---|---|
+| `stores import --dry-run` | 0.8 (1.3) | 2.9 (3.0) | 46 (56) | 332 (370) |
+| `stores import`, all new | 3.0 (3.7) | 21.1 (21.4) | 95 (106) | 542 (637) |
+| `stores import`, repeated | 1.0 (1.3) | 3.8 (4.0) | 40 (43) | 189 (245) |
+| `stores write-configs` | 2.7 (2.9) | 22.1 (22.4) | 39 (41) | 194 (221) |
+| `stores list` | 0.7 (0.9) | 1.8 (1.9) | 41 (46) | 189 (199) |
+| `stores rotate-token` | 0.7 (0.9) | 1.0 (1.0) | 41 (41) | 40 (44) |
+| `offers pause` | 0.8 (0.8) | 1.2 (1.3) | 36 (37) | 46 (64) |
+| `offers rank` | 0.6 (0.6) | 0.7 (0.8) | 36 (38) | 37 (91) |
+| `status` | 0.6 (0.6) | 0.8 (1.1) | 32 (33) | 33 (110) |
+| `backup create` | 0.8 (0.9) | 1.0 (1.2) | 36 (40) | 45 (65) |
+| the dashboard page | 0.03 (0.04) | 0.15 (0.20) | 23 (23) | 29 (29) |
+| `backup restore` | 0.8 (0.9) | 1.0 (1.1) |  |  |
+| `init` with the stores | 2.6 (2.6) | 21.0 (22.0) |  |  |
+
+The slowest commands spend most of their time in the file system, about 100 µs for each `store.toml`. An import is
+one atomic command, so every replica pauses while it applies a large one. Split the file to shorten that pause.

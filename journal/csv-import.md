@@ -15,3 +15,37 @@ evidence, or `01/02/27` beside `2027-03-31` would be read as 27 February 2001.
 
 A sample was rewritten in 73 ways in which people and spreadsheet programs save files. 47 gave the same offers. The 9
 with changed text gave that text, and 17 were refused with a message that names the cause. None was misread or crashed.
+
+## Misreadings that the release still had
+
+Nine more cells were read with a wrong value and no message. Each is now refused or read one way, and no new guess was
+added.
+
+| Cell | Was | Now | Rejected |
+|---|---|---|---|
+| `95¢` | 95 | refused | dividing by 100: the column's other cells may be in cents too |
+| unquoted `1,80` | 1, and a window of 80 s | refused if the row's cell count differs from the header's | refusing every short row: people and Excel omit trailing separators |
+| `'0007`, `="0007"` | a second store | refused | stripping the marker: an ID may contain one |
+| `7.0`, `1,007` | a second store | refused if it matches an absent store | |
+| `31-Dec-99` | 1999, while `12/31/99` was 2099 | 2099 | |
+| the title `Value (%)` | `value` | not that column | |
+
+A row with an unquoted `1,80` and exactly one missing cell has the header's length, and cannot be told from a valid one.
+
+An import used to replace whole offers, so a file of prices cleared every end date. The parser now starts from the
+listed offer and sets only the columns in the header.
+
+Rewriting the two example files and one with every column in 70, 51 and 70 ways gave no misreading.
+
+## Settings in store.toml
+
+`write-configs` keeps every field that the operator's machine does not generate. The budget is both generated and
+editable, so a budget field counts as edited if its value was never issued to that store. Comparing with the last
+issued value only would have frozen the old value after each `set-privacy`.
+
+## The campaign's period
+
+Enforcing `campaign_end_s` everywhere would have stopped an upgraded chain whose planning horizon had passed, and made
+a store with a slow clock serve nothing before its first view, because `init` sets the start to now. So `set-campaign`
+sets a flag, and the coordinator clamps each offer's dates in the catalogue that a store receives. The same per-store
+catalogue enforces `segments` and a fixed holdout, so terminals, offline stores and stores on 0.1 need no new logic.

@@ -47,7 +47,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: More than 5% of the stores have had no contact for a day. Run `fedbandit stores list --outdated`.
+          summary: More than 5% of the stores have had no contact for a day. Run `fedbandit stores list --condition silent`.
       - alert: FedbanditBudgetRunningOut
         expr: min(fedbandit_budget_exhaustion_timestamp_seconds) - time() < 2 * 86400 and max(fedbandit_budget_left_ratio) < 0.25
         for: 1h

@@ -1,0 +1,42 @@
+# The dashboard's numbers
+
+**Certainty.** Overlapping intervals do not tell a manager whether to act, so each leader has its probability of being
+best, from 2,000 fixed draws over the 64 offers with the highest upper bounds. Offers without evidence compete by their
+prior: otherwise the first offer with any evidence would be 100% sure.
+
+**Chain-wide errors.** The models give no covariance between segments, and they share the chain's mean. Treating them
+as independent would narrow the interval by up to the square root of the segment count, so they are added linearly.
+
+**Gain.** No replica knows what stores serve or earn. The page shows what the model implies for each segment's leader
+against a random offer, says so, and points to the holdout.
+
+**History.** Keeping past models would cost 256 models a point. A point holds the 12 leading values of each ranking,
+and the interval doubles at 64 points, so the record spans any campaign in at most 2.5 MB. It is its own logged command,
+so the estimator does not know of it and every replica shows the same chart.
+
+**CPU.** The release built a record for every offer of every segment to show one ranking. With arrays for all and
+records for 100 rows, 120,000 stores, 600 offers and 256 segments took 0.64 s. Most of the rest was the loop over the
+accounts; comprehensions and `bincount` per batch gave 0.33 s (worst of five 0.38 s, load average near 50).
+
+**Refresh.** A `meta refresh` loses the search field, and shows the browser's error page for good once a replica is
+down. One script, allowed by its hash, replaces the sections that changed. The browser test found that a replica
+without state answered "internal error", because its status read the state.
+
+# The holdout's interval
+
+Stores are the unit of assignment, so the interval must come from differences between stores; a binomial interval over
+checkouts would be far too narrow. One holdout store per block balances traffic best, but leaves no variance estimate
+within a block, so each block has two. With few blocks the variance has few degrees of freedom, hence Student's t.
+Satterthwaite's formula with one degree per block underestimates them, which makes small holdouts conservative.
+
+`python -m benchmarks.holdout_coverage`, 2,000 chains per row, with a true gain near 50%:
+
+```
+TABLE```
+
+# Rotating all tokens
+
+A fixed overlap either cuts off the stores that are late or leaves all old tokens valid for as long as the slowest
+store needs. Instead, each old token ends when its store first uses the new one, which replicas report with their
+clock ticks, and the operator ends the rest. The tick names the token's hash, so a late report cannot end the overlap
+of a later rotation.
