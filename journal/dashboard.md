@@ -32,7 +32,17 @@ Satterthwaite's formula with one degree per block underestimates them, which mak
 `python -m benchmarks.holdout_coverage`, 2,000 chains per row, with a true gain near 50%:
 
 ```
-TABLE```
+stores  share  missing  coverage  median width
+40      0.2    0.0      94.2%     156.9%
+200     0.05   0.0      95.2%     144.9%
+1000    0.05   0.0      95.7%     51.3%
+1000    0.1    0.1      96.2%     36.4%
+12000   0.01   0.0      96.4%     30.1%
+12000   0.05   0.0      95.9%     12.7%
+```
+
+The width comes mostly from the stores' levels, which the blocks do not predict. A past period's value per store, as a
+covariate, should narrow it; that is not built.
 
 # Rotating all tokens
 
