@@ -1,12 +1,10 @@
 """The centralized learner's step: probe for the chain, decide in each store, record the outcomes, and refit."""
 
-from dataclasses import replace
 
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IntArray
-from fedbandit.learning.demand.value import compute_need, describe_market
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import select_offers
 from fedbandit.learning.estimator import build_priors
@@ -17,6 +15,7 @@ from fedbandit.simulation.coordinator_model import build_catalogue
 from fedbandit.simulation.engine import Learner, Settings, Step
 from fedbandit.simulation.learners.centralized.delays import estimate_reported_shares, interpolate_shares
 from fedbandit.simulation.learners.centralized.fit import RawFit
+from fedbandit.simulation.learners.centralized.probes import ProbePlan, Supply, draw_probes, plan_probes
 from fedbandit.simulation.learners.centralized.records import Records
 from fedbandit.simulation.population import Outcomes, StorePopulation
 from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
@@ -26,12 +25,7 @@ UPDATE_GROWTH = 0.05
 """The new checkouts that make an update due, as a share of those since the offers last changed."""
 MAX_UPDATE_CHECKOUT_COUNT = 60.0
 """By store."""
-PROBE_ROUND_COUNT = 2
-"""A step stands for this many rounds of the product's demand, which a learner without links can repeat at once."""
-PROBE_SCALE = 1.0
-MONITORING_SCALE = 1.0
-RUN_REDEMPTIONS = 1.0
-PENDING_SCALE = 1.0
+_NO_PROBES = ProbePlan(np.zeros(1), np.zeros(1), 1)
 
 
 class CentralizedLearner(Learner):
@@ -40,9 +34,9 @@ class CentralizedLearner(Learner):
         self._rng = np.random.default_rng([settings.seed, 2])
         self._population = StorePopulation(campaign, settings, records_outcomes=True)
         self._catalogue = build_catalogue(campaign, settings)
-        _, segments, self._segment_store_counts = np.unique(campaign.segment, return_inverse=True, return_counts=True)
+        _, segments, store_counts = np.unique(campaign.segment, return_inverse=True, return_counts=True)
         order = np.argsort(segments, kind="stable")
-        self._members, self._positions = np.split(order, self._segment_store_counts.cumsum()[:-1]), np.argsort(order)
+        self._members, self._positions = np.split(order, store_counts.cumsum()[:-1]), np.argsort(order)
         self._records = Records(segments[order])
         self._queue = RedemptionQueue()
         self._is_delayed = settings.outcome_delay_s + settings.redemption_delay_s > 0
@@ -51,7 +45,7 @@ class CentralizedLearner(Learner):
         self.raw_fit: RawFit | None = None
         self._checkout_count = self._new_checkout_count = self._settled_checkout_count = self._probe_count = 0
         self._first_checkout_s = np.inf
-        self._probe_shares = np.zeros(0)
+        self._plan = _NO_PROBES
 
     def run_step(self, step: Step) -> None:
         if not (checkout_count := int(step.decision_count.sum())):
@@ -71,7 +65,9 @@ class CentralizedLearner(Learner):
             self._new_checkout_count = 0
         assert self.raw_fit
         self._new_checkout_count += checkout_count
-        self._run_probes(step)
+        stores, columns, counts = draw_probes(self._plan, step.decision_count, self._rng)
+        shown, _ = self._population.run_shared_decisions(step, stores, np.flatnonzero(step.active)[columns], counts)
+        self._probe_count += int(shown.sum())
         outcomes = self._population.run_private_decisions(step)
         assert outcomes
         self._record_outcomes(step, outcomes, self.raw_fit.walks)
@@ -91,7 +87,7 @@ class CentralizedLearner(Learner):
     def _select_offers(self, step: Step) -> RawFit:
         self._records.select_offers(self._columns[step.active])
         self._columns = np.where(step.active, step.active.cumsum() - 1, -1)
-        self._settled_checkout_count = self._new_checkout_count = 0
+        self._settled_checkout_count, self._new_checkout_count, self._plan = 0, 0, _NO_PROBES
         catalogue = Catalogue(tuple(offer for offer in self._catalogue.offers if step.active[offer.number]))
         return RawFit(self._records, select_offers(catalogue, step.start_s), step.start_s, self.raw_fit)
 
@@ -129,87 +125,18 @@ class CentralizedLearner(Learner):
         return np.asarray(interpolate_shares(self._reported_shares, age_s @ [fractions, 1 - fractions]).mean(axis=1))
 
     def _publish_models(self, raw_fit: RawFit, step: Step, interval_checkout_count: float) -> None:
-        fit = raw_fit.combine_paths()
-        resolved_share = self._plan_probes(raw_fit, fit, step, interval_checkout_count)
-        for stores, prior in zip(self._members, build_priors(fit, resolved_share, step.start_s), strict=True):
-            self._population.set_model(stores, SegmentModel(fit.offers.numbers, prior, (), 0.0))
-
-    def _plan_probes(self, raw_fit: RawFit, fit: Fit, step: Step, interval_checkout_count: float) -> FloatArray:
-        """Set each offer's share of the next checkouts. Return the share of its mean's error that they remove."""
-        now_s, offers, store_counts = step.start_s, fit.offers, self._segment_store_counts
-        # The rate of the first hours would overstate that of whole days.
+        fit, now_s = raw_fit.combine_paths(), step.start_s
         checkouts_per_s = self._checkout_count / (step.end_s - self._first_checkout_s)
-        wait_s = float(np.interp(0.5, self._reported_shares, delay.BIN_END_S)) * self._is_delayed
-        wait_s = min(wait_s, now_s - self._first_checkout_s)
-        response_s = interval_checkout_count / checkouts_per_s + wait_s
-        remaining_s = np.clip(
-            np.minimum(offers.end_s, self._campaign.duration_s) - now_s - wait_s, 0, constants.STORE.max_horizon_s
-        )
-        columns = np.arange(len(remaining_s))
-        log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), columns)
-        market = describe_market(
-            fit, log_rate, np.ones(len(columns)), checkouts_per_s * store_counts / store_counts.sum()
-        )
-        self._rate = rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=store_counts), 1.0)
-        information = rate / np.maximum(1 - rate, constants.STORE.min_dispersion)
-        self_learning_s = (
-            constants.SELF_LEARNING_COUNT
-            * store_counts.sum()
-            / (checkouts_per_s * float(rate.mean() * np.median(fit.structure.spread)))
-        )
-
-        probe_counts, resolved_share = np.zeros((2, len(columns)))
-        for paths, per_decision in (
-            (fit.paths, information * raw_fit.retention),
-            (raw_fit.walks.paths, information),
-        ):
-            deficit, variance = np.zeros(len(columns)), paths.offer_variance
-            for _ in range(PROBE_ROUND_COUNT):
-                after = replace(fit, paths=replace(paths, offer_variance=variance / (1 + variance * deficit)))
-                need = compute_need(
-                    after,
-                    market,
-                    per_decision / PROBE_SCALE**-2,
-                    remaining_s,
-                    self_learning_s,
-                    response_s,
-                    now_s - np.maximum(offers.prior.start_s, self._first_checkout_s),
-                )
-                deficit = deficit + need.deficit
-            probe_counts = np.maximum(probe_counts, deficit / per_decision)
-            resolved_share = np.maximum(resolved_share, deficit * variance / (1 + deficit * variance))
-        shares = probe_counts / (response_s * checkouts_per_s)
+        median_delay_s = float(np.interp(0.5, self._reported_shares, delay.BIN_END_S))
+        wait_s = min(median_delay_s, now_s - self._first_checkout_s)
         served = self._records.timeline.decisions[-3:].sum(axis=0)
-        private_shares = (
-            np.maximum(served / (served.sum() + 1) - self._probe_shares, 0)
-            if len(self._probe_shares) == len(served)
-            else 0
+        supply = Supply(
+            checkouts_per_s=checkouts_per_s,
+            response_s=interval_checkout_count / checkouts_per_s + wait_s,
+            remaining_s=np.clip(fit.offers.end_s - now_s - wait_s, 0, constants.STORE.max_horizon_s),
+            age_s=now_s - np.maximum(fit.offers.prior.start_s, self._first_checkout_s),
+            private_shares=np.maximum(served / (served.sum() + 1) - self._plan.shares, 0),
         )
-        shares += np.maximum(
-            MONITORING_SCALE
-            * (need.monitoring_rate + need.suspicion_rate)
-            / PROBE_SCALE
-            / information
-            / checkouts_per_s
-            - private_shares,
-            0,
-        )
-        self._probe_shares = shares / max(shares.sum(), 1.0)
-        return PENDING_SCALE * resolved_share / max(shares.sum(), 1.0)
-
-    def _run_probes(self, step: Step) -> None:
-        """Cut one run of checkouts from each store, in a random order, into one range per offer."""
-        probe_counts = self._rng.poisson(self._probe_shares * step.decision_count.sum())
-        run_length = max(RUN_REDEMPTIONS / self._rate.mean(), 2 * probe_counts.sum() / len(self._positions))
-        stores, offers = self._rng.permutation(len(self._positions)), self._rng.permutation(len(probe_counts))
-        store_ends = np.minimum(step.decision_count[stores], int(run_length) + 1).cumsum()
-        offer_ends = probe_counts[offers].cumsum()
-        if offer_ends[-1] > store_ends[-1]:
-            offer_ends = offer_ends * store_ends[-1] // offer_ends[-1]
-        ends: IntArray = np.union1d(store_ends[store_ends < offer_ends[-1]], offer_ends)
-        ends = ends[ends > 0]
-        numbers = np.flatnonzero(step.active)[offers[np.searchsorted(offer_ends, ends)]]
-        shown, _ = self._population.run_shared_decisions(
-            step, stores[np.searchsorted(store_ends, ends)], numbers, np.diff(ends, prepend=0)
-        )
-        self._probe_count += int(shown.sum())
+        self._plan = plan_probes(raw_fit, supply, now_s)
+        for stores, prior in zip(self._members, build_priors(fit, self._plan.resolved_share, now_s), strict=True):
+            self._population.set_model(stores, SegmentModel(fit.offers.numbers, prior, (), 0.0))

@@ -43,6 +43,14 @@ def infer_store_rates(tables: FloatArray, prior_rate: FloatArray, structure: Str
     _compile_inference(width if width <= simd.MAX_WIDTH else 0)(tables, prior, offer_count, constants.STORE)
 
 
+def differentiate_variances(tables: FloatArray, variance: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the gradient and the information of the negative binomial likelihood in each offer's `variance`."""
+    score, information = tables[:, SCORE], tables[:, INFORMATION]
+    excess = np.maximum(score * variance, -0.99)
+    gradient = (excess - np.log1p(excess)) / variance**2 - (information + score - information * excess) / 2
+    return gradient.sum(axis=0), (information**2).sum(axis=0) / 2 + 1e-9
+
+
 @functools.cache
 def _compile_inference(width: int) -> Callable[[FloatArray, FloatArray, int, StoreConstants], None]:
     source_hash = hash_kernel_sources()

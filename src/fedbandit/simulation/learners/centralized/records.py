@@ -102,9 +102,21 @@ class Records:
             self.buckets[index].redeemed += later.redeemed
         return np.unique(epochs)
 
-    def weigh_new_steps(self, store_rates: FloatArray, chain_rates: FloatArray) -> None:
-        """Set `effective_decisions` of the steps since the last call. The next step starts a new bucket."""
-        rows = self.timeline.effective_decisions[self.step_count - len(self._new_decisions) :]
-        for row, (stores, offers, counts) in zip(rows, self._new_decisions, strict=True):
+    def sum_by_bucket(self, values: FloatArray) -> FloatArray:
+        """`values` is by step and offer."""
+        return np.add.reduceat(values, [bucket.first_step for bucket in self.buckets])
+
+    def weigh_steps(
+        self, store_rates: FloatArray, chain_rates: FloatArray, visibility: FloatArray, expected: FloatArray
+    ) -> None:
+        """Set `effective_decisions` of the new steps. The next step starts a new bucket.
+
+        The earlier steps were weighed by earlier estimates, so all are scaled to give their bucket's `expected`
+        redemptions. `visibility` is, by step and offer, the reported redemptions over those at the present rates.
+        """
+        decisions = self.timeline.effective_decisions
+        for row, (stores, offers, counts) in zip(decisions[::-1], self._new_decisions[::-1], strict=False):
             row[:] = np.bincount(offers, counts * store_rates[stores, offers], len(row)) / chain_rates
         self._new_decisions.clear()
+        scale = expected / chain_rates / (self.sum_by_bucket(decisions * visibility) + 1e-9)
+        decisions *= np.repeat(scale, np.diff([each.first_step for each in self.buckets], append=self.step_count), 0)
