@@ -3,11 +3,13 @@
 import shutil
 from contextlib import closing, suppress
 
+import google_crc32c
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.replication.checksums import DamagedDataError
+from fedbandit.replication.etcd import wal
 from fedbandit.replication.etcd.process import compute_founder_id, get_cluster_token
 from fedbandit.replication.etcd.wal import advance_hard_state, list_wal_files, read_raft_state
 from tests.replication.cluster import Cluster
@@ -66,3 +68,35 @@ def test_damage_never_makes_a_log_look_newer(cluster, wal_content, data):
     with suppress(DamagedDataError):
         state = read_raft_state(write_wal(cluster, content))
         assert state is None or state.last_entry <= original.last_entry
+
+
+@given(st.lists(st.tuples(st.integers(0, 2), st.sampled_from(["data", "add", "new file"])), max_size=30))
+def test_state_matches_a_list_that_gets_the_same_appends_and_overwrites(tmp_path_factory, steps):
+    directory = tmp_path_factory.mktemp("synthetic")
+    (directory / "member/wal").mkdir(parents=True)
+    files, crc, added_ids = [bytearray()], 0, []
+
+    def write_record(record_type, message=None):
+        nonlocal crc
+        data = message.SerializeToString() if message else b""
+        crc = google_crc32c.extend(crc, data)
+        record = wal._Record(type=record_type, crc=crc, data=data).SerializeToString()
+        files[-1] += len(record).to_bytes(8, "little") + record
+
+    write_record(wal._SNAPSHOT_RECORD, wal._SnapshotRecord(index=0, term=0))
+    for term, (overwritten_count, kind) in enumerate([(0, "add"), *steps], start=1):
+        if kind == "new file":
+            files.append(bytearray())
+            write_record(wal._CRC_RECORD)
+        del added_ids[max(1, len(added_ids) - overwritten_count) :]
+        added_ids.append(term if kind == "add" else None)
+        change = wal._ConfChange(type=0, member_id=term).SerializeToString()
+        write_record(
+            wal._ENTRY_RECORD, wal._Entry(type=int(kind == "add"), term=term, index=len(added_ids), data=change)
+        )
+        write_record(wal._STATE_RECORD, wal._HardState(term=term, commit=1))
+    for index, content in enumerate(files):
+        (directory / f"member/wal/{index:02}.wal").write_bytes(content)
+    state = read_raft_state(directory)
+    assert state.last_entry == (term, len(added_ids))
+    assert (state.committed_voter_ids, state.latest_voter_ids) == ({1}, set(added_ids) - {None})

@@ -3,9 +3,11 @@
 The format is that of etcd's `wal`, `walpb`, `snappb` and `raftpb` packages.
 """
 
+import math
 import os
 import struct
-from collections.abc import Iterator
+from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
@@ -20,16 +22,10 @@ from fedbandit.replication.etcd.protobuf import define_message
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
+_LENGTH_MASK = (1 << _LENGTH_BITS) - 1
 _PADDING_FLAG = 0x80
 _CONF_CHANGE_ENTRY = 1
-
-
-class _RecordType(IntEnum):
-    METADATA = 1
-    ENTRY = 2
-    STATE = 3
-    CRC = 4
-    SNAPSHOT = 5
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
 
 
 class _ChangeType(IntEnum):
@@ -66,61 +62,56 @@ class RaftState(msgspec.Struct, frozen=True, kw_only=True):
 
 @dataclass(slots=True)
 class _Replay:
-    """The result of reading WAL records in order."""
+    """The verified records of consecutive WAL files. A file has up to 700,000, so few of them are decoded."""
 
-    member_id: int = 0
-    hard_state: Any = field(default_factory=_HardState)
-    last_entry: tuple[int, int] = (0, 0)
-    snapshots: list[tuple[int, int]] = field(default_factory=list)
-    changes: list[tuple[int, Any]] = field(default_factory=list)
+    records: defaultdict[int, list[bytes]] = field(default_factory=lambda: defaultdict(list))
+    """By type."""
     crc: int = 0
     end_offset: int = 0
     """Where the last valid record of the last file ends."""
 
     def read_file(self, path: Path) -> None:
-        self.end_offset = 0
-        for record_type, data in self._read_records(path):
-            if record_type == _RecordType.ENTRY:
-                self._append_entry(_Entry.FromString(data))
-            elif record_type == _RecordType.STATE:
-                self.hard_state = _HardState.FromString(data)
-            elif record_type == _RecordType.METADATA:
-                self.member_id = _Metadata.FromString(data).member_id
-            elif record_type == _RecordType.SNAPSHOT:
-                snapshot = _SnapshotRecord.FromString(data)
-                self.snapshots.append((snapshot.term, snapshot.index))
-
-    def _append_entry(self, entry: Any) -> None:
-        # An entry replaces those at and after its index.
-        while self.changes and self.changes[-1][0] >= entry.index:
-            self.changes.pop()
-        if entry.type == _CONF_CHANGE_ENTRY:
-            self.changes.append((entry.index, _ConfChange.FromString(entry.data)))
-        self.last_entry = (entry.term, entry.index)
-
-    def _read_records(self, path: Path) -> Iterator[tuple[int, bytes]]:
         """Stop at the preallocated zeros or at a torn write. The CRC is chained, also from one file to the next."""
         with path.open("rb") as file:
             os.fsync(file.fileno())  # What is reported to other replicas must survive power loss.
-            file_size = os.fstat(file.fileno()).st_size
-            while len(header := file.read(_FRAME_HEADER.size)) == _FRAME_HEADER.size:
-                padding, length = divmod(_FRAME_HEADER.unpack(header)[0], 1 << _LENGTH_BITS)
-                frame_size = length + (padding & 7 if padding & _PADDING_FLAG else 0)
-                if not 0 < length <= file_size - self.end_offset:
-                    return
-                try:
-                    record = _Record.FromString(file.read(frame_size)[:length])
-                except DecodeError:
-                    return
-                data = record.data
-                if record.type == _RecordType.CRC:
-                    if self.crc not in (0, record.crc):
+            content = file.read()
+        offset, crc, records = 0, self.crc, self.records
+        read_header, parse_record, extend_crc = _FRAME_HEADER.unpack_from, _Record.FromString, google_crc32c.extend
+        with suppress(struct.error, DecodeError):
+            while (header := read_header(content, offset)[0]) & _LENGTH_MASK:
+                end = offset + 8 + (header & _LENGTH_MASK)
+                record = parse_record(content[offset + 8 : end])
+                record_type, data, record_crc = record.type, record.data, record.crc
+                if record_type == _CRC_RECORD:
+                    if crc not in (0, record_crc):
                         raise DamagedDataError(f"the WAL file before {path.name} is truncated or damaged")
-                elif record.crc != google_crc32c.extend(self.crc, data):
-                    return
-                self.crc = record.crc
-                self.end_offset += _FRAME_HEADER.size + frame_size
-                yield record.type, data
+                elif record_crc != extend_crc(crc, data):
+                    break
+                end += header >> _LENGTH_BITS & 7 if header >> 63 else 0
+                if end > len(content):
+                    break
+                records[record_type].append(data)
+                offset, crc = end, record_crc
+        self.end_offset, self.crc = offset, crc
+
+    def decode_last(self, record_type: int, message_type: Any) -> Any:
+        return _decode_record(message_type, b"".join(self.records[record_type][-1:]))
+
+    def find_snapshot(self, commit_index: int) -> tuple[int, int] | None:
+        snapshots = (_decode_record(_SnapshotRecord, data) for data in self.records[_SNAPSHOT_RECORD])
+        return max(((item.term, item.index) for item in snapshots if item.index <= commit_index), default=None)
+
+    def list_changes(self, snapshot_index: int) -> tuple[list[tuple[int, Any]], bool]:
+        """Return the membership changes after the snapshot, and whether no earlier file can have more."""
+        changes, end_index = [], math.inf
+        for data in reversed(self.records[_ENTRY_RECORD]):
+            entry = _decode_record(_Entry, data)
+            if snapshot_index < entry.index < end_index and entry.type == _CONF_CHANGE_ENTRY:
+                changes.append((entry.index, _decode_record(_ConfChange, entry.data)))
+            end_index = min(end_index, entry.index)  # An entry replaces those at and after its index.
+            if end_index <= snapshot_index + 1:
+                return changes[::-1], True
+        return changes[::-1], False
 
 
 def list_wal_files(etcd_directory: Path) -> list[Path]:
@@ -128,27 +119,34 @@ def list_wal_files(etcd_directory: Path) -> list[Path]:
 
 
 def read_raft_state(etcd_directory: Path) -> RaftState | None:
-    """Return None if the member has no committed entry. Raise DamagedDataError if its files are unusable."""
-    replay = _replay_wal(list_wal_files(etcd_directory))
-    commit_index = replay.hard_state.commit
+    """Return None if the member has no committed entry. Raise DamagedDataError if its files are unusable.
+
+    Files before the last snapshot are skipped: etcd exits on damage in them, and truncates only its last file.
+    """
+    paths = list_wal_files(etcd_directory)
+    for start in reversed(range(len(paths) or 1)):
+        replay = _replay_wal(paths[start:])
+        hard_state = replay.decode_last(_STATE_RECORD, _HardState)
+        snapshot = replay.find_snapshot(commit_index := hard_state.commit)
+        changes, is_complete = replay.list_changes(snapshot[1]) if snapshot else ([], False)
+        if is_complete:
+            break
     if commit_index == 0:
         return None
-    snapshot = max((item for item in replay.snapshots if item[1] <= commit_index), default=None)
     if snapshot is None:
         raise DamagedDataError("the WAL has no snapshot record")
     conf_state = _read_conf_state(etcd_directory, *snapshot)
-    changes = [(index, change) for index, change in replay.changes if index > snapshot[1]]
+    member_id = replay.decode_last(_METADATA_RECORD, _Metadata).member_id
+    last_entry = replay.decode_last(_ENTRY_RECORD, _Entry)
     return RaftState(
-        member_id=replay.member_id,
-        term=replay.hard_state.term,
-        last_entry=max(replay.last_entry, snapshot),
+        member_id=member_id,
+        term=hard_state.term,
+        last_entry=max((last_entry.term, last_entry.index), snapshot),
         commit_index=commit_index,
         committed_voter_ids=_compute_voters(conf_state, [change for index, change in changes if index <= commit_index]),
         latest_voter_ids=_compute_voters(conf_state, [change for _, change in changes]),
         previous_voter_ids=_compute_voters(conf_state, [change for _, change in changes[:-1]]),
-        is_removed=any(
-            (change.type, change.member_id) == (_ChangeType.REMOVE, replay.member_id) for _, change in replay.changes
-        ),
+        is_removed=any((change.type, change.member_id) == (_ChangeType.REMOVE, member_id) for _, change in changes),
     )
 
 
@@ -157,15 +155,15 @@ def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int
     paths = list_wal_files(etcd_directory)
     # A file begins with the CRC, and with the hard state if that changed since etcd started.
     replay = _replay_wal(paths[-1:])
-    if not replay.hard_state.term:
+    if not replay.records[_STATE_RECORD]:
         replay = _replay_wal(paths)
-    previous = replay.hard_state
+    previous = replay.decode_last(_STATE_RECORD, _HardState)
     data = _HardState(
         term=max(term, previous.term),
         vote=0 if term > previous.term else previous.vote,
         commit=max(commit_index, previous.commit),
     ).SerializeToString()
-    _append_record(paths[-1], replay, _RecordType.STATE, data)
+    _append_record(paths[-1], replay, _STATE_RECORD, data)
 
 
 def append_promotion(etcd_directory: Path, state: RaftState) -> None:
@@ -175,10 +173,10 @@ def append_promotion(etcd_directory: Path, state: RaftState) -> None:
     change = _ConfChange(type=_ChangeType.ADD_VOTER, member_id=state.member_id, context=context)
     term, index = state.last_entry
     entry = _Entry(type=_CONF_CHANGE_ENTRY, term=term, index=index + 1, data=change.SerializeToString())
-    _append_record(paths[-1], _replay_wal(paths[-1:]), _RecordType.ENTRY, entry.SerializeToString())
+    _append_record(paths[-1], _replay_wal(paths[-1:]), _ENTRY_RECORD, entry.SerializeToString())
 
 
-def _append_record(path: Path, replay: _Replay, record_type: _RecordType, data: bytes) -> None:
+def _append_record(path: Path, replay: _Replay, record_type: int, data: bytes) -> None:
     record = _Record(type=record_type, crc=google_crc32c.extend(replay.crc, data), data=data).SerializeToString()
     padding = -len(record) % 8
     header = len(record) | ((_PADDING_FLAG | padding) << _LENGTH_BITS if padding else 0)
@@ -192,12 +190,16 @@ def _append_record(path: Path, replay: _Replay, record_type: _RecordType, data: 
 
 def _replay_wal(paths: list[Path]) -> _Replay:
     replay = _Replay()
+    for path in paths:
+        replay.read_file(path)
+    return replay
+
+
+def _decode_record(message_type: Any, data: bytes) -> Any:
     try:
-        for path in paths:
-            replay.read_file(path)
+        return message_type.FromString(data)
     except DecodeError as error:
         raise DamagedDataError("a WAL record has the wrong type") from error
-    return replay
 
 
 def _read_conf_state(etcd_directory: Path, term: int, index: int) -> Any:
