@@ -1,0 +1,57 @@
+# Slow disks, failover and restart time
+
+## Problem
+
+With 600 ms added to every fsync, almost nothing was acknowledged. etcd sends heartbeats from the loop that waits for fsync,
+and followers answer after theirs, so any fsync above the election timeout ends the term. A leader with 400 ms stayed just
+below it, and was never replaced.
+
+Rooflines: a commit is one fsync, since leader and followers write in parallel, and a request waits for the commit in
+progress: 0.6 to 1.2 s. A failover is the silence that tells a failure from a lost packet (one 200 ms retransmission), a
+confirmation and a vote: about 0.3 s.
+
+## Elections
+
+| Option | Why or why not |
+|---|---|
+| A longer timeout | Failover takes 2 to 4 s |
+| Restart etcd with a timeout that follows the measured fsync | A cold start on slow disks, just when the cluster is weakest |
+| Heartbeats between supervisors | The leader's event loop stalls in a storm |
+| **A 2 s timer, and followers that probe etcd's peer port** | Chosen. The probe needs no disk and no Python on the leader |
+
+etcd has no call that starts an election, so the supervisor sends its own member the message that ends a leadership transfer.
+In 3.4 that path does not check for unapplied membership changes, so the supervisor does (`WEAK_CAMPAIGN_BEFORE_REPLAY`). If a
+later etcd refuses the message, the timer still elects. Gap after a silent power loss: 0.8 s before, 0.37-0.42 s now. The
+storm's p99 stayed at 2.8 s with the unhedged client: a lost reply and then the dead replica cost two 1 s timeouts.
+
+The same message starts the election of a cold start. etcd shortens its first timeout only with two connected peers, which a
+bare majority of three never has.
+
+## Every disk slow
+
+| Change | Acknowledged of 500/s | Quorum read |
+|---|---|---|
+| The long timer alone, separate machines, unhedged client | 168-223 | 4 to 5 s on one machine |
+| Also one open write, and a proposal timeout that follows the commit time; one machine, hedged client | 459, onset included | 1.3 s |
+
+Stable leadership was not enough. Proposals timed out after 0.25 s, so three replicas wrote on their own, and each step of a
+write waited for another's fsync: 2.4 s a round. Stores timed out four times, and their abandoned requests filled the queue. In
+lockstep a round takes 0.65 s. The database's commit, which blocks requests for two fsyncs, went from every 1 s to every 10 s;
+that was not measured by itself.
+
+## A slow leader
+
+The leader reads its mean fsync from etcd's metrics, only while its requests are slow, and then compares all disks over the same
+second. A probe file of the supervisor's own was rejected: it adds writes to a disk that is short of them. The leadership moved
+once in each of three runs, 2.2 s after the onset in the one timed. The slow replica still answers its own stores late.
+
+## Restart
+
+Reading a 64 MB WAL file of an idle cluster took 2.8 s in Python, for each of up to three files. Now only the files since the last
+snapshot are read, usually one, in 1.2-1.5 s when full. Skipping the CRCs too was rejected: etcd truncates its last file at a
+zeroed sector, so a log could start shorter than it was reported.
+
+## Clocks
+
+A clock 60 days behind rejected its peers' certificates, which were valid from 30 days before their issue. They are now valid
+from 1970. With an older certificate, or an expired one, the replica's status names its clock.
