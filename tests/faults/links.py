@@ -9,6 +9,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable
 
+import msgspec
 import numpy as np
 
 from fedbandit.client.transport import HttpsTransport, TransportError
@@ -149,6 +150,7 @@ class FaultyTransport:
 
 def send_recorded_request(config, recorder: Recorder, replica_url: str, path: str, body: bytes, timeout_s: float):
     """Send one request on a new connection. Return the status, or None if no reply arrived."""
+    config = msgspec.structs.replace(config, replica_urls=(replica_url,))  # A hedge would hide a replica that is down.
     exchange_id = recorder.record_request(replica_url, path, body)
     with contextlib.suppress(TransportError), contextlib.closing(HttpsTransport(config)) as transport:
         return recorder.record_reply(exchange_id, *transport.post(replica_url, path, body, timeout_s, lambda: None))[0]

@@ -1,6 +1,5 @@
 """The centralized learner's step: probe for the chain, decide in each store, record the outcomes, and refit."""
 
-
 import numpy as np
 
 from fedbandit.learning import constants
