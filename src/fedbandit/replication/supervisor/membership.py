@@ -48,7 +48,7 @@ async def _commit_barrier_after(client: EtcdClient, previous_term: int) -> int:
 
 async def fence_member(client: EtcdClient, follower_id: int) -> None:
     """Reduce three voters to the leader and `follower_id`, so that both hold every later commit."""
-    removal, etcd_members = await _finish_removal(client)
+    removal, etcd_members = await finish_removal(client)
     voters = {item.ID: item for item in etcd_members if not item.isLearner}
     absent_ids = voters.keys() - {client.member_id, follower_id}
     if len(voters) != len(absent_ids) + 2 or len(absent_ids) > 1:
@@ -66,7 +66,7 @@ def name_peer_urls(members: Sequence[Member], peer_urls: Mapping[int, str]) -> d
 
 
 async def _replace_member(client: EtcdClient, members: Sequence[Member], member: Member) -> Join:
-    removal, etcd_members = await _finish_removal(client)
+    removal, etcd_members = await finish_removal(client)
     if previous := _find_previous_member(etcd_members, members, member):
         if client.member_id == previous.ID:
             raise LogUnavailableError("its own address is not among its members; restart it")
@@ -78,17 +78,28 @@ async def _replace_member(client: EtcdClient, members: Sequence[Member], member:
     return Join(name_peer_urls(members, {item.ID: item.peerURLs[0] for item in etcd_members}))
 
 
-async def _finish_removal(client: EtcdClient) -> tuple[Any, list[Any]]:
+async def finish_removal(client: EtcdClient) -> tuple[Any, list[Any]]:
     """Return the record of the last removal, and the members after it.
 
     A removal is recorded first and completed before the next, so that two supervisors cannot both remove a voter.
     """
+    removal, etcd_members, pending = await _read_removal(client)
+    if pending:
+        await client.remove_member(pending.ID)
+        etcd_members.remove(pending)
+    return removal, etcd_members
+
+
+async def has_pending_removal(client: EtcdClient) -> bool:
+    return (await _read_removal(client))[2] is not None
+
+
+async def _read_removal(client: EtcdClient) -> tuple[Any, list[Any], Any | None]:
+    """Return the record of the last removal, the members, and the one among them that it names."""
     removal = await client.read(store.REMOVAL_KEY)
     etcd_members = await client.list_members()
-    if pending := [item for item in etcd_members if removal and removal.value == b"%d" % item.ID]:
-        await client.remove_member(pending[0].ID)
-        etcd_members.remove(pending[0])
-    return removal, etcd_members
+    pending = next((item for item in etcd_members if removal and removal.value == b"%d" % item.ID), None)
+    return removal, etcd_members, pending
 
 
 async def _remove_member(client: EtcdClient, previous_removal: Any, member_id: int) -> None:

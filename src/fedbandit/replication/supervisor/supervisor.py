@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import random
 import time
 from functools import partial
@@ -14,9 +13,10 @@ from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.log import LogUnavailableError, Snapshot
 from fedbandit.replication.supervisor import messages, start_rules
 from fedbandit.replication.supervisor.cold_start import ColdStart
+from fedbandit.replication.supervisor.fence import Fence
 from fedbandit.replication.supervisor.leadership import measure_disk, transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
-from fedbandit.replication.supervisor.membership import admit_member, fence_member
+from fedbandit.replication.supervisor.membership import admit_member
 from fedbandit.replication.supervisor.messages import Done, Reply, Report, Request
 from fedbandit.replication.supervisor.peers import Peers, ReplyType
 
@@ -40,7 +40,8 @@ class Supervisor:
         self._local = local
         self._peers = peers
         self._wait_reason = "starting"
-        self._admission_lock = asyncio.Lock()
+        self._membership_lock = asyncio.Lock()
+        self._fence = Fence(local, peers, self._membership_lock)
         self._last_quorum_s = time.monotonic()
         """When this replica or a peer last knew a leader."""
         self._last_progress_s = time.monotonic()
@@ -50,7 +51,6 @@ class Supervisor:
         self._stall_count = 0
         self._admission_count = 0
         self._next_admission_s = 0.0
-        self._fence_time_s = math.inf
 
     def get_wait_reason(self) -> str:
         details = [self._wait_reason or NO_LEADER_REASON, *self._peers.errors.values()]
@@ -94,8 +94,8 @@ class Supervisor:
             case messages.MeasureDisk():
                 return await measure_disk(local)
             case messages.Admit():
-                self._reset_fence_timer()
-                async with self._admission_lock:
+                self._fence.reset_timer()
+                async with self._membership_lock:
                     transfer = partial(transfer_leadership, local, self._peers)
                     return await admit_member(local.get_leader_client(), local.configuration.members, request, transfer)
             case messages.Promote():
@@ -135,9 +135,9 @@ class Supervisor:
         if client is None:
             return await self._advance_stopped_member(peers)
         if wait_reason := await self._advance_running_member(client, leader_name):
-            self._reset_fence_timer()
+            self._fence.reset_timer()
         else:
-            await self._fence_absent_member(client, peers)
+            await self._fence.execute_step(client, peers)
         return wait_reason
 
     async def _advance_stopped_member(self, peers: list[Report]) -> str:
@@ -215,26 +215,6 @@ class Supervisor:
             case start_rules.RejoinVoter():
                 await cold_start.rejoin_voter(plan)
         self._last_cold_start_s = time.monotonic()
-
-    async def _fence_absent_member(self, client: EtcdClient, peers: list[Report]) -> None:
-        partner = start_rules.find_fence_partner(self._get_report(), peers)
-        if partner is None:
-            self._reset_fence_timer()
-        elif client.is_leader and time.monotonic() > self._fence_time_s:
-            # The polled reports can be seconds old, and fencing a working member would end the quorum.
-            peers = await self._peers.collect_replies(messages.GetReport(), Report, lambda _: False)
-            async with self._admission_lock:
-                partner = start_rules.find_fence_partner(self._get_report(), peers)
-                if partner is None or time.monotonic() < self._fence_time_s:
-                    return self._reset_fence_timer()
-                await fence_member(client, partner.voter_id)
-            self._fence_time_s = math.inf
-            logger.warning(
-                "%s: only %s is left; the third replica is fenced", self._local.configuration.name, partner.name
-            )
-
-    def _reset_fence_timer(self) -> None:
-        self._fence_time_s = time.monotonic() + self._local.configuration.fence_delay_s
 
     async def _send_request(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
         if name != self._local.configuration.name:
