@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from benchmarks.storm.connection import Connection
-from fedbandit.client.hedging import HedgedRequest, LinkTimes, Stage
+from fedbandit.client.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
 
 
 @functools.cache
@@ -96,7 +96,7 @@ class Link:
         hedged = HedgedRequest(
             first,
             start_hedge,
-            spare_urls=[each for each in self._hedge_urls if each != first.url],
+            spare_urls=order_spare_urls(self._hedge_urls, first.url),
             link_times=self._link_times,
             timeout_s=timeout_s,
             is_held=is_held,

@@ -17,21 +17,21 @@ class FakeAttempt:
 def start_request(link_times=None, *, is_held=False):
     first = FakeAttempt("a")
     options = {"link_times": link_times or LinkTimes(), "timeout_s": 1.0, "is_held": is_held, "now_s": 0.0}
-    return first, HedgedRequest(first, FakeAttempt, spare_urls=["b", "c", "d"], **options)
+    return first, HedgedRequest(first, FakeAttempt, spare_urls=["b", "c", "d", "e"], **options)
 
 
 def list_urls(request):
     return [attempt.url for attempt in request.attempts]
 
 
-def test_silent_replicas_get_two_hedges_and_then_a_timeout():
+def test_silent_replicas_get_three_hedges_and_then_a_timeout():
     _, request = start_request()
     times_s = [0.0]
     with pytest.raises(TimeoutError):
         while True:
             times_s.append(request.check_timers(times_s[-1]))
-    assert times_s == pytest.approx([0, 0.2, 0.6, 1.6])
-    assert list_urls(request) == ["a", "b", "c"]
+    assert times_s == pytest.approx([0, 0.2, 0.4, 0.6, 1.6])
+    assert list_urls(request) == ["a", "b", "c", "d"]
 
 
 def test_slow_link_is_hedged_only_until_its_round_trip_is_known():
@@ -42,6 +42,21 @@ def test_slow_link_is_hedged_only_until_its_round_trip_is_known():
     request.record_progress(first, Stage.SENDING, 0.6, is_measurement=True)
     assert hedge.is_closed and list_urls(request) == ["a"]
     assert start_request(link_times)[1].check_timers(0.0) > 2 * 0.6
+
+
+def test_hedges_slow_down_with_each_replica_that_has_the_request():
+    first, request = start_request()
+    request.record_progress(first, Stage.WAITING, 0.0)
+    request.check_timers(0.2)
+    request.record_progress(list(request.attempts)[1], Stage.WAITING, 0.2)
+    assert request.check_timers(0.2) == pytest.approx(0.6)
+
+
+@pytest.mark.parametrize(("replies_s", "expected_s"), [((0.1, 0.6), 0.2), ((0.6, 0.6), 0.9)])
+def test_only_repeatedly_slow_replies_delay_a_hedge(replies_s, expected_s):
+    first, request = start_request(LinkTimes(replies_s=replies_s))
+    request.record_progress(first, Stage.WAITING, 0.0)
+    assert request.check_timers(0.0) == pytest.approx(expected_s)
 
 
 def test_winner_closes_the_others_and_stays_open():
@@ -55,7 +70,7 @@ def test_winner_closes_the_others_and_stays_open():
 
 def test_refused_connections_are_replaced_at_once_but_a_reset_is_not():
     _, request = start_request()
-    assert [request.record_failure(next(iter(request.attempts)), 0.0) for _ in range(3)] == [True, True, False]
+    assert [request.record_failure(next(iter(request.attempts)), 0.0) for _ in range(4)] == [True] * 3 + [False]
     first, request = start_request()
     request.record_progress(first, Stage.WAITING, 0.0)
     assert not request.record_failure(first, 0.0)

@@ -1,4 +1,4 @@
-"""Hedged requests without I/O: when a request that makes no progress is also sent to another replica.
+"""Hedged requests without I/O: when a request that makes no progress is sent again on another connection.
 
 A lost packet, a lost reply and a silent replica look alike at first, and so does a slow one. Earlier attempts therefore
 stay open, and the first reply wins. Every request is idempotent. Times are in real seconds.
@@ -16,7 +16,7 @@ HEDGE_DELAY_PER_ROUND_TRIP = 2.5
 HEDGE_DELAY_PER_REPLY_TIME = 1.5
 TIMEOUT_PER_ROUND_TRIP = 2.0
 """Added to `timeout_s`, because the short timeout of a fast link would expire on a slow one."""
-MAX_HEDGE_COUNT = 2
+MAX_HEDGE_COUNT = 3
 
 
 class Stage(enum.IntEnum):
@@ -39,8 +39,13 @@ class LinkTimes:
     """The latest measurements of one store's link."""
 
     round_trip_s: float = 0.0
-    reply_s: float = 0.0
-    """From a sent request until its reply starts."""
+    replies_s: tuple[float, float] = (0.0, 0.0)
+    """From a sent request until its reply starts. Two, so that one slow reply does not delay the next hedge."""
+
+
+def order_spare_urls(replica_urls: Sequence[str], first_url: str) -> list[str]:
+    """The replica of the first attempt comes last: it may have lost only one connection, and may be the only one."""
+    return sorted(replica_urls, key=first_url.__eq__) if first_url in replica_urls else []
 
 
 class HedgedRequest(Generic[AttemptT]):
@@ -91,7 +96,7 @@ class HedgedRequest(Generic[AttemptT]):
         """Close every other attempt."""
         _, sent_s = self.attempts.pop(attempt)
         if not self._is_held:
-            self._link_times.reply_s = now_s - sent_s
+            self._link_times.replies_s = (self._link_times.replies_s[1], now_s - sent_s)
         self.close()
 
     def check_timers(self, now_s: float) -> float:
@@ -114,9 +119,11 @@ class HedgedRequest(Generic[AttemptT]):
         delay_s = max(
             HEDGE_DELAY_PER_TIMEOUT * self._timeout_s,
             HEDGE_DELAY_PER_ROUND_TRIP * self._link_times.round_trip_s,
-            HEDGE_DELAY_PER_REPLY_TIME * min(self._link_times.reply_s, self._timeout_s / 4) if is_waiting else 0.0,
+            HEDGE_DELAY_PER_REPLY_TIME * min(self._link_times.replies_s) if is_waiting else 0.0,
         )
-        return self._progress_s + delay_s * (1 + self._hedge_count)
+        # Each connected attempt suggests a busy cluster. An unanswered connection attempt costs no replica anything.
+        connected_count = sum(stage > Stage.CONNECTING for stage, _ in self.attempts.values())
+        return self._progress_s + delay_s * max(1, connected_count)
 
     def _start_hedge(self, now_s: float) -> None:
         self.attempts[self._start_attempt(self._spare_urls[self._hedge_count])] = (Stage.CONNECTING, now_s)

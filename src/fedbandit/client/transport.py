@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
 from typing import Any, Protocol, cast, runtime_checkable
 
-from fedbandit.client.hedging import HedgedRequest, LinkTimes, Stage
+from fedbandit.client.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
 from fedbandit.client.https_connection import HttpsConnection
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
@@ -146,9 +146,7 @@ class HttpsTransport:
         request = HedgedRequest(
             first_attempt,
             start_attempt,
-            spare_urls=[each for each in self._hedge_urls if each != first_attempt.replica_url]
-            if url in self._hedge_urls
-            else [],
+            spare_urls=order_spare_urls(self._hedge_urls, first_attempt.replica_url),
             link_times=self._link_times,
             # The kernel buffers a request, so its transmission is part of the wait for the reply.
             timeout_s=timeout_s + len(body) / MIN_BYTES_PER_S / 4,
