@@ -32,7 +32,6 @@ from tests.client.holding_link import HoldingLink
 
 WEEK_START_S = START_S - START_S % (7 * DAY_S)
 """The campaign's start. Cycles refer to the hour of the week."""
-TICKS_PER_STEP = 4
 MIN_TICK_S = 1.0
 EXCHANGE_S = 0.05
 EXCHANGES_PER_TICK = 4
@@ -90,9 +89,10 @@ class DisklessClient(StoreClient):
 class RealChain(Learner):
     """`windows_s` and `draw_delay_s(offer, random_source)` override what `settings` say about delays."""
 
-    def __init__(self, campaign, settings, windows_s=None, draw_delay_s=None):
+    def __init__(self, campaign, settings, windows_s=None, draw_delay_s=None, ticks_per_step=4):
         self._campaign, self._settings, self._random = campaign, settings, random.Random(settings.seed)
         self._draw_delay_s = draw_delay_s or self._draw_default_delay_s
+        self._ticks_per_step = ticks_per_step
         self.clock = clock = ManualClock()
         clock.true_s = WEEK_START_S
         windows_s = np.broadcast_to(windows_s or settings.outcome_window_s, campaign.offer_count)
@@ -131,7 +131,7 @@ class RealChain(Learner):
         for link, is_online in zip(self.links, step.online, strict=True):
             link.is_down = not is_online
         duration_s = step.end_s - step.start_s
-        tick_count = int(np.clip(duration_s / MIN_TICK_S, 1, TICKS_PER_STEP)) if step.decision_count.any() else 1
+        tick_count = int(np.clip(duration_s / MIN_TICK_S, 1, self._ticks_per_step)) if step.decision_count.any() else 1
         for tick in range(tick_count):
             tick_s, tick_start_s = duration_s / tick_count, step.start_s + duration_s * tick / tick_count
             counts = (step.decision_count * (tick + 1) // tick_count) - (step.decision_count * tick // tick_count)

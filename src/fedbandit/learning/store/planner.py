@@ -220,9 +220,10 @@ class StorePlanner:
         """Return whether the policy was given new checkouts."""
         now_s = status.now_s
         if not self._checkout_count and not 0 <= now_s - self._counted_until_s < CLOSED_GAP_S:
-            self._counted_until_s = min(max(self._last_advance_s, now_s - CLOSED_GAP_S), now_s)
-            if not status.checkout_count:
-                self._counted_until_s = -math.inf
+            is_recent = 0 <= now_s - self._last_advance_s < CLOSED_GAP_S
+            self._counted_until_s = (
+                (self._last_advance_s if is_recent else now_s) if status.checkout_count else -math.inf
+            )
         self._last_advance_s = now_s
         self._checkout_count += status.checkout_count
         self._keyless_count += status.keyless_count

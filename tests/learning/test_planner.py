@@ -1,0 +1,155 @@
+import math
+from collections import Counter
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedbandit.learning.store import downloads, sharing
+from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.learning.view import demand as lottery
+from fedbandit.learning.view.demand import Demand
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.learning.view.prior import create_default_prior
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.learning.samples import BUDGET, START_S, create_catalogue
+
+ONES = np.ones(3)
+DEMAND = Demand(1.0, 1.0, 20, 3, 600.0, ONES, np.array([10.0, 20.0, 30.0]), 100 * ONES)
+
+
+class PlannedStore:
+    """Has one checkout a second, with a new key unless `is_keyless` is set."""
+
+    def __init__(self, demand=DEMAND, store_id="0", is_keyless=False):
+        self.model = SegmentModel(np.arange(3), create_default_prior(ONES, np.nan * ONES, START_S), (demand,), 5.0)
+        self.store_id, self.catalogue, self.now_s = store_id, create_catalogue(3), START_S
+        self.shared, self.last_decision_s = [], -math.inf
+        self.status = SharingStatus(0, {}, True, BUDGET, 0.0, 0.0, BUDGET, checkout_count=1)
+        self.status = replace(self.status, keyless_count=int(is_keyless), unspent_count=int(not is_keyless))
+        self.restart_planner(None)
+
+    def restart_planner(self, state):
+        self.planner = StorePlanner(np.random.default_rng(0), store_id=self.store_id)
+        if state is not None:
+            self.planner.restore_state(state)
+        self.planner.set_model(self.model, self.catalogue)
+
+    def run_for(self, duration_s):
+        """Return the first action, and stop at it."""
+        for _ in range(duration_s):
+            self.now_s += 1
+            if offer_id := self.planner.select_shared_offer():
+                self.shared.append(offer_id)
+                self.last_decision_s = self.now_s
+            fields = {
+                "now_s": self.now_s,
+                "shared_counts": Counter(self.shared),
+                "last_decision_s": self.last_decision_s,
+            }
+            if action := self.planner.advance(replace(self.status, **fields)):
+                return action
+        return None
+
+
+def test_plan_starts_soon_interleaves_its_runs_and_waits_before_the_seal():
+    store = PlannedStore()
+    store.run_for(10)
+    assert store.shared
+    seal = store.run_for(1_000)
+    assert Counter(store.shared) == {"0": 10, "1": 20, "2": 30}
+    assert Counter(store.shared[:30]) == {"0": 5, "1": 10, "2": 15}
+    assert 20 < store.now_s - store.last_decision_s < 300
+    assert (sorted(seal.offer_ids), seal.count_cost + seal.sum_cost) == (["0", "1", "2"], BUDGET)
+    assert seal.slot_id == lottery.get_slot_ids(np.array([lottery.compute_store_key("0")], np.uint64), START_S, 20)[0]
+
+
+@pytest.mark.parametrize("is_keyless", [False, True])
+def test_only_the_stores_that_the_lottery_draws_share(is_keyless):
+    demand, store_ids = replace(DEMAND, panel_probability=0.5, final_probability=0.2), list(map(str, range(60)))
+    keys = np.array(list(map(lottery.compute_store_key, store_ids)), np.uint64)
+    draws = lottery.draw_panel_numbers(keys, lottery.get_slot_ids(keys, START_S, demand.slot_exponent))
+    stores = [PlannedStore(demand, store_id, is_keyless) for store_id in store_ids]
+    for store in stores:
+        store.run_for(30)
+    assert [bool(store.shared) for store in stores] == (draws < (0.2 if is_keyless else 0.5)).tolist()
+
+
+@pytest.mark.parametrize("restart_s", [20, 80], ids=["while serving", "while waiting"])
+def test_restart_changes_neither_the_plan_nor_the_slot(restart_s):
+    original, restarted = PlannedStore(), PlannedStore()
+    for store in (original, restarted):
+        store.run_for(restart_s)
+    restarted.restart_planner(restarted.planner.dump())
+    assert original.run_for(1_000) == restarted.run_for(1_000)
+    assert original.shared == restarted.shared
+    assert restarted.now_s == pytest.approx(original.now_s, abs=1)
+    restarted.shared = []
+    restarted.restart_planner(restarted.planner.dump())
+    restarted.run_for(100)
+    assert not restarted.shared, "an offer is measured once in a slot"
+
+
+@pytest.mark.parametrize("change", [{"is_paused": True}, {"end_s": START_S + 21}], ids=["paused", "ended"])
+def test_inactive_offer_leaves_the_plan_and_its_decisions_are_still_released(change):
+    store = PlannedStore()
+    store.run_for(20)
+    *others, last = store.catalogue.offers
+    store.planner.set_model(
+        store.model, msgspec.structs.replace(store.catalogue, offers=(*others, msgspec.structs.replace(last, **change)))
+    )
+    store.run_for(1)
+    count = store.shared.count("2")
+    assert "2" in store.run_for(400).offer_ids
+    assert Counter(store.shared) == {"0": 10, "1": 20, "2": count}
+
+
+@pytest.mark.parametrize(
+    "fields", [{"view_age_s": 2 * sharing.MAX_VIEW_AGE_S}, {"budget_left": 0}, {"earliest_seal_s": math.inf}], ids=str
+)
+def test_no_plan_starts_without_a_recent_view_a_budget_and_an_upload_in_sight(fields):
+    store = PlannedStore()
+    store.status = replace(store.status, **fields)
+    store.run_for(100)
+    assert not store.shared
+
+
+def test_plan_waits_for_the_link_and_is_discarded_if_the_budget_falls():
+    store = PlannedStore()
+    store.run_for(20)
+    store.status = replace(store.status, earliest_seal_s=math.inf)
+    assert store.run_for(1_000) is None
+    store.status = replace(store.status, budget_left=BUDGET // 2)
+    assert store.run_for(1) == Discard()
+
+
+def test_store_without_keys_spends_what_is_left_of_the_keyless_account():
+    store = PlannedStore(is_keyless=True)
+    store.status = replace(store.status, keyless_budget_left=BUDGET // 4)
+    seal = store.run_for(1_000)
+    assert isinstance(seal, Seal)
+    assert seal.count_cost + seal.sum_cost == BUDGET // 4
+
+
+def test_plan_of_a_clock_that_was_ahead_does_not_block_the_store():
+    store = PlannedStore()
+    store.run_for(20)
+    store.now_s -= 365 * DAY_S
+    assert store.run_for(1) == Discard()
+
+
+def test_released_state_keeps_its_allowance():
+    store = PlannedStore()
+    store.restart_planner(msgspec.msgpack.encode([1, ["0"], True, -50.0]))
+    store.run_for(int(50 / sharing.MAX_SHARED_FRACTION))
+    assert not store.shared
+    store.run_for(100)
+    assert 0 < len(store.shared) <= 100 * sharing.MAX_SHARED_FRACTION
+
+
+def test_downloads_stay_within_their_token_bucket():
+    schedule = downloads.DownloadSchedule(np.random.default_rng(0), 0.0)
+    times_s = np.cumsum([schedule.draw_delay_s(5.0, math.inf) for _ in range(1_000)])
+    assert times_s[50] < 0.1 * HOUR_S
+    assert np.count_nonzero(times_s < DAY_S) <= downloads.DOWNLOAD_BURST + downloads.MAX_DOWNLOADS_PER_DAY

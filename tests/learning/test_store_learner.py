@@ -1,0 +1,165 @@
+import heapq
+from contextlib import suppress
+
+import msgspec
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from fedbandit.learning import constants
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.index import compute_index
+from fedbandit.learning.store.learner import StoreLearner
+from fedbandit.learning.view.delay import get_delay_bins
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.protocol.errors import ProtocolError
+from tests.learning.samples import START_S, create_catalogue, draw_extreme_model
+
+
+class LoneStore:
+    """A learner with customers who redeem after a lognormal delay."""
+
+    def __init__(self, rates, median_delay_s=0.0, seed=0, **offer_fields):
+        self.rates, self.median_delay_s, self.rng = np.array(rates, float), median_delay_s, np.random.default_rng(seed)
+        self.learner, self.now_s, self._reports = StoreLearner(START_S), START_S, []
+        self.catalogue = create_catalogue(len(rates), **offer_fields)
+        self.learner.set_offers(self.catalogue, None, START_S)
+
+    @property
+    def estimated_rates(self):
+        return np.array(list(self.learner.rates.values()))
+
+    def serve_checkouts(self, count, interval_s=10.0, offers=None):
+        """Serve `offers` in turn, or the learner's choice. Return the offers served."""
+        served = []
+        for index in range(count):
+            self.now_s += interval_s
+            while self._reports and self._reports[0][0] <= self.now_s:
+                report_s, offer, decision_s = heapq.heappop(self._reports)
+                self.learner.add_redemption(str(offer), decision_s, get_delay_bins(report_s - decision_s))
+            self.learner.advance(self.now_s)
+            served.append(offer := offers[index % len(offers)] if offers else int(self.learner.ranking.leader_id))
+            self.learner.add_checkout(str(offer))
+            if self.rng.random() < self.rates[offer]:
+                heapq.heappush(
+                    self._reports, (self.now_s + self.median_delay_s * self.rng.lognormal(), offer, self.now_s)
+                )
+        return np.array(served)
+
+    def pause_offers(self, *numbers):
+        offers = tuple(replace(offer, is_paused=offer.number in numbers) for offer in self.catalogue.offers)
+        self.learner.set_offers(replace(self.catalogue, offers=offers), None, self.now_s)
+
+
+def read_table(learner):
+    _, offer_ids, table, *_ = msgspec.msgpack.decode(learner.dump())
+    return np.frombuffer(table, "<f4").reshape(-1, len(offer_ids)).astype(float)
+
+
+@pytest.mark.parametrize("rates", [[0.01, 0.04, 0.1], [0.3, 0.6, 0.95]])
+def test_rates_are_recovered(rates):
+    store = LoneStore(rates)
+    store.serve_checkouts(24_000, interval_s=1.0, offers=[0, 1, 2])
+    assert store.estimated_rates == pytest.approx(rates, rel=0.25)
+
+
+@pytest.mark.parametrize("median_delay_s", [60.0, 0.25 * DAY_S, 2 * DAY_S])
+def test_delay_and_rates_are_recovered_while_most_windows_are_open(median_delay_s):
+    store = LoneStore([0.1, 0.3], median_delay_s, outcome_window_s=7 * DAY_S)
+    store.serve_checkouts(12_000, interval_s=8 * DAY_S / 12_000, offers=[0, 1])
+    assert read_table(store.learner)[layout.DELAY_LOG_MEDIAN] == pytest.approx(np.log(median_delay_s), abs=0.5)
+    assert store.estimated_rates == pytest.approx([0.1, 0.3], rel=0.3)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("median_delay_s", [0.0, HOUR_S])
+def test_leader_has_the_highest_index_at_every_checkout(seed, median_delay_s):
+    """The ranking evaluates the leader's index only now and then."""
+    store = LoneStore([0.0, 0.03, 0.05, 0.055, 0.06], median_delay_s, seed, outcome_window_s=7 * median_delay_s)
+    for index in range(3_000):
+        store.serve_checkouts(1, offers=[index % 5] if index % 7 == 0 else None)
+        indexes = compute_index(*read_table(store.learner)[: layout.INDEX_ROW_COUNT], constants.STORE)
+        assert indexes[int(store.learner.ranking.leader_id)] == pytest.approx(indexes.max(), rel=1e-4)
+        assert indexes[int(store.learner.ranking.select_best_offer(["0", "1"]))] == pytest.approx(
+            indexes[:2].max(), rel=1e-4
+        )
+
+
+def test_store_leaves_a_leader_whose_rate_falls_to_zero():
+    store = LoneStore([0.05, 0.15])
+    assert store.serve_checkouts(5_000)[-1_000:].mean() > 0.9
+    store.rates[1] = 0.0
+    assert store.serve_checkouts(1_000).mean() < 0.3
+
+
+def test_paused_offer_keeps_its_evidence_and_takes_its_late_redemptions():
+    """The store's buckets merge many times during the pause."""
+    store = LoneStore([0.05, 0.2], median_delay_s=HOUR_S, outcome_window_s=7 * HOUR_S)
+    store.serve_checkouts(4_000, interval_s=1.0, offers=[0, 1])
+    store.pause_offers(1)
+    assert not store.serve_checkouts(2_000, interval_s=100.0).any()
+    store.pause_offers()
+    store.serve_checkouts(1)
+    assert store.estimated_rates[1] == pytest.approx(0.2, rel=0.25)
+
+
+@pytest.mark.parametrize("offset_s", [-10 * 365 * DAY_S, 10 * 365 * DAY_S])
+def test_corrected_clock_keeps_the_evidence(offset_s):
+    store = LoneStore([0.05, 0.2])
+    store.learner.set_clock_offset(0.0)
+    store.serve_checkouts(4_000, offers=[0, 1])
+    expected = store.estimated_rates
+    store.learner.set_clock_offset(offset_s)
+    store.learner.set_offers(store.catalogue, None, store.now_s + offset_s)
+    store.learner.advance(store.now_s + offset_s)
+    assert store.estimated_rates == pytest.approx(expected, rel=0.1)
+
+
+def test_loaded_learner_continues_as_the_original():
+    original, copy = (LoneStore([0.05, 0.1, 0.2], HOUR_S, outcome_window_s=DAY_S) for _ in range(2))
+    for store in (original, copy):
+        store.serve_checkouts(2_000)
+    copy.learner = StoreLearner.load(copy.learner.dump())
+    for store in (original, copy):
+        store.pause_offers()
+        store.serve_checkouts(500, offers=[0, 1, 2])
+    assert copy.estimated_rates == pytest.approx(original.estimated_rates, rel=1e-4)
+
+
+def test_released_state_keeps_its_evidence():
+    table, store = np.zeros((24, 2), "<f4"), np.array([START_S, 10, 6_000, DAY_S, 0, 0, 0, 0, 0], "<f8")
+    table[[0, 1, 10, 11, 12]] = [[90, 500], [2_000, 2_000], [10, 100], [500, 500], [500, 500]]
+    learner = StoreLearner.load(msgspec.msgpack.encode([3, ["0", "1"], table.tobytes(), store.tobytes()]))
+    for _ in range(50):
+        learner.add_redemption("0", START_S - HOUR_S, get_delay_bins(HOUR_S))
+    learner.set_offers(create_catalogue(2), None, START_S + 10)
+    learner.advance(START_S + 10)
+    assert learner.rates == pytest.approx({"0": 150 / 3_000, "1": 600 / 3_000}, rel=0.1)
+
+
+@given(
+    changes=st.lists(st.tuples(st.integers(0, 10_000), st.integers(0, 255)), max_size=4), length=st.integers(0, 3_000)
+)
+def test_damaged_state_is_refused_or_loads(changes, length):
+    learner = StoreLearner(START_S)
+    learner.set_offers(create_catalogue(2), None, START_S)
+    data = bytearray(learner.dump())
+    for index, value in changes:
+        data[index % len(data)] = value
+    with suppress(ProtocolError):
+        assert len(StoreLearner.load(bytes(data[:length])).rates) == 2
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.filterwarnings("error")
+def test_extreme_views_leave_a_state_that_is_finite_and_loads(seed):
+    rng = np.random.default_rng(seed)
+    store = LoneStore(
+        rng.choice([0.0, 0.05, 1.0], 4), rng.choice([0.0, DAY_S]), outcome_window_s=rng.choice([0.0, 3e6])
+    )
+    for _ in range(30):
+        store.learner.set_offers(store.catalogue, draw_extreme_model(rng, 4, store.now_s), store.now_s)
+        store.serve_checkouts(rng.choice([1, 20]), interval_s=rng.choice([0.0, 10.0, 10.0, 30 * DAY_S]))
+        StoreLearner.load(store.learner.dump())
