@@ -26,20 +26,6 @@ class ViewVersion(NamedTuple):
     position: Count
 
 
-class Totals(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Sums of merged increments, in parallel columns. An offer whose sums are all 0 is omitted."""
-
-    offer_numbers: tuple[Count, ...] = ()
-    increment_counts: tuple[Count, ...] = ()
-    decision_counts: tuple[Count, ...] = ()
-    noised_counts: tuple[int, ...] = ()
-    noised_sums: tuple[int, ...] = ()
-
-    def __post_init__(self) -> None:
-        if len(set(map(len, msgspec.structs.astuple(self)))) > 1:
-            raise ValueError("the columns of totals differ in length")
-
-
 class Checksum(NamedTuple):
     """A linear hash of per-offer sums, so that an auditor can tell which increments a view includes."""
 
