@@ -303,3 +303,16 @@ def test_no_store_misses_a_recall_while_all_tokens_rotate(chain):
     with chain.open_store("002") as store:
         upload_increments(store)
     assert chain.admin.get_store("003").token_hash is None
+
+
+def test_prior_rate_decides_until_evidence_overrules_it(chain):
+    def get_best_offer_id():
+        return store.get_ranking()[0].offer_id
+
+    chain.run_command("offers", "import", chain.write_file("rates.csv", "id,prior_rate\napple,2%\nbread,20%\n"))
+    with StoreClient.open(chain.get_store_path("001")) as store:
+        wait_for_sync(store, lambda _: get_best_offer_id() == "bread")
+        for offer_id in ["apple", "bread"] * 500:
+            decision = store.select_offer([offer_id], is_private=True)
+            store.record_outcome(decision.decision_id, redeemed=offer_id == "apple")
+        wait_until(lambda: get_best_offer_id() == "apple")

@@ -153,7 +153,10 @@ def test_long_names_leave_the_numbers_visible(browser, chain, width):
 
 def test_refresh_keeps_the_position_and_shows_the_replicas(browser, tmp_path):
     def wait_for_replica_states(is_expected):
-        wait_until(lambda: refresh_page(browser) or is_expected([row[1] for row in read_rows(browser, "replicas")]))
+        wait_until(
+            lambda: refresh_page(browser) or is_expected([row[1] for row in read_rows(browser, "replicas")]),
+            lambda: browser.find_element(By.TAG_NAME, "body").text[:1_000],
+        )
 
     offers = tuple(Offer(f"offer-{index}") for index in range(60))
     with run_chain(tmp_path / "chain", 3, offers=offers) as chain:

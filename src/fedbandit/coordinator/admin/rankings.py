@@ -13,6 +13,7 @@ from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.view.published import decode_published_model
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.limits import MAX_SEGMENT_COUNT
 
 INTERVAL_SD = 1.96
 MAX_CONTENDER_COUNT = 64
@@ -22,6 +23,7 @@ CHAIN = ""
 """The name of the whole chain's ranking. No segment can have it."""
 
 
+@functools.lru_cache(MAX_SEGMENT_COUNT)
 def read_rates(encoded_model: bytes) -> tuple[IntArray, FloatArray, FloatArray]:
     """Return a model's offer numbers, their mean rates in the segment, and the error variances of the rates' logs."""
     if (model := decode_published_model(encoded_model)) is None:
