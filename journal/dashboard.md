@@ -16,7 +16,9 @@ so the estimator does not know of it and every replica shows the same chart.
 
 **CPU.** The release built a record for every offer of every segment to show one ranking. With arrays for all and
 records for 100 rows, 120,000 stores, 600 offers and 256 segments took 0.64 s. Most of the rest was the loop over the
-accounts; comprehensions and `bincount` per batch gave 0.33 s (worst of five 0.38 s, load average near 50).
+accounts; comprehensions and `bincount` per batch gave 0.33 s (worst of five 0.38 s, load average near 50). The new
+learner's models are slower to decode, and one run took 0.55 s at a load average near 40, so decoded rates are cached.
+At a load average of 14 a page takes 0.24 s, and 0.25 s (worst 0.31 s) with new models.
 
 **Refresh.** A `meta refresh` loses the search field, and shows the browser's error page for good once a replica is
 down. One script, allowed by its hash, replaces the sections that changed. The browser test found that a replica
