@@ -1,5 +1,7 @@
 """Who leads after a failure, and with slow disks."""
 
+import time
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -60,10 +62,17 @@ def test_leader_with_a_slow_disk_transfers_the_leadership(create_cluster):
 
 @needs_strace
 def test_slow_fsync_on_every_replica_causes_no_election(create_cluster):
-    cluster = create_cluster(3, election_timeout_s=1.0)
+    cluster = create_cluster(3, election_timeout_s=2.0, request_timeout_s=24.0)
     leader = cluster.wait_for_leader()
     term = cluster.read_state(leader).term
-    with delay_fsync(cluster, cluster.members, 1_300):
-        cluster.append(leader, 5)
+
+    def is_append_delayed():
+        start_s = time.monotonic()
+        cluster.append(leader)
+        return time.monotonic() > start_s + 2.5
+
+    with delay_fsync(cluster, cluster.members, 2_500):
+        wait_until(is_append_delayed)  # strace attaches in the background.
+        cluster.append(leader, 3)
     assert cluster.read_state(leader).term == term, cluster.describe()
     cluster.assert_acknowledged_records()
