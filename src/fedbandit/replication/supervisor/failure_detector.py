@@ -28,21 +28,24 @@ class FailureDetector:
         self._timeout_s = local.configuration.election_timeout_s / 2
         self._deadline_s = math.inf
         """The leader is suspected from this time on, unless it answers."""
+        self._has_campaigned_since_answer = False
 
     async def run(self) -> None:
         while True:
-            client, name = self._local.client, self._peers.leader_name
-            if client and name and self._local.is_available and not client.is_leader:
-                await self._watch_leader(client, name)
+            if (client := self._local.client) and self._local.is_available and not client.is_leader:
+                with suppress(LogUnavailableError):
+                    await self._watch_leader(client)
             await asyncio.sleep(self._interval_s)
 
-    async def _watch_leader(self, client: EtcdClient, leader_name: str) -> None:
+    async def _watch_leader(self, client: EtcdClient) -> None:
         """Return when another member leads. The followers campaign in turn, each once, so that a slow election ends."""
         local, leader_id, has_campaigned = self._local, client.leader_id, False
-        members = {member.name: member for member in local.configuration.members}
-        if (leader := members.pop(leader_name, None)) is None:
+        urls = [url for member in await client.list_members() if leader_id == member.ID for url in member.peerURLs]
+        names = sorted(member.name for member in local.configuration.members if member.peer_url not in urls)
+        leader = next((member for member in local.configuration.members if member.peer_url in urls), None)
+        if leader is None or local.configuration.name not in names:
             return
-        rank = sorted(members).index(local.configuration.name)
+        rank = names.index(local.configuration.name)
         self._deadline_s = math.inf
         probes = asyncio.create_task(self._send_probes(PeerPort(leader.host, leader.peer_port, leader.host, local.tls)))
         try:
@@ -60,10 +63,10 @@ class FailureDetector:
             probes.cancel()
 
     async def _send_probes(self, leader: PeerPort) -> None:
-        """A leader that never answered is not suspected, since the fault may be in the probes' connection alone."""
+        """Before the first answer, only a refusal is suspicious, since another error may affect the probes alone."""
         has_answered = False
         while True:
-            with suppress(OSError, EOFError):
+            try:
                 async with asyncio.timeout(self._local.configuration.probe_timeout_s):
                     connection = await leader.connect()
                 with closing(connection[1]):
@@ -72,10 +75,13 @@ class FailureDetector:
                             self._deadline_s = min(self._deadline_s, time.monotonic() + self._timeout_s)
                         async with asyncio.timeout(self._local.configuration.probe_timeout_s):
                             await send_probe(connection)
-                        self._deadline_s, has_answered = math.inf, True
+                        self._deadline_s, has_answered, self._has_campaigned_since_answer = math.inf, True, False
                         await asyncio.sleep(self._interval_s)
-            if has_answered:
-                self._deadline_s = min(self._deadline_s, time.monotonic())
+            except (OSError, EOFError) as error:
+                # If every leader refuses new connections, as behind a firewall, the elections must not repeat.
+                is_first_refusal = isinstance(error, ConnectionRefusedError) and not self._has_campaigned_since_answer
+                if has_answered or is_first_refusal:
+                    self._deadline_s = min(self._deadline_s, time.monotonic())
             await asyncio.sleep(self._timeout_s)
 
     async def _start_campaign(self, client: EtcdClient, leader_id: int, rank: int) -> bool:
@@ -94,5 +100,6 @@ class FailureDetector:
         if not (is_suspected and count_leaderless(reports) >= peer_count and client.has_applied_all):
             return False
         logger.info("%s: the leader does not answer; starting an election", local.configuration.name)
+        self._has_campaigned_since_answer = True
         await local.start_campaign(client, client.member_id, client.term + rank)
         return True
