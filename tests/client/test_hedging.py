@@ -30,14 +30,14 @@ def test_silent_replicas_get_three_hedges_and_then_a_timeout():
     with pytest.raises(TimeoutError):
         while True:
             times_s.append(request.check_timers(times_s[-1]))
-    assert times_s == pytest.approx([0, 0.2, 0.4, 0.6, 1.6])
+    assert times_s == pytest.approx([0, 0.5, 1.0, 1.5, 2.5])
     assert list_urls(request) == ["a", "b", "c", "d"]
 
 
 def test_slow_link_is_hedged_only_until_its_round_trip_is_known():
     link_times = LinkTimes()
     first, request = start_request(link_times)
-    request.check_timers(0.2)
+    request.check_timers(0.5)
     hedge = list(request.attempts)[1]
     request.record_progress(first, Stage.SENDING, 0.6, is_measurement=True)
     assert hedge.is_closed and list_urls(request) == ["a"]
@@ -57,6 +57,13 @@ def test_only_repeatedly_slow_replies_delay_a_hedge(replies_s, expected_s):
     first, request = start_request(LinkTimes(replies_s=replies_s))
     request.record_progress(first, Stage.WAITING, 0.0)
     assert request.check_timers(0.0) == pytest.approx(expected_s)
+
+
+def test_slow_handshake_delays_the_hedge_of_a_reply():
+    first, request = start_request()
+    request.record_progress(first, Stage.SENDING, 0.0, is_measurement=True)
+    request.record_progress(first, Stage.WAITING, 0.4)
+    assert request.check_timers(0.4) == pytest.approx(1.2)
 
 
 def test_winner_closes_the_others_and_stays_open():

@@ -11,8 +11,11 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
-HEDGE_DELAY_PER_TIMEOUT = 0.2
+REPLY_HEDGE_DELAY_PER_TIMEOUT = 0.2
+CONNECTION_HEDGE_DELAY_PER_TIMEOUT = 0.5
+"""Longer, because an overloaded replica drops connection attempts on purpose."""
 HEDGE_DELAY_PER_ROUND_TRIP = 2.5
+HEDGE_DELAY_PER_HANDSHAKE_TIME = 2.0
 HEDGE_DELAY_PER_REPLY_TIME = 1.5
 TIMEOUT_PER_ROUND_TRIP = 2.0
 """Added to `timeout_s`, because the short timeout of a fast link would expire on a slow one."""
@@ -39,6 +42,8 @@ class LinkTimes:
     """The latest measurements of one store's link."""
 
     round_trip_s: float = 0.0
+    handshake_s: float = 0.0
+    """Of TLS. It includes the replica's queue, so that an overload delays the hedges."""
     replies_s: tuple[float, float] = (0.0, 0.0)
     """From a sent request until its reply starts. Two, so that one slow reply does not delay the next hedge."""
 
@@ -71,12 +76,16 @@ class HedgedRequest(Generic[AttemptT]):
         self._timeout_s = timeout_s
         self._is_held = is_held
         self._hedge_count = 0
+        self._handshake_starts_s: dict[AttemptT, float] = {}
         self._progress_s = now_s
 
     def record_progress(self, attempt: AttemptT, stage: Stage, now_s: float, *, is_measurement: bool = False) -> None:
         """Close the later attempts that are now behind. `is_measurement` marks the end of a TCP handshake."""
         if is_measurement:
             self._link_times.round_trip_s = now_s - self.attempts[attempt][1]
+            self._handshake_starts_s[attempt] = now_s
+        elif stage is Stage.WAITING and attempt in self._handshake_starts_s:
+            self._link_times.handshake_s = now_s - self._handshake_starts_s.pop(attempt)
         self.attempts[attempt], self._progress_s = (stage, now_s), now_s
         if len(self.attempts) > 1:
             attempts = list(self.attempts)
@@ -117,7 +126,8 @@ class HedgedRequest(Generic[AttemptT]):
         if self._hedge_count >= len(self._spare_urls) or (is_waiting and self._is_held):
             return math.inf
         delay_s = max(
-            HEDGE_DELAY_PER_TIMEOUT * self._timeout_s,
+            (REPLY_HEDGE_DELAY_PER_TIMEOUT if is_waiting else CONNECTION_HEDGE_DELAY_PER_TIMEOUT) * self._timeout_s,
+            HEDGE_DELAY_PER_HANDSHAKE_TIME * self._link_times.handshake_s,
             HEDGE_DELAY_PER_ROUND_TRIP * self._link_times.round_trip_s,
             HEDGE_DELAY_PER_REPLY_TIME * min(self._link_times.replies_s) if is_waiting else 0.0,
         )
