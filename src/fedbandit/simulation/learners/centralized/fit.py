@@ -32,6 +32,9 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.learners.centralized import posteriors
 from fedbandit.simulation.learners.centralized.records import Records
 
+MIN_REDEMPTION_COUNT = 1.0
+MIN_REFIT_REDEMPTION_COUNT = 10.0
+"""By offer. With fewer, the Gaussian approximations take single redemptions for evidence of large variances."""
 MAX_ITERATION_COUNT = 4
 CONVERGED_CHANGE = 0.1
 """An update ends when an iteration changes no offer's log rate by more."""
@@ -80,9 +83,20 @@ class RawFit:
         )
         return replace(self.walks, paths=paths)
 
+    def shift_level(self, log_ratio: float) -> None:
+        """Move all rates, for a new estimate of the share of redemptions that has been reported."""
+        if len(self.walks.paths.epoch_start_s) > 1:  # The rates are fitted, and no longer the prior.
+            self.walks, self.means = (
+                replace(fit, paths=replace(fit.paths, offer=fit.paths.offer + log_ratio))
+                for fit in (self.walks, self.means)
+            )
+
     def update_fit(self, reported_shares: FloatArray, now_s: float) -> None:
         """`reported_shares` is, by step, the share of its redemptions that is reported by `now_s`."""
         records, timeline, offer_count = self._records, self._records.timeline, len(self.retention)
+        redemptions_per_offer = timeline.redeemed.sum() / offer_count
+        if redemptions_per_offer < MIN_REDEMPTION_COUNT:
+            return
         epoch_start_s = choose_epoch_starts_s(timeline.span_s[0, 0], now_s)
         self.walks = replace(self.walks, paths=move_to_epochs(self.walks.paths, epoch_start_s, now_s))
         epochs = records.merge_buckets(epoch_start_s)
@@ -95,6 +109,7 @@ class RawFit:
         decisions = decisions.sum(axis=0) + 1
         growth = np.log(decisions / (self._refit_decisions + 1)).mean()
         is_refit_due = growth > REFIT_GROWTH or now_s - self._refit_time_s >= REFIT_INTERVAL_S
+        is_refit_due &= redemptions_per_offer >= MIN_REFIT_REDEMPTION_COUNT
 
         for _ in range(MAX_ITERATION_COUNT):
             means = self.means.paths

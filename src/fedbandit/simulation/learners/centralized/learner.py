@@ -12,7 +12,7 @@ from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.simulation.coordinator_model import build_catalogue
 from fedbandit.simulation.engine import Learner, Settings, Step
-from fedbandit.simulation.learners.centralized.delays import estimate_reported_shares, interpolate_shares
+from fedbandit.simulation.learners.centralized.delays import compute_step_shares, estimate_reported_shares
 from fedbandit.simulation.learners.centralized.fit import RawFit
 from fedbandit.simulation.learners.centralized.probes import ProbePlan, Supply, draw_probes, plan_probes
 from fedbandit.simulation.learners.centralized.records import Records
@@ -56,7 +56,7 @@ class CentralizedLearner(Learner):
         threshold = min(UPDATE_GROWTH * self._settled_checkout_count, MAX_UPDATE_CHECKOUT_COUNT * len(self._positions))
         if has_new_offers or self._new_checkout_count >= threshold:
             if self.raw_fit:
-                self.raw_fit.update_fit(self._estimate_reported_shares(step.start_s), step.start_s)
+                self._update_fit(self.raw_fit, step.start_s)
             if self.raw_fit is None or has_new_offers:
                 self.raw_fit, threshold = self._select_offers(step), 0
             self._publish_models(self.raw_fit, step, max(threshold, checkout_count))
@@ -112,16 +112,16 @@ class CentralizedLearner(Learner):
             stores, columns, steps = (each[columns >= 0] for each in (reports.stores, columns, steps))
             self._records.add_redemptions(stores, columns, np.ones_like(stores), steps)
 
-    def _estimate_reported_shares(self, now_s: float) -> FloatArray:
-        """Return, by step, the share of its redemptions that has been reported."""
+    def _update_fit(self, raw_fit: RawFit, now_s: float) -> None:
         timeline = self._records.timeline
-        if not self._is_delayed:
-            return np.ones(len(timeline.span_s))
-        window_class = int(delay.get_window_classes(np.array(self._settings.outcome_window_s)))
-        age_s = now_s - timeline.span_s
-        self._reported_shares = estimate_reported_shares(timeline.report_counts, age_s[:, 1], window_class)
-        fractions = np.linspace(0, 1, 33)[1::2]
-        return np.asarray(interpolate_shares(self._reported_shares, age_s @ [fractions, 1 - fractions]).mean(axis=1))
+        previous = shares = compute_step_shares(self._reported_shares, timeline, now_s)
+        if self._is_delayed:
+            window_class = int(delay.get_window_classes(np.array(self._settings.outcome_window_s)))
+            self._reported_shares = estimate_reported_shares(timeline, window_class, now_s)
+            shares = compute_step_shares(self._reported_shares, timeline, now_s)
+            decisions = timeline.decisions.sum(axis=1) + 1
+            raw_fit.shift_level(float(np.log((decisions @ previous) / (decisions @ shares))))
+        raw_fit.update_fit(shares, now_s)
 
     def _publish_models(self, raw_fit: RawFit, step: Step, interval_checkout_count: float) -> None:
         fit, now_s = raw_fit.combine_paths(), step.start_s
