@@ -26,10 +26,11 @@ from fedbandit.learning.estimation.paths import (
 )
 from fedbandit.learning.estimation.rows import Offers
 from fedbandit.learning.estimation.smoother import linearize_counts
-from fedbandit.learning.estimation.structure import Cells, fit_structure, shrink_variances
+from fedbandit.learning.estimation.structure import Cells, Structure, fit_structure
 from fedbandit.learning.store.state import MAX_RATE
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.learners.centralized import posteriors
+from fedbandit.simulation.learners.centralized.spread import fit_spread
 from fedbandit.simulation.learners.centralized.records import Records
 
 MIN_REDEMPTION_COUNT = 1.0
@@ -49,6 +50,9 @@ OFFSET_STORE_COUNT = 20.0
 WALK_NOISE = 1e-5
 LEVEL_OFFER_VARIANCE = 0.01
 """Bounds one offer's weight in the change that is common to all."""
+MIN_STORE_VARIANCE = 0.01
+"""In the stores' posteriors. With less, the factors absorb what the model misses, and the iteration diverges."""
+RM = 1
 STORES_PER_BLOCK = 1000
 
 
@@ -119,7 +123,7 @@ class RawFit:
         records.weigh_steps(self._tables[:, posteriors.RATE], np.exp(means.offer[0]), visibility, expected)
         if is_refit_due:
             self._refit_time_s, self._refit_decisions = now_s, decisions
-            self._refit_structure(np.minimum(np.exp(means.log_rate[0]), MAX_RATE))
+            self._refit_structure(np.minimum(np.exp(means.log_rate[0]), MAX_RATE), float(np.clip(growth / REFIT_GROWTH, 0, 1)) ** RM)
             self._refit_cycles(visibility, log_cycle, now_s)
 
     def _run_iteration(self, epochs: IndexArray, correction: FloatArray, now_s: float, is_refit: bool) -> FloatArray:
@@ -148,9 +152,14 @@ class RawFit:
         self.walks = replace(self.walks, paths=walks)
         return np.asarray(expected.sum(axis=1))
 
+    def _widen_structure(self) -> Structure:
+        structure = self.walks.structure
+        return replace(structure, store_variance=np.maximum(structure.store_variance, MIN_STORE_VARIANCE))
+
     def _infer_stores(self, factors: FloatArray, mean_rate: FloatArray) -> FloatArray:
         """Return the exposure times the stores' posterior rates. It and `factors` are by bucket, segment and offer."""
         records, offer_count = self._records, mean_rate.shape[1]
+        structure = self._widen_structure()
         expected, factors = np.zeros_like(factors), factors.astype(np.float32)
         self._tables[:, posteriors.REDEEMED, :offer_count] = records.redeemed
         for segment, span in enumerate(self._spans):
@@ -158,7 +167,7 @@ class RawFit:
                 block = slice(start, min(start + STORES_PER_BLOCK, span.stop))
                 tables, exposures = self._tables[block], np.array([each.exposure[block] for each in records.buckets])
                 tables[:, posteriors.EXPOSURE, :offer_count] = np.einsum("bsk,bk->sk", exposures, factors[:, segment])
-                posteriors.infer_store_rates(tables, mean_rate[segment], self.walks.structure)
+                posteriors.infer_store_rates(tables, mean_rate[segment], structure)
                 rates = tables[:, posteriors.RATE, :offer_count].astype(np.float32)
                 expected[:, segment] += np.einsum("bsk,sk->bk", exposures, rates)
         return expected
@@ -168,7 +177,7 @@ class RawFit:
 
         Moving it into the means is parameter expansion (Liu, Rubin and Wu, 1998). Without it they drift away.
         """
-        structure, store_counts = self.walks.structure, self.store_counts[:, None]
+        structure, store_counts = self._widen_structure(), self.store_counts[:, None]
         log_ratio = np.log(ratio_sums / store_counts / (1 - structure.zero_probability))
         log_ratio -= structure.store_variance * score / store_counts
         directions = np.vstack([np.ones(score.shape[1]), structure.loadings])
@@ -176,7 +185,7 @@ class RawFit:
         common = np.average(offset, axis=0, weights=self.store_counts)
         return np.asarray(common + (offset - common) * store_counts / (store_counts + OFFSET_STORE_COUNT))
 
-    def _refit_structure(self, mean_rate: FloatArray) -> None:
+    def _refit_structure(self, mean_rate: FloatArray, step_size: float) -> None:
         previous, segments = self.walks.structure, self._records.segments
         tables = self._tables[:, :, : mean_rate.shape[1]]
         expected = tables[:, posteriors.EXPOSURE] * mean_rate[segments]
@@ -195,12 +204,13 @@ class RawFit:
             weight=np.ones(len(stores)),
             best_ratio=(revenue.max(axis=1, keepdims=True) / revenue)[segments[stores], offers],
         )
-        structure = fit_structure(previous, data, np.zeros(mean_rate.shape[1]))
-        # The product's moments suit noised runs of a fixed length. Stores stop where an offer is poor for them.
-        gradient, information = posteriors.differentiate_variances(tables, previous.store_variance)
-        spread = previous.spread + gradient / information
-        variance = shrink_variances(spread - (structure.loadings**2).sum(axis=0), information)
-        self.walks = replace(self.walks, structure=replace(structure, store_variance=variance))
+        tails = fit_structure(previous, data, np.zeros(mean_rate.shape[1]))
+        structure = replace(
+            fit_spread(self._widen_structure(), tables, mean_rate[segments], step_size),
+            zero_probability=tails.zero_probability,
+            outlier_probability=tails.outlier_probability,
+        )
+        self.walks = replace(self.walks, structure=structure)
 
     def _refit_cycles(self, visibility: FloatArray, log_cycle: FloatArray, now_s: float) -> None:
         timeline, paths, offer_count = self._records.timeline, self.walks.paths, log_cycle.shape[1]
@@ -214,8 +224,11 @@ class RawFit:
         log_rate = (paths.level[:, None] + paths.offer)[epochs]
         expected = timeline.effective_decisions * visibility * np.exp(log_rate)
         point = log_rate + log_cycle - (paths.offer[-1] + jumps - jumps[-1])[epochs]
+        # The epochs do not resolve the time of a jump, so those around it say nothing about cycles.
+        is_near_jump = np.pad(np.minimum(is_isolated, 1), ((1, 1), (0, 0)))
+        weight = ((1 - is_near_jump[:-1]) * (1 - is_near_jump[1:]))[epochs] ** 2
         observed, weighted_point, expected = (
-            sum_by_index(cells, each[hours >= 0].ravel(), *shape)
+            sum_by_index(cells, (weight * each)[hours >= 0].ravel(), *shape)
             for each in (timeline.redeemed, expected * point, expected)
         )
         point = weighted_point / (expected + 1e-12)

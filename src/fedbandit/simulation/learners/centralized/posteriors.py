@@ -21,7 +21,8 @@ EXPOSURE = 1
 RATE = 2  # The posterior mean.
 INFORMATION = 3  # With SCORE, the curvature and the gradient of the store's log likelihood in the prior's log rate.
 SCORE = 4
-ROW_COUNT = 5
+LOG_VARIANCE = 5
+ROW_COUNT = 6
 
 
 def allocate_tables(store_count: int, offer_count: int) -> FloatArray:
@@ -29,7 +30,7 @@ def allocate_tables(store_count: int, offer_count: int) -> FloatArray:
 
 
 def infer_store_rates(tables: FloatArray, prior_rate: FloatArray, structure: Structure) -> None:
-    """Fill the last three rows of `tables`, for stores of one segment. `prior_rate` excludes the zeros."""
+    """Fill the last four rows of `tables`, for stores of one segment. `prior_rate` excludes the zeros."""
     offer_count, width = len(prior_rate), tables.shape[2]
     prior = simd.allocate_aligned(5 + len(structure.loadings), width)
     prior[:, :offer_count] = [
@@ -41,14 +42,6 @@ def infer_store_rates(tables: FloatArray, prior_rate: FloatArray, structure: Str
         *structure.loadings,
     ]
     _compile_inference(width if width <= simd.MAX_WIDTH else 0)(tables, prior, offer_count, constants.STORE)
-
-
-def differentiate_variances(tables: FloatArray, variance: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return the gradient and the information of the negative binomial likelihood in each offer's `variance`."""
-    score, information = tables[:, SCORE], tables[:, INFORMATION]
-    excess = np.maximum(score * variance, -0.99)
-    gradient = (excess - np.log1p(excess)) / variance**2 - (information + score - information * excess) / 2
-    return gradient.sum(axis=0), (information**2).sum(axis=0) / 2 + 1e-9
 
 
 @functools.cache
@@ -72,7 +65,7 @@ def _compile_inference(width: int) -> Callable[[FloatArray, FloatArray, int, Sto
             )
             inverse_dispersion = 1.0 / np.maximum(1.0 - rate, constants.min_dispersion)
             expected = share * exposure * rate * inverse_dispersion
-            table[RATE] = share * rate
+            table[RATE], table[LOG_VARIANCE] = share * rate, 1.0 / precision
             # The identities of Fisher and of Louis (1982).
             table[SCORE] = redeemed * inverse_dispersion - expected
             table[INFORMATION] = expected * np.maximum(1.0 - expected / precision, 0.0)

@@ -15,7 +15,7 @@ ROUND_COUNT = 2
 RUN_REDEMPTIONS = 1.0
 """The expected redemptions of one store's probes in one step, unless more are needed."""
 PROBE_SCALE = 1.0
-MONITORING_SCALE = 1.0
+MONITORING_SCALE = 2.0
 PENDING_SCALE = 1.0
 
 
