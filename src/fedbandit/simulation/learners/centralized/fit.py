@@ -30,8 +30,8 @@ from fedbandit.learning.estimation.structure import Cells, Structure, fit_struct
 from fedbandit.learning.store.state import MAX_RATE
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.learners.centralized import posteriors
-from fedbandit.simulation.learners.centralized.spread import fit_spread
 from fedbandit.simulation.learners.centralized.records import Records
+from fedbandit.simulation.learners.centralized.spread import fit_spread
 
 MIN_REDEMPTION_COUNT = 1.0
 MIN_REFIT_REDEMPTION_COUNT = 10.0
@@ -48,11 +48,11 @@ OFFSET_STEP = 0.5
 OFFSET_STORE_COUNT = 20.0
 """A segment of this size gets half of its stores' mean factors."""
 WALK_NOISE = 1e-5
+"""What the model misses in one offer's epoch."""
 LEVEL_OFFER_VARIANCE = 0.01
 """Bounds one offer's weight in the change that is common to all."""
 MIN_STORE_VARIANCE = 0.01
 """In the stores' posteriors. With less, the factors absorb what the model misses, and the iteration diverges."""
-RM = 1
 STORES_PER_BLOCK = 1000
 
 
@@ -123,7 +123,9 @@ class RawFit:
         records.weigh_steps(self._tables[:, posteriors.RATE], np.exp(means.offer[0]), visibility, expected)
         if is_refit_due:
             self._refit_time_s, self._refit_decisions = now_s, decisions
-            self._refit_structure(np.minimum(np.exp(means.log_rate[0]), MAX_RATE), float(np.clip(growth / REFIT_GROWTH, 0, 1)) ** RM)
+            self._refit_structure(
+                np.minimum(np.exp(means.log_rate[0]), MAX_RATE), float(np.clip(growth / REFIT_GROWTH, 0, 1))
+            )
             self._refit_cycles(visibility, log_cycle, now_s)
 
     def _run_iteration(self, epochs: IndexArray, correction: FloatArray, now_s: float, is_refit: bool) -> FloatArray:

@@ -3,7 +3,6 @@
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import select_offers
 from fedbandit.learning.estimator import build_priors

@@ -14,9 +14,8 @@ ROUND_COUNT = 2
 """The time between two updates stands for this many rounds of the product's demand, which has to wait for links."""
 RUN_REDEMPTIONS = 1.0
 """The expected redemptions of one store's probes in one step, unless more are needed."""
-PROBE_SCALE = 1.0
 MONITORING_SCALE = 2.0
-PENDING_SCALE = 1.0
+"""Stores that have a precise view hardly test for a rise themselves."""
 
 
 class Supply(NamedTuple):
@@ -63,7 +62,7 @@ def plan_probes(raw_fit: RawFit, supply: Supply, now_s: float) -> ProbePlan:
             need = compute_need(
                 later,
                 market,
-                per_decision * PROBE_SCALE**2,
+                per_decision,
                 supply.remaining_s,
                 self_learning_s,
                 supply.response_s,
@@ -73,16 +72,12 @@ def plan_probes(raw_fit: RawFit, supply: Supply, now_s: float) -> ProbePlan:
         probe_counts = np.maximum(probe_counts, deficit / per_decision)
         resolved_share = np.maximum(resolved_share, deficit * variance / (1 + deficit * variance))
     monitoring_shares = (
-        MONITORING_SCALE
-        / PROBE_SCALE
-        * (need.monitoring_rate + need.suspicion_rate)
-        / information
-        / supply.checkouts_per_s
+        MONITORING_SCALE * (need.monitoring_rate + need.suspicion_rate) / information / supply.checkouts_per_s
     )
     shares = probe_counts / (supply.response_s * supply.checkouts_per_s)
     shares += np.maximum(monitoring_shares - supply.private_shares, 0)
     excess = max(shares.sum(), 1.0)
-    return ProbePlan(shares / excess, PENDING_SCALE * resolved_share / excess, int(RUN_REDEMPTIONS / rate.mean()) + 1)
+    return ProbePlan(shares / excess, resolved_share / excess, int(RUN_REDEMPTIONS / rate.mean()) + 1)
 
 
 def draw_probes(

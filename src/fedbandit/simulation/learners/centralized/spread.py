@@ -15,12 +15,13 @@ from fedbandit.learning.view.prior import MAX_FACTOR_COUNT
 from fedbandit.simulation.learners.centralized import posteriors
 
 MAX_LOG_RATIO = 2.0
-MAX_LOADING = 1.0
-NORM = 1
 
 
 def fit_spread(previous: Structure, tables: FloatArray, prior_rate: FloatArray, step_size: float) -> Structure:
-    """Make one step. `prior_rate` is by store and offer, and `tables` holds the posteriors under `previous`."""
+    """Make one step. `prior_rate` is by store and offer, and `tables` holds the posteriors under `previous`.
+
+    `step_size` is below 1 if little evidence is new, because the approximation's bias adds up over the steps.
+    """
     level_variance, loadings = _fit_factors(previous, tables, prior_rate, step_size)
     gradient, information = _differentiate_variances(tables, previous.store_variance)
     spread = previous.spread + gradient / information
@@ -39,7 +40,9 @@ def _differentiate_variances(tables: FloatArray, variance: FloatArray) -> tuple[
     return gradient.sum(axis=0), (information**2).sum(axis=0) / 2 + 1e-9
 
 
-def _fit_factors(previous: Structure, tables: FloatArray, prior_rate: FloatArray, step_size: float) -> tuple[float, FloatArray]:
+def _fit_factors(
+    previous: Structure, tables: FloatArray, prior_rate: FloatArray, step_size: float
+) -> tuple[float, FloatArray]:
     """Return the level's variance and the loadings, from a Gaussian approximation of each cell's likelihood."""
     rate, offer_count = tables[:, posteriors.RATE] + 1e-12, prior_rate.shape[1]
     information = tables[:, posteriors.EXPOSURE] * rate / np.maximum(1 - rate, constants.STORE.min_dispersion) + 1e-9
@@ -84,4 +87,4 @@ def _update_loadings(loadings: FloatArray, gradient: FloatArray, pair_informatio
     strength = (eigenvalues[is_signal] + np.sqrt(eigenvalues[is_signal] ** 2 - 4 * dimension)) / 2
     estimate = (vectors[:, is_signal] * np.sqrt((strength - dimension / strength) / weight[:, None])).T
     retention = 1 / (1 + weight.sum() / (strength[:, None] ** 2 * weight))
-    return np.asarray(np.clip(estimate * retention / np.average(retention, axis=1, weights=weight)[:, None] ** NORM, -MAX_LOADING, MAX_LOADING))
+    return np.asarray(np.clip(estimate * retention, -1.0, 1.0))
