@@ -20,8 +20,8 @@ Roofline: B's process start (1.1 s), two term skips, etcd's start and one electi
 | **Remove C from Raft after 15 s** | Chosen. Two voters both hold every commit, and C returns by the existing replacement |
 
 The removal alone is not enough. etcd applies it only while it replays its log, and until then B would vote for a C that has
-the same entries but does not know of their commit. So a second, empty membership change follows. A log that has it knows
-that the removal is committed, and beats every log that does not.
+the same entries but does not know of their commit. So a second, empty membership change follows. A log in which that
+marker is committed beats every log that does not know that the removal is committed.
 
 ## What it costs
 
@@ -38,7 +38,10 @@ that the removal is committed, and beats every log that does not.
   state now blocks (`WEAK_IGNORE_REMOVED_LOG`).
 - The first process test fenced the wrong member: the polled reports were 5 s old, and showed the dead leader as a voter and
   the just-admitted member as stopped. The leader now asks again just before the removal.
-- The model has 6.6 million states with 2 terms. Three terms did not finish in 200 s.
+- The first marker rule held with 2 terms and passed every process test. A search with 3 terms refuted it after 26 million states:
+  a deposed leader B appends the marker in its old term, the new leader sends C newer entries without the commit, and B, rolled
+  back to that moment, votes for C. The marker must be committed (`WEAK_UNCOMMITTED_MARKER`). Three terms fit in memory only
+  with three entries, which leaves out C's return; 2 terms with four entries cover that.
 
 ## Result
 

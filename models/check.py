@@ -21,8 +21,9 @@ class Case(NamedTuple):
     """The member whose disk is lost, in a model whose members differ."""
 
 
-LONG_CASES = [Case(5, 3)]
+LONG_CASES = [Case(5, 3), *(Case(3, 3, None, "fencing", faulty_name) for faulty_name in "BC")]
 CASES = [
+    Case(3, 3, "UNCOMMITTED_MARKER", "fencing", "B"),
     Case(5, 2),
     Case(3, 4),
     *(
@@ -86,7 +87,7 @@ def check_case(case: Case) -> bool:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--long", action="store_true", help="also check more terms (about 12 minutes and 4 GB)")
+    parser.add_argument("--long", action="store_true", help="also check more terms (about 12 minutes and 12 GB)")
     cases = LONG_CASES + CASES if parser.parse_args().long else CASES
     if not (shutil.which("spin") and shutil.which("gcc")):
         sys.exit("the model check needs spin and gcc on PATH")

@@ -33,7 +33,7 @@
 #define REMOVAL 1
 #define MARKER 2
 #define PROMOTION 3
-#define MAX_LENGTH 4
+#define MAX_LENGTH (6 - MAX_TERM) /* Three terms with four entries do not fit in memory. */
 #define PREFIX(log, length) ((log) & ((1 << 4 * (length)) - 1))
 #define LAST_TERM(m) (m.length == 0 -> 0 : m.log >> (4 * m.length - 2))
 #define RANK(m) (LAST_TERM(m) * 8 + m.length)
@@ -203,9 +203,11 @@ inline start_fenced_pair() {
 #if defined(WEAK_NO_MARKER)
         best = best + (HAS_LOG(i) && stage != DATA && latest_stage != PROMOTION)
 #elif defined(WEAK_IGNORE_PENDING_PROMOTION)
-        best = best + (HAS_LOG(i) && stage != DATA && stage != PROMOTION && latest_stage >= MARKER)
-#else
+        best = best + (HAS_LOG(i) && stage == MARKER)
+#elif defined(WEAK_UNCOMMITTED_MARKER)
         best = best + (HAS_LOG(i) && stage != DATA && latest_stage == MARKER)
+#else
+        best = best + (HAS_LOG(i) && stage == MARKER && latest_stage == MARKER)
 #endif
     }
 #ifdef WEAK_FENCE_IN_ONE_LOG

@@ -55,7 +55,7 @@ class RaftState(msgspec.Struct, frozen=True, kw_only=True):
     latest_voter_ids: frozenset[int]
     """The voters once every membership change in this log has committed."""
     previous_voter_ids: frozenset[int] = frozenset()
-    """The voters before the last membership change since the snapshot. Empty in a report of an earlier release."""
+    """The voters before the last committed change since the snapshot. Empty in a report of an earlier release."""
     is_removed: bool = False
     """Whether this log holds the removal of its own member."""
 
@@ -136,6 +136,7 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
     if snapshot is None:
         raise DamagedDataError("the WAL has no snapshot record")
     conf_state = _read_conf_state(etcd_directory, *snapshot)
+    committed_changes = [change for index, change in changes if index <= commit_index]
     member_id = replay.decode_last(_METADATA_RECORD, _Metadata).member_id
     last_entry = replay.decode_last(_ENTRY_RECORD, _Entry)
     return RaftState(
@@ -143,9 +144,9 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
         term=hard_state.term,
         last_entry=max((last_entry.term, last_entry.index), snapshot),
         commit_index=commit_index,
-        committed_voter_ids=_compute_voters(conf_state, [change for index, change in changes if index <= commit_index]),
+        committed_voter_ids=_compute_voters(conf_state, committed_changes),
         latest_voter_ids=_compute_voters(conf_state, [change for _, change in changes]),
-        previous_voter_ids=_compute_voters(conf_state, [change for _, change in changes[:-1]]),
+        previous_voter_ids=_compute_voters(conf_state, committed_changes[:-1]),
         is_removed=any((change.type, change.member_id) == (_ChangeType.REMOVE, member_id) for _, change in changes),
     )
 

@@ -15,7 +15,8 @@ from fedbandit.replication.etcd.client import BUSY_POLL_INTERVAL_S, EtcdClient
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.messages import Admit, Join, Resume
 
-# Not a valid member name.
+# Not valid member names.
+FENCE_BARRIER_NAME = "@fence"
 ADMISSION_BARRIER_NAME = "@admission"
 
 
@@ -55,8 +56,9 @@ async def fence_member(client: EtcdClient, follower_id: int) -> None:
         raise LogUnavailableError("the membership changed before the fence")
     for member_id in absent_ids:
         await _remove_member(client, removal, member_id)
-    # This changes nothing, but a log with a later membership change proves that the removal is committed.
+    # This marker changes nothing. Every log that is as new as a committed marker knows that the removal is committed.
     await client.update_member(client.member_id, voters[client.member_id].peerURLs)
+    await store.write_barrier(client, FENCE_BARRIER_NAME)  # etcd stores a commit index only with a later entry.
 
 
 def name_peer_urls(members: Sequence[Member], peer_urls: Mapping[int, str]) -> dict[str, str]:
