@@ -23,7 +23,7 @@ SHOCK_HAZARD_PER_DAY = 0.02  # Of a change in all offers at once.
 CYCLE_SD = 0.2  # Of an offer between hours of the day, or between days of the week.
 CYCLE_CORRELATION = 0.8  # Between neighbouring hours, or quarters of a day.
 ZERO_PROBABILITY = 2e-3
-OUTLIER_PROBABILITY = 1e-3
+OUTLIER_PROBABILITY = 5e-4
 TAIL_OFFER_SHARE = 0.05  # The share of offers that have zeros, or outliers.
 DELAY_WINDOW_SHARE = 0.12  # The median delay over the outcome window.
 DELAY_TAIL_DENSITY = 0.04  # The prior density of much shorter delays, over its maximum.
@@ -39,7 +39,7 @@ STORE_RISE_HAZARD_SHARE = 0.01  # A store's own hazard of a rise under a fresh v
 class StoreConstants(NamedTuple):
     """A tuple, because compiled code cannot see a changed global."""
 
-    bonus_scale: float = 0.82  # Of the index's z-score.
+    bonus_scale: float = 0.85  # Of the index's z-score.
     horizon_scale: float = 0.6  # Of the horizon in that z-score.
     skew: float = 1.1  # Of the index's second-order term, for the lognormal's right tail.
     drift_horizon_scale: float = 0.4  # The drift, over the posterior's variance, that ends the horizon.
@@ -51,13 +51,13 @@ class StoreConstants(NamedTuple):
     jump_lifetime_s: float = 14 * 86_400.0  # How long knowledge of a jump stays useful.
     path_step_share: float = 0.3  # The variance between stores of a step in the path, over its square.
     level_step_share: float = 1.0  # The same for a step of all offers.
-    lone_rise_hazard_per_day: float = 2e-4  # That an offer becomes the best unseen, without a fresh view.
-    return_hazard_per_day: float = 0.3  # That a leading offer returns after a fall.
+    lone_rise_hazard_per_day: float = 3e-5  # That an offer becomes the best unseen, without a fresh view.
+    return_hazard_per_day: float = 1.0  # That a leading offer returns after a fall.
     retest_scale: float = 1.0  # Scales how often a store tests whether an offer has risen.
     rise_ratio: float = 1.8  # A risen offer's revenue over the previous best.
     rise_scale: float = 0.25  # The inverse of the expected redemptions that a test of a rise costs.
     fall_scale: float = 0.1  # The same for a test of a fall.
-    misfit_odds: float = 0.003  # That an offer's evidence is far from the view for any other reason.
+    misfit_odds: float = 0.01  # That an offer's evidence is far from the view for any other reason.
     misfit_scale: float = 0.3  # The share of a store's mean outlier variance that its other offers get.
     misfit_prior_count: float = 5.0  # The offers without outliers that this mean starts from.
 
@@ -82,7 +82,7 @@ SUSPICION_VALUE = 0.3  # Scales the hazard that a suspected jump adds.
 MIN_COST_SHARE = 0.15  # A shared decision's least regret, over the best revenue.
 INFORMATION_GROWTH = 1.5  # The most information that one round asks for, over what is known.
 RUN_SIZE = 1.0  # A run's length over that at which noise and the spread between stores cost the same.
-LAUNCH_RUN_REDEMPTIONS = 1.2  # The expected redemptions of the first runs.
+LAUNCH_RUN_REDEMPTIONS = 1.5  # The expected redemptions of the first runs.
 LAUNCH_TIME_SHARE = 0.3  # A plan's duration, over the time since the first evidence.
 LAUNCH_PANEL_SIZE = 1500.0  # The stores on the first panel.
 PLAN_DURATION_S = 600.0
@@ -91,6 +91,7 @@ SURVEY_RUN_SIZE = 1.0
 SURVEY_TIME_SHARE = 1.0
 RUN_COUNT_SLACK = 1.5
 FACTOR_COUNT = 3.0
+UNCONFIRMED_OUTLIER_PROBABILITY = 0.01
 LEVEL_NOISE = 3e-4
 STORE_LEVEL_DRIFT_SHARE = 0.5
 LAUNCH_PANEL_SHARE = 0.25

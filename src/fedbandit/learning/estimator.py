@@ -35,12 +35,12 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
     request = plan_request(fit, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
     fit = replace(fit, slot_exponents=tuple(demand.slot_exponent for demand in request.demands))
-    priors = build_priors(fit, request.resolved_share, chain.now_s)
+    priors = build_priors(fit, request.resolved_share, chain.now_s, chain.store_count)
     models = [SegmentModel(offers.numbers, prior, request.demands, request.download_interval_s) for prior in priors]
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
 
 
-def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float) -> list[Prior]:
+def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count: int = 12_000) -> list[Prior]:
     """Return each segment's prior. `resolved_share` is the part of each mean's error that is pending."""
     paths, structure, dynamics = fit.paths, fit.structure, fit.paths.dynamics
     error = paths.offer_variance + paths.segment_variance
@@ -64,6 +64,8 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float) -> list[Pri
     unexplained_share = constants.STORE_DRIFT_SHARE + (1 - constants.STORE_DRIFT_SHARE) * lag_days / (
         lag_days + constants.STORE.jump_lifetime_s / DAY_S
     )
+    # Stores leave it to a large chain to confirm that an offer has outliers.
+    unconfirmed = constants.UNCONFIRMED_OUTLIER_PROBABILITY * store_count / (store_count + constants.LAUNCH_PANEL_SIZE)
     return [
         Prior(
             time_s=now_s,
@@ -73,7 +75,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float) -> list[Pri
             pending_variance=resolved_share * paths.offer_variance,
             store_variance=store_variance,
             zero_probability=structure.zero_probability,
-            outlier_probability=structure.outlier_probability,
+            outlier_probability=structure.outlier_probability**2 / (structure.outlier_probability + unconfirmed),
             loadings=structure.loadings,
             cycle_profile=fit.cycles.profile,
             cycle_loadings=fit.cycles.loadings,

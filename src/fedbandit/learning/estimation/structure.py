@@ -126,7 +126,8 @@ def _fit_tails(
     # A Poisson count with a background of the noise's variance has the right variance and skew.
     background = cells.noise_variance / cells.dispersion**2 + 1e-3
     count = np.maximum(cells.observed / cells.dispersion + background, 0.0)
-    sd = np.sqrt(previous.spread[offers] + level_variance)
+    # An offer's own spread may be large only because its tails have not been recognized yet.
+    sd = np.sqrt(np.minimum(previous.spread, 1.5 * np.median(previous.spread))[offers] + level_variance)
     outlier_ratio = constants.STORE.rise_ratio * np.maximum(
         cells.best_ratio, np.exp(2.5 * np.sqrt(np.median(previous.spread) + level_variance))
     )
@@ -218,7 +219,7 @@ def _fit_level_variance(stores: IndexArray, precision: FloatArray, residual: Flo
     )
     prior_weight = 2 / constants.STORE_LEVEL_VARIANCE**2
     estimate = (weight @ products + prior_weight * constants.STORE_LEVEL_VARIANCE) / (weight @ pairs + prior_weight)
-    return float(np.clip(estimate, constants.CELL_VARIANCE, 1.0))
+    return float(np.clip(estimate, 1 / np.sqrt(weight @ pairs + prior_weight), 1.0))
 
 
 def shrink_variances(estimates: FloatArray, information: FloatArray) -> FloatArray:
