@@ -34,7 +34,8 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     rows = prepared.rows
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
     request = plan_request(fit, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
-    fit = replace(fit, slot_exponents=tuple(demand.slot_exponent for demand in request.demands))
+    if fit.refit_row_count:
+        fit = replace(fit, slot_exponents=tuple(demand.slot_exponent for demand in request.demands))
     priors = build_priors(fit, request.resolved_share, chain.now_s, chain.store_count)
     models = [SegmentModel(offers.numbers, prior, request.demands, request.download_interval_s) for prior in priors]
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
@@ -65,7 +66,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
         lag_days + constants.STORE.jump_lifetime_s / DAY_S
     )
     # Stores leave it to a large chain to confirm that an offer has outliers.
-    unconfirmed = constants.UNCONFIRMED_OUTLIER_PROBABILITY * store_count / (store_count + constants.LAUNCH_PANEL_SIZE)
+    unconfirmed = constants.UNCONFIRMED_OUTLIER_PROBABILITY * (store_count / (store_count + constants.LAUNCH_PANEL_SIZE)) ** 2
     return [
         Prior(
             time_s=now_s,
@@ -82,6 +83,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
             level_variance=structure.level_variance + paths.level_variance,
             drift_variance_per_day=constants.STORE_DRIFT_VARIANCE_PER_DAY + unexplained_share * drift_per_day,
             level_drift_variance_per_day=constants.STORE_LEVEL_DRIFT_SHARE * dynamics.level_drift_per_day,
+            tail_share=structure.tail_share,
             rise_hazard_per_day=constants.STORE_RISE_HAZARD_SHARE * dynamics.jump_hazard_per_day,
         )
         for segment in range(len(error))

@@ -16,6 +16,7 @@ from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.posterior import is_refresh_due, refresh_posterior
 from fedbandit.learning.view import delay
+from fedbandit.learning.view.prior import compute_tail_probability
 from fedbandit.simulation import compilation, outcomes, simd
 from fedbandit.simulation.compilation import borrow_arrays, compile_kernel, register_callee
 from fedbandit.simulation.outcomes import draw_redemptions
@@ -24,6 +25,7 @@ from fedbandit.simulation.simd import view_table
 _LEARNING_MODULES = (index, history, posterior)
 
 register_callee(delay.compute_reported_share)
+register_callee(compute_tail_probability)
 for _module in _LEARNING_MODULES:
     for _, _function in inspect.getmembers(_module, inspect.isfunction):
         if _function.__module__ == _module.__name__:

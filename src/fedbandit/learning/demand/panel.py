@@ -22,6 +22,7 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 
 MIN_SLOT_EXPONENT = 4
+LAUNCH_SLOT_EXPONENT = 12
 DEFAULT_CHECKOUTS_PER_DAY = 3000.0
 
 
@@ -108,7 +109,7 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     )
     response_s = cycle_s + download_interval_s
     self_learning_s = constants.SELF_LEARNING_COUNT / (
-        checkouts_per_s * float(rate.mean()) * float(np.median(fit.structure.spread))
+        checkouts_per_s * float(rate.mean()) * (float(np.median(fit.structure.spread)) + constants.STORE_VARIANCE / 2)
     )
     need = compute_need(
         fit, market, probe_information / probe_length, remaining_s, self_learning_s, response_s, offer_age_s
@@ -132,7 +133,7 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
         probes = replace(
             probes,
             panel_probability=min(constants.LAUNCH_PANEL_SIZE / chain.store_count, constants.MAX_PANEL_PROBABILITY),
-            slot_exponent=MIN_SLOT_EXPONENT + 1,
+            slot_exponent=LAUNCH_SLOT_EXPONENT, weight=is_active,
         )
     supplied = need.deficit * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LAUNCH_PANEL_SIZE)
     return Request((probes, survey), download_interval_s, supplied / (1 + supplied), response_s)

@@ -68,14 +68,15 @@ def compute_need(
     cost = (shares * regret).sum(axis=0) / information_per_decision
     loss_rate = market.checkouts_per_s * market.best_revenue * market.margin_density / cost
 
-    def get_horizon_s(lifetime_s: FloatArray | float) -> FloatArray:
+    def get_horizon_s(lifetime_s: FloatArray | float, exponent: float) -> FloatArray:
         """Return the time for which stores rely on knowledge that lasts `lifetime_s`."""
-        start_s = self_learning_s + np.minimum(age_s, lifetime_s)
-        return np.asarray(self_learning_s * np.log1p(np.minimum(remaining_s, lifetime_s) / start_s))
+        start = 1 + np.minimum(age_s, lifetime_s) / self_learning_s
+        end = start + np.minimum(remaining_s, lifetime_s) / self_learning_s
+        return np.asarray(self_learning_s * (start**-exponent - end**-exponent) / exponent)
 
     def compute_deficit(loss_rate: FloatArray, variance: FloatArray, drift_per_day: float) -> FloatArray:
         """Return the information that brings `variance` to where a unit more saves as much as it costs."""
-        value = constants.PRECISION_VALUE * loss_rate * get_horizon_s(variance * DAY_S / drift_per_day)
+        value = constants.PRECISION_VALUE * loss_rate * get_horizon_s(variance * DAY_S / drift_per_day, constants.MEAN_HORIZON_EXPONENT)
         information = 1 / np.maximum(variance, 1e-9)
         return np.asarray(np.clip(np.sqrt(value) - information, 0, constants.INFORMATION_GROWTH * information))
 
@@ -85,10 +86,12 @@ def compute_need(
         limit = constants.INFORMATION_GROWTH / paths.offer_variance
         deficit = np.maximum(deficit, np.minimum(by_segment.sum(axis=0), limit))
     # The errors of an offer's loadings add up to an error of its rate in each store, of at most its spread.
-    value = constants.STRUCTURE_VALUE * constants.FACTOR_COUNT * loss_rate.sum(axis=0) * get_horizon_s(np.inf)
+    value = constants.STRUCTURE_VALUE * constants.FACTOR_COUNT * loss_rate.sum(axis=0) * get_horizon_s(np.inf, constants.HORIZON_EXPONENT)
     # The survey waits until the means show which offers compete.
     value *= (1 + constants.SURVEY_DELAY * paths.offer_variance / fit.structure.spread) ** -2
     known = fit.structure.information + 2 * constants.FACTOR_COUNT / fit.structure.spread
+    possible = fit.structure.spread - fit.structure.store_variance + constants.UNFOUND_SHARE * constants.FACTOR_COUNT / known
+    value *= np.minimum(2 * possible / fit.structure.spread, 1.0) ** 2
     # A store's factors show only in offers that it measures together, so the deficit is spread over many.
     breadth = np.minimum((value / (value.max() + 1e-300)) ** 0.25 / constants.SURVEY_BREADTH, 1.0)
     structure_deficit = np.maximum(np.sqrt(value) - known, 0.0).sum() * breadth / (breadth.sum() + 1e-9)

@@ -9,16 +9,31 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.estimation.smoother import compute_log_evidence
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT
 from fedbandit.protocol.clock import HOUR_S
 
 DAY_COUNT = 35
 _HOURS_PER_BLOCK = 6
 _BLOCK_COUNT = HOURS_PER_WEEK // _HOURS_PER_BLOCK
-_EM_STEP_COUNT = 12
-_MIN_LOG_EVIDENCE = 3.0
 _HOURS = np.arange(HOURS_PER_WEEK)
 _FEATURES = np.hstack([np.eye(24)[_HOURS % 24], np.eye(_BLOCK_COUNT)[_HOURS // _HOURS_PER_BLOCK]])
+_SCALES = np.array([0.5, 1.0, 2.0])[:, None, None]
+
+
+def _build_profiles() -> tuple[FloatArray, FloatArray]:
+    """Return the candidate profiles and their log prior: a span of the day or of the week, or a wave, at any phase."""
+    profiles, weights = [], []
+    for first, period, spans in ((0, 24, {3: 1, 6: 1, 9: 1, 12: 1}), (24, _BLOCK_COUNT, {4: 1, 8: 3, 12: 1})):
+        offsets = (np.arange(period) - np.arange(period)[:, None]) % period
+        shapes = [(offsets < length) - length / period for length in spans] + [np.cos(2 * np.pi * offsets / period) / 2]
+        profiles.append(np.pad(np.vstack(shapes), ((0, 0), (first, _FEATURES.shape[1] - first - period))))
+        shape_weights = np.repeat([*spans.values(), 1], period)
+        weights.append(shape_weights / shape_weights.sum() / 2)
+    return np.vstack(profiles), np.log(np.concatenate(weights) / len(_SCALES))
+
+
+_PROFILES, _LOG_PRIOR = _build_profiles()
 
 
 class Cycles(NamedTuple):
@@ -42,7 +57,7 @@ def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_va
     precision, score = precision * retention, score * retention
     days = first_day + np.arange(len(precision))
     features = _FEATURES[(24 * days[:, None] + np.arange(24)) % HOURS_PER_WEEK]
-    prior = _build_prior_covariance()
+    
     total = precision.sum(axis=2, keepdims=True)
     offer_mean = score.sum(axis=(0, 1)) / (precision.sum(axis=(0, 1)) + 1e-9)
     common_score = (score - precision * offer_mean).sum(axis=2, keepdims=True)
@@ -50,30 +65,19 @@ def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_va
 
     level_steps = np.full((len(step_variance), 1), constants.LEVEL_DRIFT_VARIANCE_PER_DAY)
     retention = 1 / (1 + total * constants.CELL_VARIANCE) / 2
-    (information,), (gradient,) = _integrate_walks(total * retention, common_score * retention, features, level_steps)
-    profile, log_evidence = _solve_profile(information, gradient, prior)
-    if log_evidence > _MIN_LOG_EVIDENCE:
-        profiles.append(profile)
+    if factor := _fit_factor(*_integrate_walks(total * retention, common_score * retention, features, level_steps)):
+        profiles.append(factor[0] * factor[1])
         loadings.append(np.ones(precision.shape[2]))
 
     score = score - precision * common_score / (total + 1 / constants.CYCLE_SD**2)
     information, gradient = _integrate_walks(precision, score, features, step_variance)
-    while len(profiles) < MAX_CYCLE_COUNT and (factor := _fit_factor(information, gradient, prior)):
+    while len(profiles) < MAX_CYCLE_COUNT and (factor := _fit_factor(information, gradient)):
         profiles.append(factor[0])
         loadings.append(factor[1])
         gradient = gradient - factor[1][:, None] * (information @ factor[0])
     if not profiles:
         return create_cycles(precision.shape[2])
     return Cycles(np.array(profiles) @ _FEATURES.T, np.array(loadings))
-
-
-def _build_prior_covariance() -> FloatArray:
-    covariance = np.zeros((_FEATURES.shape[1],) * 2)
-    for first, count in ((0, 24), (24, _BLOCK_COUNT)):
-        distance = np.abs(np.arange(count) - np.arange(count)[:, None])
-        weights = constants.CYCLE_CORRELATION**distance + constants.CYCLE_CORRELATION ** (count - distance)
-        covariance[first : first + count, first : first + count] = constants.CYCLE_SD**2 * weights
-    return covariance
 
 
 def _integrate_walks(
@@ -92,34 +96,16 @@ def _integrate_walks(
     return information - explained[..., :-1], gradient - explained[..., -1]
 
 
-def _solve_profile(information: FloatArray, gradient: FloatArray, prior: FloatArray) -> tuple[FloatArray, float]:
-    """Return a profile's posterior mean, and the log evidence for it. The daily and the weekly part may each be 0."""
-    is_daily = np.arange(len(prior)) < 24
-    results: list[tuple[FloatArray, float]] = []
-    for mask in (is_daily, ~is_daily, is_daily | ~is_daily):
-        widening = np.eye(len(prior)) + (prior * mask) @ information
-        profile = np.linalg.solve(widening, (prior * mask) @ gradient).astype(float)
-        results.append((profile, 0.5 * float(profile @ gradient - np.linalg.slogdet(widening)[1])))
-    return max(results, key=lambda result: result[1])
-
-
-def _fit_factor(
-    information: FloatArray, gradient: FloatArray, prior: FloatArray
-) -> tuple[FloatArray, FloatArray] | None:
-    """Fit a profile with standard normal loadings by expectation maximization, or return None without evidence."""
-    whitening = np.linalg.inv(np.linalg.inv(prior) + information.mean(axis=0))
-    excess = gradient.T @ gradient - information.sum(axis=0)
-    root = np.linalg.cholesky((whitening + whitening.T) / 2)
-    profile = root @ np.linalg.eigh(root.T @ excess @ root)[1][:, -1]
-    for _ in range(_EM_STEP_COUNT):
-        variance = 1 / (1 + (information @ profile) @ profile)
-        loadings = variance * (gradient @ profile)
-        moments = loadings**2 + variance
-        total_information, total_gradient = np.tensordot(moments, information, 1), loadings @ gradient
-        profile, log_evidence = _solve_profile(total_information, total_gradient, prior)
-        profile *= np.sqrt(moments.mean())
-    # The variational bound: the profile's evidence, less the loadings' divergence from their prior.
-    log_evidence -= 0.5 * float((moments - 1 - np.log(variance)).sum())
-    if log_evidence < _MIN_LOG_EVIDENCE:
+def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArray, FloatArray] | None:
+    """Return the posterior mean of a profile with standard normal loadings and those loadings, or None if it is unlikely."""
+    precision, score = ((information @ _PROFILES.T) * _PROFILES.T).sum(axis=1), gradient @ _PROFILES.T
+    sd = constants.CYCLE_SD * _SCALES
+    # No single offer proves a cycle: it may have jumped.
+    log_weight = np.minimum(compute_log_evidence(precision, score, sd**2), constants.MAX_OFFER_LOG_EVIDENCE).sum(axis=1) + _LOG_PRIOR
+    log_evidence = np.logaddexp.reduce(log_weight, axis=None)
+    if log_evidence < constants.MIN_CYCLE_LOG_EVIDENCE:
         return None
+    # A profile and its negative are the same cycle, so the candidates are aligned with the best.
+    signs = np.sign(score[:, log_weight.max(axis=0).argmax()] @ score)
+    profile = ((np.exp(log_weight - log_evidence) * sd[:, 0]).sum(axis=0) * signs) @ _PROFILES
     return profile, (gradient @ profile) / (1 + (information @ profile) @ profile)

@@ -121,6 +121,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             carry_over(structure.zero_probability, constants.ZERO_PROBABILITY),
             carry_over(structure.outlier_probability, constants.OUTLIER_PROBABILITY),
             carry_over(structure.information, 0.0),
+            structure.tail_share,
         ),
         Cycles(
             previous.cycles.profile,

@@ -10,14 +10,19 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
-from fedbandit.learning.view.prior import MAX_FACTOR_COUNT
+from fedbandit.learning.view.delay import normalize_log_weights
+from fedbandit.learning.view.prior import MAX_FACTOR_COUNT, compute_tail_probability
 
 MAX_CELL_COUNT = 1_000_000
 """The factors are fitted to the best measured stores that fill a table of this size."""
 _NODES, _NODE_WEIGHTS = np.polynomial.hermite_e.hermegauss(5)
 _TAIL_PROBABILITIES = np.array([1e-3, 4e-3, 0.015, 0.05, 0.15, 0.3, 0.5])
-_OUTLIER_RATIOS = np.array([0.55, 0.8, 1.2])
+_OUTLIER_RATIOS = np.array([0.7, 1.0, 1.4])
 _ZERO_RATIO = 0.03
+_MAX_LIKELIHOOD_RATIO = 3000.0
+"""Faulty stores can report anything, so no single cell proves a tail."""
+_TAIL_SHARES = np.array([0.002, 0.006, 0.015, 0.04, 0.1])
+_TAIL_SHARE_LOG_PRIOR = np.log([0.6, 0.1, 0.1, 0.1, 0.1])
 
 
 class Cells(NamedTuple):
@@ -43,6 +48,7 @@ class Structure:
     outlier_probability: FloatArray
     information: FloatArray
     """By offer, the precision of a loading."""
+    tail_share: float = constants.TAIL_SHARE
 
     @property
     def spread(self) -> FloatArray:
@@ -128,9 +134,7 @@ def _fit_tails(
     count = np.maximum(cells.observed / cells.dispersion + background, 0.0)
     # An offer's own spread may be large only because its tails have not been recognized yet.
     sd = np.sqrt(np.minimum(previous.spread, 1.5 * np.median(previous.spread))[offers] + level_variance)
-    outlier_ratio = constants.STORE.rise_ratio * np.maximum(
-        cells.best_ratio, np.exp(2.5 * np.sqrt(np.median(previous.spread) + level_variance))
-    )
+    outlier_ratio = np.maximum(constants.STORE.rise_ratio * cells.best_ratio, np.exp(constants.OUTLIER_DISTANCE * np.sqrt(np.median(previous.spread) + level_variance)))
     ratios = np.vstack(
         [
             np.exp(_NODES[:, None] * sd - sd**2 / 2),
@@ -146,6 +150,11 @@ def _fit_tails(
     likelihood = np.exp(log_likelihood - log_likelihood.max(axis=0)) + 1e-9
     core = _NODE_WEIGHTS @ likelihood[: len(_NODES)] / _NODE_WEIGHTS.sum()
     outlier, zero = likelihood[len(_NODES) : -1].mean(axis=0), likelihood[-1]
+    zero = np.where(expected**2 > cells.noise_variance, zero, core)  # Noise hides a zero in a short run.
+    tail = compute_tail_probability(np.log(outlier_ratio), sd**2)
+    log_likelihood = np.array([cells.weight @ np.log1p(each * tail * (np.minimum(outlier / core, _MAX_LIKELIHOOD_RATIO) - 1)) for each in _TAIL_SHARES])
+    tail_share = float(normalize_log_weights(log_likelihood + _TAIL_SHARE_LOG_PRIOR) @ _TAIL_SHARES)
+    core += tail_share * tail * (outlier - core)
     zero_part, outlier_part = previous.zero_probability[offers], previous.outlier_probability[offers]
     zero_probability = _fit_tail_probability(
         cells, zero / ((1 - outlier_part) * core + outlier_part * outlier), len(previous.spread)
@@ -156,14 +165,13 @@ def _fit_tails(
     )
     outlier_part = outlier_probability[offers]
     core = core * (1 - zero_part) * (1 - outlier_part)
-    structure = replace(previous, zero_probability=zero_probability, outlier_probability=outlier_probability)
+    structure = replace(previous, zero_probability=zero_probability, outlier_probability=outlier_probability, tail_share=tail_share)
     return structure, core / (core + zero_part * zero + outlier_part * outlier)
 
 
 def _fit_tail_probability(cells: Cells, likelihood_ratio: FloatArray, offer_count: int) -> FloatArray:
     """Return posterior means. Most offers have no such tail, and the share that has one is estimated too."""
-    # Faulty stores can be anything, so no single cell proves a tail.
-    likelihood_ratio = np.minimum(likelihood_ratio, 1 / constants.FAULTY_SHARE**1.5)
+    likelihood_ratio = np.minimum(likelihood_ratio, _MAX_LIKELIHOOD_RATIO)
     log_likelihood = np.array(
         [
             sum_by_index(cells.offers, cells.weight * np.log1p(each * (likelihood_ratio - 1)), offer_count)

@@ -17,7 +17,7 @@ from fedbandit.learning.store.history import (
     filter_buckets,
 )
 from fedbandit.learning.view.delay import compute_reported_share
-from fedbandit.learning.view.prior import MAX_FACTOR_COUNT
+from fedbandit.learning.view.prior import MAX_FACTOR_COUNT, compute_tail_probability
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 # The schedule trades CPU time for freshness. A refresh is also due on the hour, when the cycles change.
@@ -93,7 +93,7 @@ def refresh_posterior(
     variance = prior[layout.PRIOR_VARIANCE] - pending_variance + drift_per_s * view_age_s
     loadings = prior[layout.PRIOR_LOADINGS : layout.PRIOR_LOADINGS + int(scalars[layout.PRIOR_LOADING_COUNT])]
     odds = prior[layout.PRIOR_OUTLIER_PROBABILITY] + prior[layout.PRIOR_ZERO_PROBABILITY] + constants.misfit_odds
-    rate, precision, lost_rate = fit_rates(
+    rate, precision, lost_rate, predicted = fit_rates(
         redeemed, exposure, prior[layout.PRIOR_RATE], variance, odds, loadings, scratch, constants
     )
     table[layout.RATE] = rate
@@ -106,6 +106,8 @@ def refresh_posterior(
     horizon = get_checkouts_per_s(store) * remaining_s
     table[layout.HORIZON] = horizon / (1.0 + decay)
     set_rise_rate(table, values, constants)
+    tail = compute_tail_probability(np.log(np.maximum(table[layout.RISE_RATE] / predicted, 1.0)), variance)
+    table[layout.TAIL_ODDS] = constants.tail_scale * scalars[layout.PRIOR_TAIL_SHARE] * tail
     test_count = horizon * table[layout.RISE_RATE]
     table[layout.RISE_ODDS] = table[layout.RISE_ODDS] * test_count * constants.rise_scale
     table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.fall_scale)
@@ -139,7 +141,7 @@ def fit_rates(
     loadings: FloatArray,
     scratch: FloatArray,
     constants: StoreConstants,
-) -> tuple[FloatArray, FloatArray, FloatArray]:
+) -> tuple[FloatArray, FloatArray, FloatArray, FloatArray]:
     """Return each rate's posterior mean, the precision of its logarithm, and its shortfall as an outlier.
 
     The method is expectation propagation. Given what the other offers say about the store's factors, an offer's rate
@@ -180,7 +182,7 @@ def fit_rates(
     size = 1.0 / (predicted_variance + tail_variance)
     rate = np.maximum((size + redeemed) / (size / predicted + exposure), layout.MIN_RATE)
     precision = size + exposure * rate
-    return np.minimum(rate, layout.MAX_RATE), precision, np.maximum(predicted - rate, 0.0) * tail_variance * size
+    return np.minimum(rate, layout.MAX_RATE), precision, np.maximum(predicted - rate, 0.0) * tail_variance * size, predicted
 
 
 def infer_factors(

@@ -33,7 +33,8 @@ DELAY_LOG_MEDIAN = 12
 DELAY_SHAPE = 13
 RETURN_HAZARD_PER_DAY = 14  # That an offer which has fallen returns.
 # One row per bucket each.
-EXPOSURE = 15  # Decisions, times their weight and the factor that converts their rate to that at the bucket's time.
+TAIL_ODDS = 15  # That the offer is the store's best although it is predicted to be worse.
+EXPOSURE = 16  # Decisions, times their weight and the factor that converts their rate to that at the bucket's time.
 REDEEMED = EXPOSURE + BUCKET_COUNT  # Redemptions, times their weight.
 WEIGHT = REDEEMED + BUCKET_COUNT  # The mean weight. Merging buckets lowers it, for the change between them.
 OFFSET_S = WEIGHT + BUCKET_COUNT  # The decisions' mean time since the start of the bucket.
@@ -65,10 +66,11 @@ PRIOR_TIME_S = 0
 PRIOR_DRIFT_PER_S = 1
 PRIOR_LEVEL_DRIFT_PER_S = 2
 PRIOR_RISE_HAZARD_PER_S = 3
-PRIOR_LOADING_COUNT = 4
-PRIOR_CYCLE_COUNT = 5
-PRIOR_EPOCH_COUNT = 6
-PRIOR_EPOCH_START_S = 7
+PRIOR_TAIL_SHARE = 4
+PRIOR_LOADING_COUNT = 5
+PRIOR_CYCLE_COUNT = 6
+PRIOR_EPOCH_COUNT = 7
+PRIOR_EPOCH_START_S = 8
 PRIOR_CYCLE_PROFILE = PRIOR_EPOCH_START_S + MAX_EPOCH_COUNT
 PRIOR_ENTRY_COUNT = PRIOR_CYCLE_PROFILE + MAX_CYCLE_COUNT * HOURS_PER_WEEK
 
@@ -113,6 +115,7 @@ def pack_prior(prior: Prior, values: FloatArray) -> tuple[FloatArray, FloatArray
         prior.drift_variance_per_day / DAY_S,
         prior.level_drift_variance_per_day / DAY_S,
         prior.rise_hazard_per_day / DAY_S,
+        prior.tail_share,
         2 + factor_count,
         cycle_count,
         epoch_count,

@@ -122,6 +122,7 @@ class _WireModel(msgspec.Struct, frozen=True, array_like=True):
     drift_variance_per_day: _Fraction
     level_drift_variance_per_day: _Fraction
     rise_hazard_per_day: _Fraction
+    tail_share: _Fraction
     download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
     demands: Annotated[list[_WireDemand], Meta(max_length=demands.MAX_DEMAND_COUNT)]
     offer_count: Annotated[int, Meta(ge=0, le=MAX_OFFER_COUNT)]
@@ -160,6 +161,7 @@ def encode_model(model: SegmentModel) -> bytes:
             min(float(prior.drift_variance_per_day), 1.0),
             min(float(prior.level_drift_variance_per_day), 1.0),
             min(float(prior.rise_hazard_per_day), 1.0),
+            float(prior.tail_share),
             float(model.download_interval_s),
             wire_demands,
             len(model.offer_numbers),
@@ -202,6 +204,7 @@ def decode_model(data: bytes) -> SegmentModel:
         drift_variance_per_day=wire.drift_variance_per_day,
         level_drift_variance_per_day=wire.level_drift_variance_per_day,
         rise_hazard_per_day=wire.rise_hazard_per_day,
+        tail_share=wire.tail_share,
         **arrays,
     )
     return SegmentModel(offer_numbers, prior, decoded_demands, wire.download_interval_s)

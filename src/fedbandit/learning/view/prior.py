@@ -39,6 +39,7 @@ class Prior:
         drift_variance_per_day: Of the change in a store's rates that the path does not show.
         level_drift_variance_per_day: The same for the change that is common to its offers.
         rise_hazard_per_day: The rate at which an offer becomes a store's best without the path showing it.
+        tail_share: The weight of Student's t distribution in the store-offer effect.
     """
 
     time_s: float
@@ -57,6 +58,8 @@ class Prior:
     level_drift_variance_per_day: float
 
     rise_hazard_per_day: float
+    tail_share: float
+
 
     @property
     def mean_rate(self) -> FloatArray:
@@ -77,6 +80,12 @@ OFFER_FIELDS = (
     "loadings",
     "cycle_loadings",
 )
+
+
+def compute_tail_probability(log_ratio: FloatArray, variance: FloatArray) -> FloatArray:
+    """Return about the probability that an effect with three degrees of freedom lies around `log_ratio`."""
+    probability: FloatArray = (1.0 + log_ratio**2 / (3.0 * variance)) ** -1.5
+    return probability
 
 
 def get_initial_log_rates(values: FloatArray, prior_rates: FloatArray) -> FloatArray:
@@ -110,4 +119,5 @@ def create_default_prior(values: FloatArray, prior_rates: FloatArray, time_s: fl
         drift_variance_per_day=constants.DRIFT_VARIANCE_PER_DAY,
         level_drift_variance_per_day=constants.LEVEL_DRIFT_VARIANCE_PER_DAY,
         rise_hazard_per_day=constants.STORE.lone_rise_hazard_per_day,
+        tail_share=constants.TAIL_SHARE,
     )

@@ -60,7 +60,7 @@ def _compile_inference(width: int) -> Callable[[FloatArray, FloatArray, int, Sto
             # Decisions count only as far as the store's rate is not 0.
             log_ratio = np.minimum(np.log(1.0 + exposure * prior_rate * variance) / variance, 40.0)
             share = 1.0 / (1.0 + zero_odds * np.exp(log_ratio) * np.maximum(1.0 - redeemed, 0.0))
-            rate, precision, _ = fit_rates(
+            rate, precision, _, _ = fit_rates(
                 redeemed, share * exposure, prior_rate, variance, prior[3], loadings, scratch, constants
             )
             inverse_dispersion = 1.0 / np.maximum(1.0 - rate, constants.min_dispersion)
