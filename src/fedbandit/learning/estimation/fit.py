@@ -171,6 +171,7 @@ def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit) -> _WeightedRows:
     level_variance = 1 / (1 / structure.level_variance + store_information - information)
     store_level = np.maximum(1 + (np.bincount(stores, score)[stores] * is_single - score) * level_variance, 0.2)
     weight = rows.trust * expected / (sampling_variance + (spread + level_variance / rows.store_counts) * expected**2)
+    store_level /= np.average(store_level, weights=weight * expected + 1e-12)  # Or it would absorb the chain's level.
     level_weight = 1 / (1 + structure.level_variance * np.minimum(store_information - information, 10 * information))
     return _WeightedRows(log_rate, cycle_factor, expected, dispersion, store_level, level_weight, observed, weight)
 

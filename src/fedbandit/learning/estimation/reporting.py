@@ -32,9 +32,7 @@ def fit_eligible_shares(
         (retention * precision).sum(axis=1, keepdims=True) + 10
     )
     residual = score - precision * means
-    log_evidence = (retention * (residual**2 * variances + means * (score + residual)) + np.log(retention)).sum(
-        axis=1
-    ) / 2
+    log_evidence = (retention * (score**2 * variances + means * (score + residual)) + np.log(retention)).sum(axis=1) / 2
     return np.asarray(
         np.clip(delay.normalize_log_weights(log_evidence) @ (means + retention * variances * residual), 0.01, 1.05)
     )
