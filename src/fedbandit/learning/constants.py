@@ -22,7 +22,7 @@ JUMP_HAZARD_PER_DAY = 2e-3  # Of an offer across the chain. It counts as one obs
 SHOCK_HAZARD_PER_DAY = 0.02  # Of a change in all offers at once.
 CYCLE_SD = 0.25  # Of an offer between hours of the day, or between days of the week.
 MIN_CYCLE_LOG_EVIDENCE = 2.0
-MAX_OFFER_LOG_EVIDENCE = 1e9
+MAX_OFFER_LOG_EVIDENCE = 4.0
 HORIZON_EXPONENT = 0.8
 MEAN_HORIZON_EXPONENT = 0.8
 UNFOUND_SHARE = 2.0
@@ -59,7 +59,7 @@ class StoreConstants(NamedTuple):
     return_hazard_per_day: float = 1.0  # That a leading offer returns after a fall.
     retest_scale: float = 1.0  # Scales how often a store tests whether an offer has risen.
     rise_ratio: float = 1.8  # A risen offer's revenue over the previous best.
-    tail_scale: float = 0.5
+    tail_scale: float = 1.0
     rise_scale: float = 0.18  # The inverse of the expected redemptions that a test of a rise costs.
     fall_scale: float = 0.1  # The same for a test of a fall.
     misfit_odds: float = 0.01  # That an offer's evidence is far from the view for any other reason.

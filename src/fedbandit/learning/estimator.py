@@ -66,7 +66,9 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
         lag_days + constants.STORE.jump_lifetime_s / DAY_S
     )
     # Stores leave it to a large chain to confirm that an offer has outliers.
-    unconfirmed = constants.UNCONFIRMED_OUTLIER_PROBABILITY * (store_count / (store_count + constants.LAUNCH_PANEL_SIZE)) ** 2
+    unconfirmed = (
+        constants.UNCONFIRMED_OUTLIER_PROBABILITY * (store_count / (store_count + constants.LAUNCH_PANEL_SIZE)) ** 2
+    )
     return [
         Prior(
             time_s=now_s,

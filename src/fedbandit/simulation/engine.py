@@ -21,6 +21,7 @@ CUSTOMER_CLASS_COUNT = 8
 MIN_STEP_DECISIONS = 5.0
 MIN_STEP_RANGE_S = (1.0, 300.0)
 STEP_GROWTH = 0.1
+MIN_DELAYED_STEP_S = 60.0
 
 
 @dataclass(frozen=True)
@@ -226,6 +227,8 @@ def _choose_step_s(
         return HOUR_S
     min_step_s = float(np.clip(MIN_STEP_DECISIONS / decisions_per_s, *MIN_STEP_RANGE_S))
     step_s = max(min_step_s, min(STEP_GROWTH * min(trading_s, 3 * offer_trading_s + 30 * min_step_s), max_step_s))
+    if delay_s := settings.outcome_delay_s + settings.redemption_delay_s:  # Redemptions are reported between steps.
+        step_s = min(step_s, max(delay_s / 4, MIN_DELAYED_STEP_S))
     return settings.step_scale * min(step_s, settings.max_step_s)
 
 

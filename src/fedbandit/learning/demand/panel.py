@@ -133,7 +133,8 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
         probes = replace(
             probes,
             panel_probability=min(constants.LAUNCH_PANEL_SIZE / chain.store_count, constants.MAX_PANEL_PROBABILITY),
-            slot_exponent=LAUNCH_SLOT_EXPONENT, weight=is_active,
+            slot_exponent=LAUNCH_SLOT_EXPONENT,
+            weight=is_active,
         )
     supplied = need.deficit * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LAUNCH_PANEL_SIZE)
     return Request((probes, survey), download_interval_s, supplied / (1 + supplied), response_s)

@@ -76,7 +76,11 @@ def compute_need(
 
     def compute_deficit(loss_rate: FloatArray, variance: FloatArray, drift_per_day: float) -> FloatArray:
         """Return the information that brings `variance` to where a unit more saves as much as it costs."""
-        value = constants.PRECISION_VALUE * loss_rate * get_horizon_s(variance * DAY_S / drift_per_day, constants.MEAN_HORIZON_EXPONENT)
+        value = (
+            constants.PRECISION_VALUE
+            * loss_rate
+            * get_horizon_s(variance * DAY_S / drift_per_day, constants.MEAN_HORIZON_EXPONENT)
+        )
         information = 1 / np.maximum(variance, 1e-9)
         return np.asarray(np.clip(np.sqrt(value) - information, 0, constants.INFORMATION_GROWTH * information))
 
@@ -86,11 +90,18 @@ def compute_need(
         limit = constants.INFORMATION_GROWTH / paths.offer_variance
         deficit = np.maximum(deficit, np.minimum(by_segment.sum(axis=0), limit))
     # The errors of an offer's loadings add up to an error of its rate in each store, of at most its spread.
-    value = constants.STRUCTURE_VALUE * constants.FACTOR_COUNT * loss_rate.sum(axis=0) * get_horizon_s(np.inf, constants.HORIZON_EXPONENT)
+    value = (
+        constants.STRUCTURE_VALUE
+        * constants.FACTOR_COUNT
+        * loss_rate.sum(axis=0)
+        * get_horizon_s(np.inf, constants.HORIZON_EXPONENT)
+    )
     # The survey waits until the means show which offers compete.
     value *= (1 + constants.SURVEY_DELAY * paths.offer_variance / fit.structure.spread) ** -2
     known = fit.structure.information + 2 * constants.FACTOR_COUNT / fit.structure.spread
-    possible = fit.structure.spread - fit.structure.store_variance + constants.UNFOUND_SHARE * constants.FACTOR_COUNT / known
+    possible = (
+        fit.structure.spread - fit.structure.store_variance + constants.UNFOUND_SHARE * constants.FACTOR_COUNT / known
+    )
     value *= np.minimum(2 * possible / fit.structure.spread, 1.0) ** 2
     # A store's factors show only in offers that it measures together, so the deficit is spread over many.
     breadth = np.minimum((value / (value.max() + 1e-300)) ** 0.25 / constants.SURVEY_BREADTH, 1.0)

@@ -57,7 +57,7 @@ def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_va
     precision, score = precision * retention, score * retention
     days = first_day + np.arange(len(precision))
     features = _FEATURES[(24 * days[:, None] + np.arange(24)) % HOURS_PER_WEEK]
-    
+
     total = precision.sum(axis=2, keepdims=True)
     offer_mean = score.sum(axis=(0, 1)) / (precision.sum(axis=(0, 1)) + 1e-9)
     common_score = (score - precision * offer_mean).sum(axis=2, keepdims=True)
@@ -97,11 +97,13 @@ def _integrate_walks(
 
 
 def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArray, FloatArray] | None:
-    """Return the posterior mean of a profile with standard normal loadings and those loadings, or None if it is unlikely."""
+    """Return the posterior means of a profile and of its standard normal loadings, or None if it is unlikely."""
     precision, score = ((information @ _PROFILES.T) * _PROFILES.T).sum(axis=1), gradient @ _PROFILES.T
     sd = constants.CYCLE_SD * _SCALES
     # No single offer proves a cycle: it may have jumped.
-    log_weight = np.minimum(compute_log_evidence(precision, score, sd**2), constants.MAX_OFFER_LOG_EVIDENCE).sum(axis=1) + _LOG_PRIOR
+    evidence = compute_log_evidence(precision, score, sd**2)
+    limit = constants.MAX_OFFER_LOG_EVIDENCE if len(gradient) > 1 else np.inf
+    log_weight = (evidence.sum(axis=1) - np.maximum(evidence.max(axis=1) - limit, 0.0)) + _LOG_PRIOR
     log_evidence = np.logaddexp.reduce(log_weight, axis=None)
     if log_evidence < constants.MIN_CYCLE_LOG_EVIDENCE:
         return None

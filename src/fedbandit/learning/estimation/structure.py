@@ -134,7 +134,10 @@ def _fit_tails(
     count = np.maximum(cells.observed / cells.dispersion + background, 0.0)
     # An offer's own spread may be large only because its tails have not been recognized yet.
     sd = np.sqrt(np.minimum(previous.spread, 1.5 * np.median(previous.spread))[offers] + level_variance)
-    outlier_ratio = np.maximum(constants.STORE.rise_ratio * cells.best_ratio, np.exp(constants.OUTLIER_DISTANCE * np.sqrt(np.median(previous.spread) + level_variance)))
+    outlier_ratio = np.maximum(
+        constants.STORE.rise_ratio * cells.best_ratio,
+        np.exp(constants.OUTLIER_DISTANCE * np.sqrt(np.median(previous.spread) + level_variance)),
+    )
     ratios = np.vstack(
         [
             np.exp(_NODES[:, None] * sd - sd**2 / 2),
@@ -152,7 +155,12 @@ def _fit_tails(
     outlier, zero = likelihood[len(_NODES) : -1].mean(axis=0), likelihood[-1]
     zero = np.where(expected**2 > cells.noise_variance, zero, core)  # Noise hides a zero in a short run.
     tail = compute_tail_probability(np.log(outlier_ratio), sd**2)
-    log_likelihood = np.array([cells.weight @ np.log1p(each * tail * (np.minimum(outlier / core, _MAX_LIKELIHOOD_RATIO) - 1)) for each in _TAIL_SHARES])
+    log_likelihood = np.array(
+        [
+            cells.weight @ np.log1p(each * tail * (np.minimum(outlier / core, _MAX_LIKELIHOOD_RATIO) - 1))
+            for each in _TAIL_SHARES
+        ]
+    )
     tail_share = float(normalize_log_weights(log_likelihood + _TAIL_SHARE_LOG_PRIOR) @ _TAIL_SHARES)
     core += tail_share * tail * (outlier - core)
     zero_part, outlier_part = previous.zero_probability[offers], previous.outlier_probability[offers]
@@ -165,7 +173,9 @@ def _fit_tails(
     )
     outlier_part = outlier_probability[offers]
     core = core * (1 - zero_part) * (1 - outlier_part)
-    structure = replace(previous, zero_probability=zero_probability, outlier_probability=outlier_probability, tail_share=tail_share)
+    structure = replace(
+        previous, zero_probability=zero_probability, outlier_probability=outlier_probability, tail_share=tail_share
+    )
     return structure, core / (core + zero_part * zero + outlier_part * outlier)
 
 

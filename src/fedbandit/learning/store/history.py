@@ -169,7 +169,10 @@ def filter_buckets(
     drift_per_s, hazard_per_s = scalars[layout.PRIOR_DRIFT_PER_S], constants.jump_hazard_per_day / DAY_S
     redeemed, exposure, retention = 0.0 * rate, 0.0 * rate, 0.0 * rate + 1.0
     level_drift_per_s, merged_shift = scalars[layout.PRIOR_LEVEL_DRIFT_PER_S], 0.0
-    rise_odds, fall_odds = prior[layout.PRIOR_OUTLIER_PROBABILITY] + table[layout.TAIL_ODDS], 1.0 * prior[layout.PRIOR_ZERO_PROBABILITY]
+    rise_odds, fall_odds = (
+        prior[layout.PRIOR_OUTLIER_PROBABILITY] + table[layout.TAIL_ODDS],
+        1.0 * prior[layout.PRIOR_ZERO_PROBABILITY],
+    )
     for bucket in range(bucket_count):
         bucket_redeemed, bucket_exposure = table[layout.REDEEMED + bucket], exposures[bucket]
         redeemed, exposure = redeemed + bucket_redeemed, exposure + bucket_exposure

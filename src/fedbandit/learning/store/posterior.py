@@ -182,7 +182,12 @@ def fit_rates(
     size = 1.0 / (predicted_variance + tail_variance)
     rate = np.maximum((size + redeemed) / (size / predicted + exposure), layout.MIN_RATE)
     precision = size + exposure * rate
-    return np.minimum(rate, layout.MAX_RATE), precision, np.maximum(predicted - rate, 0.0) * tail_variance * size, predicted
+    return (
+        np.minimum(rate, layout.MAX_RATE),
+        precision,
+        np.maximum(predicted - rate, 0.0) * tail_variance * size,
+        predicted,
+    )
 
 
 def infer_factors(

@@ -161,7 +161,7 @@ def encode_model(model: SegmentModel) -> bytes:
             min(float(prior.drift_variance_per_day), 1.0),
             min(float(prior.level_drift_variance_per_day), 1.0),
             min(float(prior.rise_hazard_per_day), 1.0),
-            float(prior.tail_share),
+            min(float(prior.tail_share), 1.0),
             float(model.download_interval_s),
             wire_demands,
             len(model.offer_numbers),

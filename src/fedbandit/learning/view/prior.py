@@ -60,7 +60,6 @@ class Prior:
     rise_hazard_per_day: float
     tail_share: float
 
-
     @property
     def mean_rate(self) -> FloatArray:
         """The mean rate over stores and over the cycles."""
