@@ -5,8 +5,12 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+import numpy as np
+
 from benchmarks.storm.connection import encode_request
 from fedbandit.client.sealing import load_mask
+from fedbandit.learning.store.sharing import SharingPolicy, split_cost
+from fedbandit.learning.view.demand import Demand, compute_store_key
 from fedbandit.privacy.budget import STORE_NOISE_SHARE
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import encode_message
@@ -15,7 +19,9 @@ from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import KnownSections
 
 MAX_OFFERS_NAMED = 8
-COUNT_COST, SUM_COST = 20_000_000, 225_000_000
+COUNT_COST, SUM_COST = split_cost(245_000_000)
+PLAN_DURATION_S = 600.0
+SLOT_EXPONENT = 12
 
 OfferTotals = dict[str, tuple[int, int]]
 """The noised count and the noised sum for each offer ID."""
@@ -29,12 +35,26 @@ class Exchange:
     upload_request: bytes
 
 
+def plan_increment(config: StoreConfig, start_s: float, random_source: random.Random) -> SharingPolicy:
+    """Return the product's plan for a busy store that is on the panel, so that the estimator fits its rows."""
+    policy, store = SharingPolicy(np.array([compute_store_key(config.store_id)], np.uint64)), np.zeros(1, np.int64)
+    policy.add_checkouts(store, *np.full((3, 1), 1e6), PLAN_DURATION_S)
+    ones = np.ones(len(config.catalogue.offers))
+    run_length = np.random.default_rng(random_source.getrandbits(64)).uniform(100, 1_000, len(ones))
+    run_count = random_source.randint(1, MAX_OFFERS_NAMED)
+    demand = Demand(1.0, 1.0, SLOT_EXPONENT, run_count, PLAN_DURATION_S, ones, run_length, 30 * ones)
+    numbers = np.array([offer.number for offer in config.catalogue.offers])
+    policy.start_plans(store, [demand], numbers, np.ones(1, bool), start_s)
+    return policy
+
+
 def build_exchange(
     config: StoreConfig, catalogue_tag: bytes, now_s: float, random_source: random.Random, sequence: int = 1
 ) -> Exchange:
     """The store holds the catalogue but not the current estimates, as after an outage."""
-    offers = random_source.sample(config.catalogue.offers, random_source.randint(1, MAX_OFFERS_NAMED))
-    decision_counts = tuple(random_source.randint(100, 1_000) for _ in offers)
+    plan = plan_increment(config, now_s - PLAN_DURATION_S, random_source)
+    decision_counts = tuple(filter(None, plan.run_lengths[0].tolist()))
+    offer_ids = {offer.number: offer.offer_id for offer in config.catalogue.offers}
     mask = load_mask(config.privacy)
     noise_scale = STORE_NOISE_SHARE**0.5 if mask else 1.0  # A cohort with more noise than this counts as spoiled.
     increment = Increment(
@@ -44,10 +64,10 @@ def build_exchange(
         salt=random_source.randbytes(16),
         count_cost=COUNT_COST,
         sum_cost=SUM_COST,
-        evidence_start_s=now_s - 600,
+        evidence_start_s=now_s - PLAN_DURATION_S,
         evidence_end_s=now_s,
         checkouts_per_day=round(50_000 * random_source.lognormvariate(0, 0.8)),
-        offer_ids=tuple(offer.offer_id for offer in offers),
+        offer_ids=tuple(offer_ids[number] for number in plan.offers[0, : len(decision_counts)].tolist()),
         decision_counts=decision_counts,
         noised_values=pack_values(
             (
@@ -56,6 +76,8 @@ def build_exchange(
             )
             for count in decision_counts
         ),
+        wait_s=float(plan.wait_s[0]),
+        slot_id=int(plan.slot_id[0]),
     )
     if mask:
         increment = mask(increment)

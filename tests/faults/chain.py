@@ -64,6 +64,10 @@ def create_stores(store_count: int) -> list[events.StoreEnrolled]:
     ]
 
 
+def runs_product_planner(store_index: int) -> bool:
+    return store_index % BUDGET_CYCLE_LENGTH in (1, 7, 8)
+
+
 def has_small_budget(store: events.StoreEnrolled) -> bool:
     return SMALL_BUDGET.epsilon in (store.store_epsilon, store.coordinator_epsilon)
 

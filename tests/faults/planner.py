@@ -1,4 +1,4 @@
-"""A planner that seals several increments per second, and marks each with the shared decisions that it holds.
+"""Planners that seal several increments per second, and mark each with the shared decisions that it holds.
 
 Invariant: a plan's ID is stored in the state directory before its first decision, so backups and clones carry the ID
 along with the decisions. It is the increment's `slot_id`, so two different increments with equal `slot_id` release the
@@ -10,11 +10,14 @@ import itertools
 import os
 import random
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
-from fedbandit.learning.store.planner import Seal, SharingStatus, StorePlanner
+from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.learning.view.demand import Demand
+from fedbandit.learning.view.model import SegmentModel
 
 BASE_COST = 41_000_000
 """In nanoepsilon. The noise has a standard deviation of 34."""
@@ -46,6 +49,49 @@ class Customers:
         return {REGULAR_OFFER_ID: REGULAR_KEY, ONE_TIME_OFFER_ID: os.urandom(8).hex()}.get(self.offer_id)
 
 
+class PlanIdFile:
+    def __init__(self, state_directory: Path, create_plan_id: Callable[[], int], must_survive_power_loss: bool) -> None:
+        self._path, self._create_plan_id = state_directory / "plan-id", create_plan_id
+        self._open_flags = os.O_WRONLY | os.O_CREAT | (os.O_DSYNC if must_survive_power_loss else 0)
+
+    def write_new_id(self) -> None:
+        descriptor = os.open(self._path, self._open_flags)
+        os.write(descriptor, self._create_plan_id().to_bytes(8))
+        os.close(descriptor)
+
+    def read_id(self) -> int:
+        return int.from_bytes(self._path.read_bytes())
+
+
+class ProductPlanner(StorePlanner):
+    """The product's planner, with its saved state, under a constant demand for short plans of a low cost."""
+
+    def __init__(
+        self, *arguments, plan_id: PlanIdFile, may_plan: Callable[[], bool], download_interval_s: float
+    ) -> None:
+        super().__init__(*arguments)
+        self._plan_id, self._may_plan, self._download_interval_s = plan_id, may_plan, download_interval_s
+
+    def set_model(self, model, catalogue) -> None:
+        numbers = np.sort([offer.number for offer in catalogue.offers])
+        ones = np.ones(len(numbers))
+        demand = Demand(1.0, 1.0, 0, MAX_PLAN_OFFER_COUNT, 600.0, ones, MAX_DECISIONS_PER_OFFER * ones, 20 * ones)
+        super().set_model(SegmentModel(numbers, None, (demand,), self._download_interval_s), catalogue)
+
+    def advance(self, status: SharingStatus) -> Seal | Discard | None:
+        budgets = {name: min(getattr(status, name), 2 * BASE_COST) for name in ("budget_left", "keyless_budget_left")}
+        action = super().advance(replace(status, view_age_s=0.0, **budgets))
+        return replace(action, slot_id=self._plan_id.read_id()) if isinstance(action, Seal) else action
+
+    def draw_download_delay_s(self, now_s: float) -> float:
+        return self._download_interval_s
+
+    def _start_plan(self, status: SharingStatus) -> None:
+        if self._may_plan():
+            self._plan_id.write_new_id()
+            super()._start_plan(status)
+
+
 class EagerPlanner(StorePlanner):
     def __init__(
         self,
@@ -62,10 +108,8 @@ class EagerPlanner(StorePlanner):
         super().__init__(np.random.default_rng(0))
         self._offer_ids = offer_ids
         self._customers = customers
-        self._plan_id_path = state_directory / "plan-id"
-        self._open_flags = os.O_WRONLY | os.O_CREAT | (os.O_DSYNC if must_survive_power_loss else 0)
+        self._plan_id = PlanIdFile(state_directory, create_plan_id, must_survive_power_loss)
         self._random = random_source
-        self._create_plan_id = create_plan_id
         self._may_plan = may_plan
         self._download_interval_s = download_interval_s
         self._planned_offer_ids: list[str] = []
@@ -100,7 +144,7 @@ class EagerPlanner(StorePlanner):
             count_cost = min(count_cost, budget_left - 1)
             sum_cost = budget_left - count_cost
         self._is_plan_due = True
-        return Seal(tuple(status.shared_counts), count_cost, sum_cost, int.from_bytes(self._plan_id_path.read_bytes()))
+        return Seal(tuple(status.shared_counts), count_cost, sum_cost, self._plan_id.read_id())
 
     def cancel_plan(self) -> None:
         self._planned_offer_ids, self._is_plan_due = [], True
@@ -112,9 +156,7 @@ class EagerPlanner(StorePlanner):
         return self._download_interval_s * self._random.uniform(0.5, 1.5)
 
     def _start_plan(self) -> None:
-        descriptor = os.open(self._plan_id_path, self._open_flags)
-        os.write(descriptor, self._create_plan_id().to_bytes(8))
-        os.close(descriptor)
+        self._plan_id.write_new_id()
         offer_ids = self._random.sample(self._offer_ids, self._random.randint(1, MAX_PLAN_OFFER_COUNT))
         self._planned_offer_ids = offer_ids * self._random.randint(1, MAX_DECISIONS_PER_OFFER)
         if self._customers.has_keys:

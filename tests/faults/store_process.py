@@ -1,5 +1,6 @@
 """One store process: a real StoreClient that serves checkouts until it is killed."""
 
+import functools
 import itertools
 import logging
 import multiprocessing
@@ -16,10 +17,11 @@ import numpy as np
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import StoreConfig
+from tests.faults.chain import runs_product_planner
 from tests.faults.controls import CrashStep, open_control
 from tests.faults.events import Event, EventWriter, read_events
 from tests.faults.links import FaultyTransport
-from tests.faults.planner import MAX_DECISIONS_PER_OFFER, MAX_PLAN_OFFER_COUNT, EagerPlanner
+from tests.faults.planner import MAX_DECISIONS_PER_OFFER, MAX_PLAN_OFFER_COUNT, EagerPlanner, PlanIdFile, ProductPlanner
 from tests.faults.planted_bugs import create_client_class, plant_store_bug
 from tests.faults.recording import Recorder, list_reported_decision_ids
 
@@ -123,8 +125,13 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
         download_interval_s=download_interval_s * load.clock.scale,
         must_survive_power_loss=load.must_survive_power_loss,
     )
-    clock = create_shifted_clock(load.clock, control)
-    return create_client_class(load.planted_bug)(
+    clock, client_class = create_shifted_clock(load.clock, control), create_client_class(load.planted_bug)
+    if runs_product_planner(assignment.slot_index):
+        plan_id = PlanIdFile(assignment.state_directory, create_plan_id, load.must_survive_power_loss)
+        options = {"plan_id": plan_id, "may_plan": may_plan, "download_interval_s": download_interval_s * clock.scale}
+        planner_class = staticmethod(functools.partial(ProductPlanner, **options))
+        planner, client_class = None, type("ProductClient", (client_class,), {"planner_class": planner_class})
+    return client_class(
         config, assignment.state_directory, clock=clock, transport=transport, sampler=draw_noise, planner=planner
     )
 

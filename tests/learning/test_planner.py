@@ -149,7 +149,7 @@ def test_released_state_keeps_its_allowance():
 
 
 def test_downloads_stay_within_their_token_bucket():
-    schedule = downloads.DownloadSchedule(np.random.default_rng(0), 0.0)
+    schedule = downloads.DownloadIntervals(np.random.default_rng(0), 0.0)
     times_s = np.cumsum([schedule.draw_delay_s(5.0, math.inf) for _ in range(1_000)])
     assert times_s[50] < 0.1 * HOUR_S
     assert np.count_nonzero(times_s < DAY_S) <= downloads.DOWNLOAD_BURST + downloads.MAX_DOWNLOADS_PER_DAY

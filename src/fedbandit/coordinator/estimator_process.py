@@ -34,8 +34,8 @@ class JobRunner:
         start_s = time.process_time()
         rows = self._evidence.apply_update(job.evidence)
         columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name in (EVIDENCE_DTYPE.names or ())}
-        # An increment of release 0.1.0 has neither field. It was sealed after its outcome windows had closed.
-        columns["wait_s"] = np.where((rows["slot_id"] == 0) & (rows["wait_s"] == 0), MAX_WAIT_S, rows["wait_s"])
+        # An increment of release 0.1.0 has no slot and no wait. It was sealed after its outcome windows had closed.
+        columns["wait_s"] = np.where((rows["slot_id"] == 0) & (rows["store_index"] >= 0), MAX_WAIT_S, rows["wait_s"])
         if (names := [segment.name for segment in job.segments]) != self._segment_names:
             self._segment_names, self._fit = names, None
         if job.basis.change_count != self._change_count and not len(rows):

@@ -11,7 +11,7 @@ SLOW_INTERVAL_S = 120.0  # A `min_interval_s` of at least this is a slow interva
 MAX_START_LAG_SHARE = 0.15  # Of a slow interval: the longest time from an offer's start until its reserved download.
 
 
-class DownloadSchedule:
+class DownloadIntervals:
     def __init__(self, random_source: np.random.Generator, min_interval_s: float) -> None:
         self._random_source, self._min_interval_s = random_source, min_interval_s
         self._debt_s = 0.0

@@ -15,7 +15,7 @@ from msgspec import Meta
 
 from fedbandit.learning import constants
 from fedbandit.learning.store import sharing
-from fedbandit.learning.store.downloads import DownloadSchedule
+from fedbandit.learning.store.downloads import DownloadIntervals
 from fedbandit.learning.store.sharing import SharingPolicy, split_cost
 from fedbandit.learning.view.demand import MAX_DEMAND_COUNT, MAX_RUN_COUNT, MAX_RUN_LENGTH, compute_store_key
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, SegmentModel
@@ -115,7 +115,7 @@ class StorePlanner:
         self, random_source: np.random.Generator, min_download_interval_s: float = 0.0, store_id: str = ""
     ) -> None:
         self._policy = SharingPolicy(np.array([compute_store_key(store_id)], np.uint64))
-        self._downloads = DownloadSchedule(random_source, min_download_interval_s)
+        self._downloads = DownloadIntervals(random_source, min_download_interval_s)
         self._model: SegmentModel | None = None
         self._catalogue = Catalogue()
         self._has_new_model = False
