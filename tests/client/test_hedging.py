@@ -24,20 +24,20 @@ def list_urls(request):
     return [attempt.url for attempt in request.attempts]
 
 
-def test_silent_replicas_get_three_hedges_and_then_a_timeout():
+def test_silent_replicas_get_one_hedge_and_then_a_timeout():
     _, request = start_request()
     times_s = [0.0]
     with pytest.raises(TimeoutError):
         while True:
             times_s.append(request.check_timers(times_s[-1]))
-    assert times_s == pytest.approx([0, 0.5, 1.0, 1.5, 2.5])
-    assert list_urls(request) == ["a", "b", "c", "d"]
+    assert times_s == pytest.approx([0, 0.2, 1.2])
+    assert list_urls(request) == ["a", "b"]
 
 
 def test_slow_link_is_hedged_only_until_its_round_trip_is_known():
     link_times = LinkTimes()
     first, request = start_request(link_times)
-    request.check_timers(0.5)
+    request.check_timers(0.2)
     hedge = list(request.attempts)[1]
     request.record_progress(first, Stage.SENDING, 0.6, is_measurement=True)
     assert hedge.is_closed and list_urls(request) == ["a"]
@@ -63,7 +63,14 @@ def test_slow_handshake_delays_the_hedge_of_a_reply():
     first, request = start_request()
     request.record_progress(first, Stage.SENDING, 0.0, is_measurement=True)
     request.record_progress(first, Stage.WAITING, 0.4)
-    assert request.check_timers(0.4) == pytest.approx(1.2)
+    assert request.check_timers(0.4) == pytest.approx(0.9)
+
+
+def test_lost_reply_is_hedged_past_a_dead_replica():
+    first, request = start_request()
+    request.record_progress(first, Stage.WAITING, 0.0)
+    assert request.check_timers(request.check_timers(0.2)) == pytest.approx(0.6)
+    assert list_urls(request) == ["a", "b", "c"]
 
 
 def test_winner_closes_the_others_and_stays_open():

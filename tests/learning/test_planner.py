@@ -153,3 +153,14 @@ def test_downloads_stay_within_their_token_bucket():
     times_s = np.cumsum([schedule.draw_delay_s(5.0, math.inf) for _ in range(1_000)])
     assert times_s[50] < 0.1 * HOUR_S
     assert np.count_nonzero(times_s < DAY_S) <= downloads.DOWNLOAD_BURST + downloads.MAX_DOWNLOADS_PER_DAY
+
+
+def test_early_views_drain_the_download_bucket_no_faster_than_polling():
+    def measure_burst_s(share):
+        schedule, time_s = downloads.DownloadSchedule(np.random.default_rng(0), 0.0), 0.0
+        while (delay_s := schedule.draw_delay_s(5.0, math.inf)) < 10:
+            schedule.refund_download(share * delay_s)
+            time_s += share * delay_s
+        return time_s
+
+    assert measure_burst_s(0.25) == pytest.approx(measure_burst_s(1.0), rel=0.1)

@@ -11,11 +11,9 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
-REPLY_HEDGE_DELAY_PER_TIMEOUT = 0.2
-CONNECTION_HEDGE_DELAY_PER_TIMEOUT = 0.5
-"""Longer, because an overloaded replica drops connection attempts on purpose."""
+HEDGE_DELAY_PER_TIMEOUT = 0.2
 HEDGE_DELAY_PER_ROUND_TRIP = 2.5
-HEDGE_DELAY_PER_HANDSHAKE_TIME = 2.0
+HEDGE_DELAY_PER_HANDSHAKE_TIME = 1.25
 HEDGE_DELAY_PER_REPLY_TIME = 1.5
 TIMEOUT_PER_ROUND_TRIP = 2.0
 """Added to `timeout_s`, because the short timeout of a fast link would expire on a slow one."""
@@ -125,8 +123,10 @@ class HedgedRequest(Generic[AttemptT]):
         is_waiting = any(stage >= Stage.WAITING for stage, _ in self.attempts.values())
         if self._hedge_count >= len(self._spare_urls) or (is_waiting and self._is_held):
             return math.inf
+        if self._hedge_count and not is_waiting:  # Overloaded replicas drop connection attempts on purpose.
+            return math.inf
         delay_s = max(
-            (REPLY_HEDGE_DELAY_PER_TIMEOUT if is_waiting else CONNECTION_HEDGE_DELAY_PER_TIMEOUT) * self._timeout_s,
+            HEDGE_DELAY_PER_TIMEOUT * self._timeout_s,
             HEDGE_DELAY_PER_HANDSHAKE_TIME * self._link_times.handshake_s,
             HEDGE_DELAY_PER_ROUND_TRIP * self._link_times.round_trip_s,
             HEDGE_DELAY_PER_REPLY_TIME * min(self._link_times.replies_s) if is_waiting else 0.0,

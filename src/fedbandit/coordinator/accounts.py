@@ -99,8 +99,10 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def add_grant(self, grant: RetainedGrant) -> "Account":
         """Return the account with `grant`, which lies above every grant or in a gap."""
-        if grant.sequence == self.granted_sequence + 1 and len(self.grants) <= RETAINED_MERGED_COUNT:
-            return replace(self, grants=(*self.grants, grant))
+        if grant.sequence == self.granted_sequence + 1 and (
+            len(self.grants) <= RETAINED_MERGED_COUNT or all(item.merged_version for item in self.grants)
+        ):
+            return replace(self, grants=(*self.grants[-RETAINED_MERGED_COUNT:], grant))
         merged = [item for item in self.grants if item.merged_version is not None]
         unmerged = [item for item in self.grants if item.merged_version is None]
         gaps = _split_gaps((*self.gaps, Gap(self.granted_sequence, grant.sequence)), grant.sequence)

@@ -14,7 +14,12 @@ MAX_START_LAG_SHARE = 0.15  # Of a slow interval: the longest time from an offer
 class DownloadIntervals:
     def __init__(self, random_source: np.random.Generator, min_interval_s: float) -> None:
         self._random_source, self._min_interval_s = random_source, min_interval_s
-        self._debt_s = 0.0
+        self._debt_s = self._charge_s = self._delay_s = 0.0
+
+    def refund_download(self, elapsed_s: float) -> None:
+        """A view that arrived `elapsed_s` after the last draw, before it was due, costs only that share of the draw."""
+        if 0 <= elapsed_s < self._delay_s:
+            self._debt_s -= self._charge_s * (1 - elapsed_s / self._delay_s)
 
     def draw_delay_s(self, interval_s: float, until_start_s: float) -> float:
         """Return the time until the next download: the suggested `interval_s` with jitter, within a token bucket.
@@ -29,5 +34,6 @@ class DownloadIntervals:
             reserved_s = until_start_s + self._min_interval_s * MAX_START_LAG_SHARE * self._random_source.random()
             if min_delay_s <= reserved_s < delay_s + self._min_interval_s:
                 delay_s = reserved_s
-        self._debt_s = max(debt_s - delay_s, 0.0)
+        debt_s = max(debt_s - delay_s, 0.0)
+        self._debt_s, self._charge_s, self._delay_s = debt_s, debt_s - self._debt_s, delay_s
         return delay_s

@@ -116,6 +116,7 @@ class StorePlanner:
     ) -> None:
         self._policy = SharingPolicy(np.array([compute_store_key(store_id)], np.uint64))
         self._downloads = DownloadIntervals(random_source, min_download_interval_s)
+        self._download_s = -math.inf
         self._model: SegmentModel | None = None
         self._catalogue = Catalogue()
         self._has_new_model = False
@@ -179,6 +180,8 @@ class StorePlanner:
         starts_s = (max(offer.start_s, self._catalogue.campaign_start_s) for offer in self._catalogue.offers)
         next_start_s = min((start_s for start_s in starts_s if start_s > now_s), default=math.inf)
         interval_s = MAX_DOWNLOAD_INTERVAL_S if self._model is None else self._model.download_interval_s
+        self._downloads.refund_download(now_s - self._download_s)
+        self._download_s = now_s
         return self._downloads.draw_delay_s(interval_s, next_start_s - now_s)
 
     def dump(self) -> bytes:
