@@ -1,4 +1,4 @@
-"""Stores that only download, on the real client's `HoldSchedule`, `Failover` and snapshot grid."""
+"""Stores that only download, on the real client's `DownloadSchedule`, `Failover` and snapshot grid."""
 
 import asyncio
 import contextlib
@@ -13,10 +13,10 @@ from benchmarks.storm.chain import Chain
 from benchmarks.storm.connection import encode_request
 from benchmarks.storm.generator import Summable
 from benchmarks.storm.link import Link
+from fedbandit.client.download_schedule import DownloadSchedule
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S
 from fedbandit.client.exchanger import HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
 from fedbandit.client.failover import Failover
-from fedbandit.client.hold_schedule import HoldSchedule
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -69,7 +69,7 @@ class WatchLoad:
         config, token = self.chain.admin_config, self.chain.tokens[store_id]
         link = Link(config.replica_urls, config.ca_certificate, random_source, counts)
         failover = Failover(config.replica_urls, random_source, clock_scale=1.0)
-        schedule = HoldSchedule(Clock(), 0.0, can_hold=self.can_hold)
+        schedule = DownloadSchedule(Clock(), 0.0, can_hold=self.can_hold)
         known, version, failure_s, next_s = KnownSections(), ViewVersion(0, 0), None, first_s
         while True:
             if (delay_s := max(next_s, schedule.next_request_s) - time.time()) > KEEP_ALIVE_REAL_S:

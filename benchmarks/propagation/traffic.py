@@ -9,7 +9,7 @@ import time
 from typing import NamedTuple
 
 from benchmarks.propagation.stores import draw_interval_s
-from fedbandit.client.hold_schedule import EXCHANGE_OVERHEAD_BYTES, HoldSchedule
+from fedbandit.client.download_schedule import EXCHANGE_OVERHEAD_BYTES, DownloadSchedule
 from fedbandit.client.https_connection import KEEP_ALIVE_IDLE_S
 from fedbandit.client.transport import HttpsTransport
 from fedbandit.protocol.clock import DAY_S, Clock
@@ -64,7 +64,7 @@ def measure_exchanges(config: StoreConfig) -> ExchangeBytes:
 
 def compute_daily_bytes(sizes: ExchangeBytes, publication_interval_s: float, *, can_hold: bool) -> float:
     """Return the mean over `DAY_COUNT` days on which no offer starts."""
-    schedule, random_source = HoldSchedule(Clock(), 0.0, can_hold=can_hold), random.Random(0)
+    schedule, random_source = DownloadSchedule(Clock(), 0.0, can_hold=can_hold), random.Random(0)
     now_s, publication_s, byte_count = 0.0, 0.0, 0
     while now_s < DAY_COUNT * DAY_S:
         now_s = sent_s = max(now_s + 1, schedule.next_request_s)

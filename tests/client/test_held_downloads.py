@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit import StoreClient
-from fedbandit.client import hold_schedule
+from fedbandit.client import download_schedule
 from fedbandit.client.database import Database
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S
 from fedbandit.client.exchanger import HOLD_GRACE_REAL_S
@@ -166,8 +166,8 @@ def test_constant_publication_is_limited_by_the_token_bucket_but_a_recall_is_not
     for _ in range(1_800):
         store.coordinator.publish_demand()
         store.run_for(2)
-    byte_count = store.link.reply_byte_count + hold_schedule.EXCHANGE_OVERHEAD_BYTES * len(store.link.exchanges)
-    limit = hold_schedule.DOWNLOAD_BURST_BYTES + HOUR_S * hold_schedule.DOWNLOAD_BYTES_PER_S
+    byte_count = store.link.reply_byte_count + download_schedule.EXCHANGE_OVERHEAD_BYTES * len(store.link.exchanges)
+    limit = download_schedule.DOWNLOAD_BURST_BYTES + HOUR_S * download_schedule.DOWNLOAD_BYTES_PER_S
     assert 0.8 * limit < byte_count < 1.05 * limit
     pause_bread(store)
     store.run_for(2)

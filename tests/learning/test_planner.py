@@ -157,7 +157,7 @@ def test_downloads_stay_within_their_token_bucket():
 
 def test_early_views_drain_the_download_bucket_no_faster_than_polling():
     def measure_burst_s(share):
-        schedule, time_s = downloads.DownloadSchedule(np.random.default_rng(0), 0.0), 0.0
+        schedule, time_s = downloads.DownloadIntervals(np.random.default_rng(0), 0.0), 0.0
         while (delay_s := schedule.draw_delay_s(5.0, math.inf)) < 10:
             schedule.refund_download(share * delay_s)
             time_s += share * delay_s

@@ -24,9 +24,9 @@ from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
+from fedbandit.client.download_schedule import DownloadSchedule
 from fedbandit.client.exchanger import Exchanger, Result
 from fedbandit.client.failover import Failover
-from fedbandit.client.hold_schedule import HoldSchedule
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
 from fedbandit.client.records import Records, Section
 from fedbandit.client.results import ReachedLimit, StoreStatus
@@ -128,7 +128,7 @@ class Engine:
             uploader=self._uploader,
             accountant=self._accountant,
             failover=Failover(config.replica_urls, dependencies.random_source, clock.scale),
-            schedule=HoldSchedule(
+            schedule=DownloadSchedule(
                 clock,
                 config.min_download_interval_s,
                 can_hold=config.download_mode == "held" and isinstance(dependencies.transport, HoldingTransport),

@@ -12,8 +12,8 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 from fedbandit.client.accountant import Accountant
+from fedbandit.client.download_schedule import DownloadSchedule
 from fedbandit.client.failover import Failover
-from fedbandit.client.hold_schedule import HoldSchedule
 from fedbandit.client.records import Records
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.uploader import Release, ReleaseState, Uploader
@@ -63,7 +63,7 @@ class Synchronizer:
         uploader: Uploader,
         accountant: Accountant,
         failover: Failover,
-        schedule: HoldSchedule,
+        schedule: DownloadSchedule,
         timeline: Timeline,
         view: DecodedView | None,
         unsaved: Records,

@@ -22,7 +22,7 @@ MIN_HOLD_LIMIT_REAL_S = 10.0
 HOLD_LIMIT_GROWTH = 1.02
 
 
-class HoldSchedule:
+class DownloadSchedule:
     def __init__(self, clock: Clock, min_interval_s: float, *, can_hold: bool) -> None:
         self._clock = clock
         self._min_interval_s = min_interval_s
