@@ -42,7 +42,10 @@ class PeerPort:
     async def read_members(self) -> list[EtcdMember]:
         """Return the membership that the member has applied."""
         _, body = await _send_request(self.connect(), "GET /members")
-        return msgspec.json.decode(body, type=list[EtcdMember])
+        members: list[EtcdMember] | None = msgspec.json.decode(body, type=list[EtcdMember] | None)
+        if not members:  # etcd answers `null` until it has replayed the first membership change.
+            raise LogUnavailableError("its etcd member has not applied any membership")
+        return members
 
     async def start_campaign(self, member_id: int, term: int) -> None:
         """Make this member a candidate in `term` + 1, unless it is already past `term`.
