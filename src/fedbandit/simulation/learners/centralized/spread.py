@@ -87,4 +87,4 @@ def _update_loadings(loadings: FloatArray, gradient: FloatArray, pair_informatio
     strength = (eigenvalues[is_signal] + np.sqrt(eigenvalues[is_signal] ** 2 - 4 * dimension)) / 2
     estimate = (vectors[:, is_signal] * np.sqrt((strength - dimension / strength) / weight[:, None])).T
     retention = 1 / (1 + weight.sum() / (strength[:, None] ** 2 * weight))
-    return np.asarray(np.clip(estimate * retention, -1.0, 1.0))
+    return np.asarray(np.clip(estimate * retention / np.average(retention, axis=1, weights=weight)[:, None], -1.0, 1.0))
