@@ -1,7 +1,7 @@
 """Apart from the noised values, nothing that leaves a store depends on an outcome or on eligibility.
 
 A history is a public script (checkouts with customer keys, waits, link failures, catalogue changes, restarts,
-crashes, restores and renewals) plus a secret for each checkout (eligibility, outcome and the outcome's delay).
+crashes, copies, renewals and upgrades) plus a secret for each checkout (eligibility, outcome and the outcome's delay).
 """
 
 import itertools
@@ -20,7 +20,16 @@ from fedbandit.client.key_charges import KeyCharges
 from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_config import PrivacyConfig
-from tests.client.harness import BUDGET, OFFER_IDS, Coordinator, ManualClock, Store, create_config, limit_increment_cost
+from tests.client.harness import (
+    BUDGET,
+    OFFER_IDS,
+    Coordinator,
+    ManualClock,
+    Store,
+    create_config,
+    downgrade_records,
+    limit_increment_cost,
+)
 from tests.client.holding_link import HoldingLink
 
 CUSTOMER_KEYS = ("ann", "bob", "cy")
@@ -62,7 +71,9 @@ costs = st.sampled_from([BUDGET, BUDGET * 2 // 5])
 rounds = st.builds(
     Round,
     st.lists(st.sampled_from([None, None, NEW_KEY, NEW_KEY, *CUSTOMER_KEYS]), min_size=1, max_size=5),
-    st.sampled_from(["none", "none", "crash", "restart", "reboot", "cut_link", "pause_offer", "copy", "renew"]),
+    st.sampled_from(
+        ["none", "none", "crash", "restart", "reboot", "cut_link", "pause_offer", "copy", "renew", "upgrade"]
+    ),
     st.sampled_from([0.2, 1.0, 10.0, 33.0]),
 )
 UNDISTURBED_ROUNDS = [Round([*CUSTOMER_KEYS, None, *[NEW_KEY] * 4], "none", each) for each in (45, 5, 5, 5, 40, 5) * 2]
@@ -115,6 +126,10 @@ def observe_history(directory, script, get_secret, client_class=StoreClient, cos
         elif event == "copy":
             store.client.close()
             shutil.copytree(store.directory.rename(directory / str(round_index)), store.directory)
+            store.start_client()
+        elif event == "upgrade":
+            store.client.close()
+            downgrade_records(store.directory)
             store.start_client()
         elif event == "renew":
             period_index += 1
