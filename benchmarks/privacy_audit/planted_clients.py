@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedbandit import StoreClient
 from fedbandit.client.database import Database
 from fedbandit.client.uploader import Uploader
+from fedbandit.client.wakeup import Wakeup
 from fedbandit.learning.store import posterior
 from fedbandit.learning.store.state import SUCCESSES, TRIALS
 from fedbandit.protocol.increment import pack_values
@@ -66,6 +67,17 @@ class OutcomeTriggerClient(StoreClient):
             self.request_sync()
         self._redemption_count = 0
         return super().run_step()
+
+
+class RoundingWakeup(Wakeup):
+    def wait(self, timeout_s, descriptor):
+        super().wait(math.ceil(timeout_s * 1000) / 1000, descriptor)
+
+
+class RoundedPaddingClient(StoreClient):
+    """Rounds the rest of the padding up to whole milliseconds, as `poll` does."""
+
+    wakeup_class = RoundingWakeup
 
 
 class UnsyncedDatabase(Database):

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.privacy_audit.bounds import Features
+from benchmarks.privacy_audit.planted_clients import UnsyncedDatabase
 from fedbandit import StoreClient
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT
 from fedbandit.privacy.noise import Draws, NoisePool, Sampler, draw_unit_noise
@@ -40,6 +41,7 @@ SMALL_DRAW, LARGE_DRAW = 18_500_000, 4_000_000_000
 """The magnitude of 1.8% of the draws is below the first, and that of 1.8% is above the second."""
 MAX_MATCH_COUNT = 30
 WINDOW_BLOCK_COUNT = 16
+COMMIT_DURATIONS_S = (0.002, 0.0024)
 
 
 class RealClock(Clock):
@@ -156,6 +158,27 @@ def run_learner_trial(client_class: type[StoreClient], redeemed: bool) -> Featur
         "shortest gap": gaps_s.min(),
         "relative shortest gap": gaps_s.min() / reference_gaps_s.min(),  # Cancels the machine's speed.
     }
+
+
+def run_padding_trial(client_class: type[StoreClient], is_slow: bool) -> Features:
+    """The secret lengthens each commit by less than a millisecond, which the padding must hide."""
+
+    class SlowDatabase(UnsyncedDatabase):
+        def commit_records(self, records, *, is_durable):
+            start_s = time.monotonic()
+            super().commit_records(records, is_durable=is_durable)
+            while time.monotonic() < start_s + COMMIT_DURATIONS_S[is_slow]:
+                pass
+
+    clock = RealClock(LEARNER_CLOCK_SCALE, time.time())
+    slow_client_class = type("SlowClient", (client_class,), {"database_class": SlowDatabase})
+    coordinator = Coordinator(clock)
+    coordinator.publish_prior([0.03] * len(OFFER_IDS), 5.0)
+    with open_store(coordinator, slow_client_class, add_no_noise) as (_, link):
+        first_index = len(link.exchanges)
+        wait_until(lambda: len(link.exchanges) > first_index + 2 * GAP_COUNT)
+    gaps_s = np.diff([clock.to_real_s(each.time_s) for each in link.exchanges[first_index:]])[: 2 * GAP_COUNT]
+    return {"shortest gap": gaps_s.min(), "median gap": float(np.median(gaps_s))}
 
 
 def run_window_trial(client_class: type[StoreClient], is_short: bool) -> Features:

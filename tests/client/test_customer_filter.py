@@ -29,6 +29,7 @@ from fedbandit.protocol.messages import RESERVE_PATH
 from fedbandit.protocol.store_config import PrivacyConfig
 from tests.client.harness import (
     BUDGET,
+    INCREMENT_COST,
     STORE_ID,
     Coordinator,
     FixedPlanner,
@@ -167,6 +168,18 @@ def test_sealed_increment_stays_in_a_store_that_lowered_its_limit(tmp_path):
     lowered = open_store(tmp_path, store.coordinator, config=create_config(privacy=PrivacyConfig(epsilon=0.5)))
     lowered.skip_time(601)
     assert (list_sums(lowered), [release.state for release in read_releases(tmp_path)]) == ([], ["refused"])
+
+
+def test_sealed_increment_stays_in_the_store_after_the_operator_lowered_the_limit(coordinator, tmp_path):
+    """The coordinator knows only that this increment's own cost is within the limit."""
+    store = Store(coordinator, tmp_path)
+    release_round(store)
+    store.link.lost_reply_paths = {RESERVE_PATH}
+    release_round(store)
+    coordinator.apply_change(SetBudgets((STORE_ID,), INCREMENT_COST))
+    store.link.lost_reply_paths = set()
+    store.skip_time(601)
+    assert (list_sums(store), [release.state for release in read_releases(tmp_path)[1:]]) == ([1], ["refused"])
 
 
 def test_snapshot_drops_its_decisions_if_the_coordinator_was_restored(coordinator, tmp_path):

@@ -84,8 +84,8 @@ class Accountant:
 
     @property
     def is_overdrawn(self) -> bool:
-        """True if a foreign grant or a lower configured limit has left the latest increment without budget."""
-        return self._account.max_sealed_cost > self._own_limit
+        """True if a foreign grant or a lower limit has left the latest increment without budget."""
+        return self._account.max_sealed_cost > self.period_limit
 
     @property
     def ledger_period_index(self) -> int:

@@ -51,7 +51,7 @@ PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
 STEP_PADDING_REAL_S = 0.02
 STEP_PADDING_PER_OFFER_REAL_S = 2e-5
-"""With `STEP_PADDING_REAL_S`, about eight times a refresh of the learner."""
+"""With `STEP_PADDING_REAL_S`, at least three times the decoding of the largest model and a refresh of the learner."""
 STEP_PADDING_PER_BLOCK_REAL_S = 4e-6
 """Twice a snapshot's time per block of checkouts with an open window. One long window keeps all blocks open."""
 STEP_PADDING_PER_REPLY_BYTE_REAL_S = 5e-7
@@ -285,6 +285,7 @@ class Engine:
     def _get_step_padding_real_s(self) -> float:
         view = self.synchronizer.view
         catalogue = self._config.catalogue if view is None else view.catalogue
+        model_offer_count = 0 if view is None or view.model is None else len(view.model.offer_numbers)
         # The actual number of blocks includes those of offline decisions, and so depends on eligibility.
         traffic = self.decider.traffic
         entries_per_checkout = self.decider.max_receipt_offer_count
@@ -293,7 +294,7 @@ class Engine:
         block_count = min(entry_count // BLOCK_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT)
         return (
             STEP_PADDING_REAL_S
-            + STEP_PADDING_PER_OFFER_REAL_S * len(catalogue.offers)
+            + STEP_PADDING_PER_OFFER_REAL_S * max(len(catalogue.offers), model_offer_count)
             + STEP_PADDING_PER_BLOCK_REAL_S * block_count
         )
 

@@ -28,6 +28,7 @@ from fedbandit.client.uploader import Uploader
 from fedbandit.client.wakeup import Wakeup
 from fedbandit.learning.store.planner import StorePlanner
 from fedbandit.privacy.noise import NoisePool, Sampler
+from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import ProtocolError, StorageError
@@ -52,6 +53,7 @@ class StoreClient:
     copy_detector_class: type[CopyDetector] = CopyDetector
     planner_class: type[StorePlanner] = StorePlanner
     noise_pool_class: type[NoisePool] = NoisePool
+    wakeup_class: type[Wakeup] = Wakeup
 
     def __init__(
         self,
@@ -100,7 +102,7 @@ class StoreClient:
         self._process = ProcessHooks()
         self._is_closed = self._is_sync_requested = False
         self._step_lock = threading.Lock()
-        self._wakeup = Wakeup()
+        self._wakeup = self.wakeup_class()
         self._thread = threading.Thread(target=self._run_steps, name="fedbandit-store", daemon=True)
         if start_thread:
             self._thread.start()
@@ -238,16 +240,19 @@ class StoreClient:
         self._engine.persist_during_request()
 
     def _run_steps(self) -> None:
+        clock = self._dependencies.clock
         while True:
+            start_s = clock.get_monotonic_s()
             try:
-                delay_real_s = self._dependencies.clock.to_real_s(self.run_step())
+                delay_s = self.run_step()
             except ClosedError:
                 return
             except Exception as error:  # The thread must survive, or the store would never persist or sync again.
                 logger.exception("a background step failed")
                 self._engine.synchronizer.last_error = f"internal error: {error!r}"
-                delay_real_s = PERSIST_INTERVAL_REAL_S
-            self._wakeup.wait(delay_real_s, self._engine.reply_descriptor)
+                end_s = clock.get_monotonic_s()
+                delay_s = find_next_slot_s(start_s, PERSIST_INTERVAL_REAL_S * clock.scale, end_s) - end_s
+            self._wakeup.wait(clock.to_real_s(delay_s), self._engine.reply_descriptor)
 
 
 def load_store_config(config_path: Path) -> tuple[StoreConfig, Path]:

@@ -154,7 +154,7 @@ class Synchronizer:
         release.check_answer(grant)
         self._observe_ledger(grant.version, grant.ledger)
         if release.state is ReleaseState.SEALED and self._accountant.is_overdrawn:
-            self._refuse_release(release, "the charges exceed the budget in the store's configuration", now_s)
+            self._refuse_release(release, "the charges exceed a customer's budget", now_s)
         else:
             self._uploader.accept_grant(release, now_s)
 

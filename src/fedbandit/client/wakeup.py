@@ -1,11 +1,17 @@
-"""The sleep of the background thread, which another thread or a reply can end."""
+"""The sleep of the background thread, which another thread or a reply can end.
 
+Invariant: the wake-up time does not depend on when the sleep started, which is the end of a padded step's work.
+"""
+
+import math
 import os
 import select
+import time
 import weakref
 from contextlib import suppress
 
 _PIPE_BYTES = 4_096
+_POLL_RESOLUTION_S = 0.001
 
 
 class Wakeup:
@@ -22,8 +28,14 @@ class Wakeup:
 
     def wait(self, timeout_s: float, descriptor: int | None) -> None:
         """Sleep until `interrupt_wait`, the timeout, or `descriptor` is readable."""
+        end_s = time.monotonic() + timeout_s
+        # `poll` counts whole milliseconds from its call, so it starts on the millisecond grid that ends at `end_s`.
+        time.sleep(max(timeout_s, 0.0) % _POLL_RESOLUTION_S)
         poller = select.poll()
         for each in {self._read_descriptor, descriptor or self._read_descriptor}:
             poller.register(each, select.POLLIN)
-        if self._read_descriptor in dict(poller.poll(max(timeout_s, 0.0) * 1000)):
+        events = dict(poller.poll(max(math.floor((end_s - time.monotonic()) / _POLL_RESOLUTION_S), 0)))
+        if self._read_descriptor in events:
             os.read(self._read_descriptor, _PIPE_BYTES)
+        if not events:
+            time.sleep(max(end_s - time.monotonic(), 0.0))

@@ -1,0 +1,73 @@
+"""The background thread wakes at a public time, whenever its work ended and whatever the coordinator sent."""
+
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedbandit import StoreClient
+from fedbandit.client.arguments import ClosedError
+from fedbandit.client.wakeup import Wakeup
+from fedbandit.learning.view.model import SegmentModel, encode_model
+from fedbandit.learning.view.prior import create_default_prior
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.limits import MAX_OFFER_COUNT
+from fedbandit.protocol.messages import ViewReply
+from tests.client.harness import START_S, Coordinator, ManualClock, Store
+from tests.client.test_running_time import measure_request_gaps_s
+from tests.waiting import wait_until
+
+
+@pytest.mark.parametrize("timeout_s", [0.00005, 0.00505])
+def test_wait_is_not_rounded_to_milliseconds(timeout_s):
+    """The timeout is the padding minus the running time, so rounding it would show that time modulo 1 ms."""
+    wakeup = Wakeup()
+
+    def is_wait_precise():
+        start_s = time.monotonic()
+        wakeup.wait(timeout_s, None)
+        overshoot_s = time.monotonic() - start_s - timeout_s
+        assert overshoot_s >= 0
+        return overshoot_s < 0.0009
+
+    wait_until(is_wait_precise)
+
+
+def test_step_after_an_internal_error_does_not_depend_on_running_time(tmp_path):
+    def get_next_step_s(running_time_s):
+        clock, start_times_s = ManualClock(), []
+
+        class FailingClient(StoreClient):
+            def run_step(self):
+                if start_times_s:
+                    raise ClosedError
+                start_times_s.append(clock.true_s)
+                clock.advance_time(running_time_s)
+                raise ValueError("planted")
+
+        store = Store(Coordinator(clock), tmp_path / str(running_time_s))
+        store.client.close()
+        with FailingClient(*store.create_client.args, **store.create_client.keywords) as client:
+            client._wakeup.wait = lambda timeout_s, descriptor: clock.advance_time(timeout_s)
+            client._run_steps()
+        return clock.true_s - start_times_s[0]
+
+    assert get_next_step_s(0.001) == pytest.approx(get_next_step_s(0.006), abs=1e-5)
+
+
+def test_compressed_model_does_not_use_up_the_padding(tmp_path):
+    """A model of 2 kB can describe 10,000 offers that the catalogue lacks, and take 10 ms to decode."""
+    ones = np.ones(MAX_OFFER_COUNT)
+    prior = create_default_prior(ones, np.nan * ones, START_S)
+    estimates = encode_model(SegmentModel(np.arange(len(ones)), prior, (), 30.0))
+
+    def replace_model(path, status, body):
+        reply = decode_message(body, ViewReply)
+        return status, encode_message(replace(reply, view=replace(reply.view, estimates=estimates)))
+
+    def install_model(store):
+        store.link.rewrite_reply = replace_model
+
+    fast_s, slow_s = measure_request_gaps_s(tmp_path, install_model)
+    assert fast_s == pytest.approx(slow_s, abs=1e-3)
