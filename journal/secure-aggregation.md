@@ -153,3 +153,40 @@ tried neither.
 One design is left, and is not built or measured. A store could send a 1-Lipschitz function of its sums, such as the absolute
 difference between two offers' scaled sums, in place of the sums. Pooled over many stores, it would measure the spread almost
 without noise. It needs a second kind of increment, cohorts and totals by kind, and a new sensitivity argument.
+
+## Second attempt, at ε = 0.1 with the new learner
+
+The scripts that the sections above name were deleted with the learner that they patched. They are in commit ce64bd3.
+
+The target was 0.8 times the regret of local privacy. There was room: on three workloads, local privacy had 1.9 times the
+regret at ε = 0.1 that it has at ε = 1. A single row's noise variance is 226, so a run needs about 60 redemptions, while a
+store's own 1% of the noise is what local privacy adds at ε = 1.
+
+The demand now has short probes and a survey, so the earlier failure could be avoided: pool only the probes, and keep the
+survey's rows single. The planner solves for the members per row that its run length assumes, and stops pooling below 2.5.
+A cohort's deadline is a share of the campaign's age.
+
+Geometric mean over local privacy on `launch-day`, `store-types`, `thin-traffic` and the chains 3, 4, 9, 15, 16, 25, 27, 31
+and 45. One run each, with private decisions at a sample of 300 stores, on the learner of commit 43bf6af.
+
+| Cohorts | Deadline | Over local |
+|---|---|---|
+| **One store each** | | 0.94 ± 0.05 |
+| Probes pooled by segment | 0.6 of the age, at most 12 h | 0.96 ± 0.06 |
+| The same, on five of the workloads, where one store each has 0.99 | 0.3 of the age, at most 3 h | 1.05 ± 0.02 |
+| Bound: one cohort for all segments | 0.3 of the age, at most 3 h | 0.90 ± 0.07 |
+| The same | 0.6 of the age, at most 12 h | 0.99 ± 0.06 |
+
+**Missed.** No row differs from 1 by two standard errors in the right direction. The 0.90 rests on chain 45, where that run
+alone halved the regret. The figures come from a prototype inside the planner. `python -m experiments.pooled_probes` is
+the same design around the planner, and differs in that the planner does not know the deadline.
+
+- Rows stay small. On `launch-day` they had 2 to 8 members, because a round's runs are divided among 60 offers and 8 segments,
+  and each row pays two draws. Breaking even needs two members, and waiting for more delays the evidence.
+- Pooling does speed up the first ranking: after ten minutes the best offers' error was 0.20, against 0.93 with local
+  privacy. With every row pooled, the stores then lost 2.5 times as much in the next three hours, at a smaller error of the
+  means. The probability of outliers stayed at 0.003 there, against 0.0005, which is our guess at the cause.
+- Cohorts that span segments would change the totals, the views' checksums and the audits, for a gain that we could not resolve.
+
+Cohorts therefore have one member. Such a row keeps its store and slot, so the lottery check of `estimation/trust.py` applies
+to it. Pooled rows, which skip that check, arise only before a segment's first estimate and in the release's data.
