@@ -90,3 +90,12 @@ def test_probes_follow_the_plan_within_each_stores_checkouts(total_share):
     stores, offers, counts = draw_probes(ProbePlan(shares, 0 * shares, 25), checkout_counts, rng)
     assert (np.bincount(stores, counts, len(checkout_counts)) <= checkout_counts).all()
     assert np.bincount(offers, counts, 3) == pytest.approx(shares * checkout_counts.sum(), rel=0.1)
+
+
+@pytest.mark.filterwarnings("error")
+def test_offers_can_end_before_the_first_redemption_is_reported():
+    workload = generate_workload("thin-traffic", 20)
+    workload.offer_end_s[2:] = HOUR_S
+    fit = fit_workload(workload, redemption_delay_s=DAY_S, end_s=2 * DAY_S)
+    assert fit.offers.numbers.tolist() == [0, 1]
+    assert abs(np.log(np.exp(fit.paths.log_rate[-1]).mean() / workload.redemption_rate[0, :, :2].mean())) < 1.0

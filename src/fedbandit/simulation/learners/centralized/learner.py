@@ -28,7 +28,7 @@ _NO_PROBES = ProbePlan(np.zeros(1), np.zeros(1), 1)
 
 class CentralizedLearner(Learner):
     def __init__(self, campaign: Campaign, settings: Settings) -> None:
-        self._campaign, self._settings = campaign, settings
+        self._settings = settings
         self._rng = np.random.default_rng([settings.seed, 2])
         self._population = StorePopulation(campaign, settings, records_outcomes=True)
         self._catalogue = build_catalogue(campaign, settings)
@@ -94,7 +94,7 @@ class CentralizedLearner(Learner):
         middle_s = np.array((step.start_s + step.end_s) / 2)
         cycle = np.exp(fit.cycles.get_log_factors(middle_s, np.arange(len(fit.offers.numbers))))
         self._records.add_decisions((step.start_s, step.end_s), stores, columns, outcomes.shown, cycle)
-        if self._is_delayed:
+        if self._is_delayed:  # The queue stands for the customers. The fit sees only what leaves it.
             stores, offers = (np.repeat(each, outcomes.redeemed) for each in (stores, outcomes.offers))
             decision_s = self._rng.uniform(step.start_s, step.end_s, len(stores))
             report_s = decision_s + draw_delays_s(len(stores), self._settings, self._rng)

@@ -58,6 +58,7 @@ class Records:
         def move_columns(values: FloatArray) -> FloatArray:
             return np.ascontiguousarray(np.pad(values, ((0, 0), (0, 1)))[:, sources])
 
+        self._new_decisions.clear()
         self.redeemed = move_columns(self.redeemed)
         self._timeline[2:] = map(move_columns, self._timeline[2:])
         for bucket in self.buckets:
