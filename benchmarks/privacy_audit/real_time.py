@@ -39,7 +39,7 @@ GAP_COUNT = 4
 """The refreshes that a redemption lengthens. As many before them serve as a reference."""
 SMALL_DRAW, LARGE_DRAW = 18_500_000, 4_000_000_000
 """The magnitude of 1.8% of the draws is below the first, and that of 1.8% is above the second."""
-MAX_MATCH_COUNT = 30
+MAX_MATCH_COUNT = 45
 WINDOW_BLOCK_COUNT = 16
 COMMIT_DURATIONS_S = (0.002, 0.0024)
 

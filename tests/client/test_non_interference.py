@@ -1,7 +1,8 @@
 """Apart from the noised values, nothing that leaves a store depends on an outcome or on eligibility.
 
-A history is a public script (checkouts with customer keys, waits, link failures, catalogue changes, restarts,
-crashes, copies, renewals and upgrades) plus a secret for each checkout (eligibility, outcome and the outcome's delay).
+A history is a public script (checkouts with customer keys and coupon counts, waits, link failures, catalogue changes,
+holdouts, restarts, crashes, copies, renewals and upgrades) plus a secret for each checkout (eligibility, outcome and
+the outcome's delay).
 """
 
 import itertools
@@ -17,12 +18,13 @@ from hypothesis import strategies as st
 
 from fedbandit import StoreClient
 from fedbandit.client.key_charges import KeyCharges
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.coordinator.changes import SetHoldout, UpdateOffers
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_config import PrivacyConfig
 from tests.client.harness import (
     BUDGET,
     OFFER_IDS,
+    STORE_ID,
     Coordinator,
     ManualClock,
     Store,
@@ -50,6 +52,8 @@ class Round(NamedTuple):
     customer_keys: list
     event: str
     duration_s: float
+    coupon_count: int = 1
+    has_private_checkouts: bool = False
 
 
 class Observation(NamedTuple):
@@ -72,9 +76,11 @@ rounds = st.builds(
     Round,
     st.lists(st.sampled_from([None, None, NEW_KEY, NEW_KEY, *CUSTOMER_KEYS]), min_size=1, max_size=5),
     st.sampled_from(
-        ["none", "none", "crash", "restart", "reboot", "cut_link", "pause_offer", "copy", "renew", "upgrade"]
+        ["none", "none", "crash", "restart", "reboot", "cut_link", "pause_offer", "copy", "renew", "upgrade", "holdout"]
     ),
     st.sampled_from([0.2, 1.0, 10.0, 33.0]),
+    st.sampled_from([1, 1, 3]),
+    st.booleans(),
 )
 UNDISTURBED_ROUNDS = [Round([*CUSTOMER_KEYS, None, *[NEW_KEY] * 4], "none", each) for each in (45, 5, 5, 5, 40, 5) * 2]
 scripts = st.lists(rounds, min_size=2, max_size=6).map(lambda script: script + UNDISTURBED_ROUNDS)
@@ -101,19 +107,25 @@ def observe_history(directory, script, get_secret, client_class=StoreClient, cos
         link_class=HoldingLink,
     )
     statuses, outcomes, checkout_indexes = [], [], itertools.count()
-    for round_index, (customer_keys, event, duration_s) in enumerate(script):
+    for round_index, (customer_keys, event, duration_s, coupon_count, has_private_checkouts) in enumerate(script):
         store.link.is_down = event == "cut_link"
         coordinator.apply_change(UpdateOffers(("bread",), is_paused=event == "pause_offer"))
+        coordinator.apply_change(SetHoldout((STORE_ID,) if event == "holdout" else ()))
         for customer_key in itertools.islice(itertools.cycle(customer_keys), CHECKOUTS_PER_ROUND):
             index = next(checkout_indexes)
             secret = get_secret(index, customer_key)
             key = f"card-{index}" if customer_key == NEW_KEY else customer_key
-            decision = store.client.select_offer(secret.eligible_offer_ids, key)
+            arguments, is_private = (secret.eligible_offer_ids, key), has_private_checkouts and index % 3 == 0
+            if coupon_count == 1:
+                references = [store.client.select_offer(*arguments, is_private=is_private).decision_id]
+            else:
+                decisions = store.client.select_offers(coupon_count, *arguments, is_private=is_private)
+                references = [decision.coupon_code for decision in decisions]
             if secret.redeemed is not None:
-                outcomes.append((round_index + secret.delay_round_count, decision.decision_id, secret.redeemed))
-        for due_index, decision_id, redeemed in outcomes:
+                outcomes += [(round_index + secret.delay_round_count, each, secret.redeemed) for each in references]
+        for due_index, reference, redeemed in outcomes:
             if due_index == round_index:
-                store.client.record_outcome(decision_id, redeemed)
+                store.client.record_outcome(reference, redeemed)
         store.run_for(duration_s)
         if event == "crash":
             store.restart_after_crash()
@@ -202,7 +214,7 @@ def test_loss_catches_a_client_that_forgets_the_keys_of_earlier_increments(tmp_p
 
 def test_comparison_catches_a_client_that_skips_checkouts_without_an_eligible_offer(tmp_path):
     class SkippingClient(StoreClient):
-        def select_offer(self, eligible_offer_ids=None, customer_key=None):
+        def select_offer(self, eligible_offer_ids=None, customer_key=None, is_private=False):
             if eligible_offer_ids != frozenset():
                 self.last_decision = super().select_offer(eligible_offer_ids, customer_key)
             return self.last_decision

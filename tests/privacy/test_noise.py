@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from scipy.stats import chisquare, dlaplace
 
+from fedbandit.learning.view.demand import MAX_RUN_COUNT
 from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool, create_unit_measurement, draw_unit_noise, rescale_noise
 from fedbandit.privacy.server_noise import SERVER_BLOCK_SIZE, ServerNoisePool
 from fedbandit.protocol.increment import pack_values, unpack_values
@@ -83,6 +84,23 @@ def test_noise_does_not_wait_for_the_next_block():
     finally:
         may_finish.set()
     calling_threads[1].join()
+
+
+def test_largest_seal_waits_for_no_block_that_it_started():
+    """The first seal leaves the fewest draws that do not start a block. A seal noises two vectors."""
+    may_finish, started_counts = threading.Event(), itertools.count()
+
+    def draw_block(count):
+        if next(started_counts):
+            assert may_finish.wait(5), "the seal waits for this block"
+        return np.zeros(count, np.int64)
+
+    pool = NoisePool(draw_block=draw_block)
+    try:
+        for value_count in (STORE_BLOCK_SIZE // 4 - 1, MAX_RUN_COUNT, MAX_RUN_COUNT):
+            assert pool.add_noise([1] * value_count, 1) == [1] * value_count
+    finally:
+        may_finish.set()
 
 
 def draw_block_after_seeding():

@@ -28,8 +28,8 @@ Draws = NDArray[np.int64]
 Sampler = Callable[[Sequence[int], int], list[int]]
 """Maps integers of L1 sensitivity 1, and a cost in nanoepsilon, to the noised integers."""
 
-STORE_BLOCK_SIZE = 512
-"""An increment of 32 offers takes 128 draws. A block takes about 5 ms."""
+STORE_BLOCK_SIZE = 1_024
+"""The largest increment, of 64 offers, takes a quarter of it, so no seal waits. A block takes about 10 ms."""
 
 enable_features("contrib")  # OpenDP puts make_laplace behind this flag.
 
