@@ -205,9 +205,11 @@ class GroupCommit(Generic[MachineT]):
         return self._took_effect
 
     async def _wait_for_proposal(self, timeout_s: float) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while self._proposed_record is not None:
+        """A change of leader loses the proposal, and ends the wait."""
+        deadline_s, term = time.monotonic() + timeout_s, self.log.get_status().term
+        while self._proposed_record and time.monotonic() < deadline_s and term == self.log.get_status().term:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(min(MIN_PROPOSAL_TIMEOUT_S, deadline_s - time.monotonic())):
                     await self.wait_for_next_entry()
 
     async def _reach_position(self, get_position: Callable[[], Awaitable[int]]) -> None:

@@ -37,6 +37,8 @@ class LogStatus:
     is_leader: bool
     detail: str
     """While unavailable: what the replica waits for, and what the operator can do."""
+    term: int = 0
+    """Changes with the leader."""
 
 
 class Log(Protocol):

@@ -1,21 +1,26 @@
-"""Transport between supervisors: a mutual-TLS connection carries one request and its reply, or many proposals."""
+"""Transport between supervisors: a mutual-TLS connection carries requests and replies in turn, or proposals."""
 
 import asyncio
 import ssl
+import time
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from typing import Any
 
 import msgspec
 
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 from fedbandit.replication.configuration import ALL_INTERFACES, Member, ReplicationConfiguration
+from fedbandit.replication.etcd.http_api import Connection
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.messages import PROTOCOL_VERSION, Envelope, Propose, Refusal, Reply, Request
 
 MAX_MESSAGE_BYTES = 262_144
 LENGTH_BYTES = 4
 RECONNECT_DELAY_S = 1.0
+MAX_IDLE_S = 2.0
+"""Reuse saves two of a request's three round trips. An older connection may have failed silently."""
 
 _TRANSPORT_ERRORS = (OSError, EOFError, msgspec.DecodeError, UnicodeDecodeError)
 
@@ -26,16 +31,20 @@ class ControlTransport:
         self._client_context = create_tls_context(configuration, ssl.PROTOCOL_TLS_CLIENT)
         self._server_context = create_tls_context(configuration, ssl.PROTOCOL_TLS_SERVER)
         self._server_context.num_tickets = 0
+        self._idle_connections: defaultdict[Member, deque[tuple[Connection, float]]] = defaultdict(deque)
         self._proposal_connections: dict[Member, asyncio.Task[asyncio.StreamWriter | None]] = {}
 
     async def send(self, member: Member, epoch: int, request: Request, timeout_s: float) -> Reply:
         """Raise LogUnavailableError if `member` refuses or does not answer."""
         try:
-            reader, writer = await self._connect(member)
-            with closing(writer):
+            reader, writer = self._take_idle_connection(member) or await self._connect(member)
+            with ExitStack() as stack:
+                stack.callback(writer.close)
                 _write_message(writer, self._build_envelope(member, epoch, request))
                 async with asyncio.timeout(timeout_s):
                     reply: Reply = await _read_message(reader, Reply)
+                stack.pop_all()
+            self._idle_connections[member].append(((reader, writer), time.monotonic()))
         except _TRANSPORT_ERRORS as error:
             raise LogUnavailableError(f"{member.name} is unreachable ({str(error) or 'timeout'})") from error
         if isinstance(reply, Refusal):
@@ -61,6 +70,9 @@ class ControlTransport:
             if not connection.cancel() and (writer := connection.result()):
                 writer.close()
         self._proposal_connections.clear()
+        while self._idle_connections:
+            for (_, idle_writer), _ in self._idle_connections.popitem()[1]:
+                idle_writer.close()
 
     async def listen(
         self,
@@ -80,13 +92,17 @@ class ControlTransport:
                         return await handle_request(envelope.epoch, envelope.request)
                     handle_proposal(envelope.epoch, envelope.request)
                 except (FedbanditError, OSError) as error:
+                    if isinstance(envelope.request, Propose):
+                        raise EOFError from error  # Its sender reads no reply.
                     return Refusal(str(error))
 
         async def handle_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             # Python 3.11 logs an error for a connection handler that is cancelled at shutdown.
             with closing(writer), suppress(*_TRANSPORT_ERRORS, asyncio.CancelledError):
-                reply = await answer_messages(reader)
-                if not writer.is_closing():
+                while True:
+                    reply = await answer_messages(reader)
+                    if writer.is_closing():
+                        return
                     _write_message(writer, reply)
 
         host = configuration.effective_listen_host
@@ -98,7 +114,16 @@ class ControlTransport:
         except OSError as error:
             raise ConfigurationError(f"cannot listen on host {host}, control_port {port}: {error}") from error
 
-    async def _connect(self, member: Member) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    def _take_idle_connection(self, member: Member) -> Connection | None:
+        connections = self._idle_connections[member]
+        while connections:
+            (reader, writer), idle_since_s = connections.popleft()
+            if time.monotonic() < idle_since_s + MAX_IDLE_S and not (reader.at_eof() or writer.is_closing()):
+                return reader, writer
+            writer.close()
+        return None
+
+    async def _connect(self, member: Member) -> Connection:
         async with asyncio.timeout(self._configuration.probe_timeout_s):
             return await asyncio.open_connection(member.host, member.control_port, ssl=self._client_context)
 

@@ -91,8 +91,11 @@ def plan_start(
     if wait:
         return wait
     participants = _select_participants(local, reports)
-    # Concurrent coordinators are safe, but they abort each other.
-    coordinator = min(participants, key=lambda report: (report.is_running, -len(report.reachable_names), report.name))
+    # Concurrent coordinators are safe, but abort each other. Just after a start, they disagree on reachability.
+    coordinator = min(
+        participants,
+        key=lambda report: (report.is_running, -len(report.reachable_names) * has_grace_period_elapsed, report.name),
+    )
     if coordinator.name != local.name:
         return Wait(f"waiting for {coordinator.name} to compare the logs and start a majority")
     return CoordinateColdStart(tuple(report.name for report in participants))

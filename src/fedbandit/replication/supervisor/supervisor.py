@@ -32,6 +32,7 @@ INITIAL_COLD_START_INTERVAL_S = 0.5
 INITIAL_ELECTION_WAIT_TIMEOUTS = 3
 INITIAL_STALL_TIMEOUT_S = 20.0
 MAX_DOUBLING_COUNT = 5
+MAX_FIRST_ADMISSION_DELAY_S = 2.0
 NO_LEADER_REASON = "the local etcd member is starting, or is cut off from a majority of the replicas"
 
 
@@ -128,6 +129,9 @@ class Supervisor:
         peers = [report for report in self._peers.reports.values() if report.epoch == local.epoch]
         client = local.client
         if (client and client.leader_id) or any(peer.voter_id for peer in peers):
+            if self._cold_start_count:
+                # An admission moves the leadership. The majority needs about as long again until it serves.
+                self._next_admission_s = now_s + min(now_s - self._last_cold_start_s, MAX_FIRST_ADMISSION_DELAY_S)
             self._last_quorum_s, self._cold_start_count = now_s, 0
         leader_name = next((peer.name for peer in peers if peer.is_leader), None)
         if client is None or local.is_available or not (client.leader_id or leader_name):
