@@ -206,11 +206,12 @@ class RawFit:
             weight=np.ones(len(stores)),
             best_ratio=(revenue.max(axis=1, keepdims=True) / revenue)[segments[stores], offers],
         )
-        tails = fit_structure(previous, data, np.zeros(mean_rate.shape[1]))
+        spread = fit_spread(self._widen_structure(), tables, mean_rate[segments], step_size)
         structure = replace(
-            fit_spread(self._widen_structure(), tables, mean_rate[segments], step_size),
-            zero_probability=tails.zero_probability,
-            outlier_probability=tails.outlier_probability,
+            fit_structure(previous, data, np.zeros(mean_rate.shape[1])),
+            level_variance=spread.level_variance,
+            loadings=spread.loadings,
+            store_variance=spread.store_variance,
         )
         self.walks = replace(self.walks, structure=structure)
 
