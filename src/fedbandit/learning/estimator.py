@@ -8,6 +8,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.panel import Request, plan_request
+from fedbandit.learning.demand.value import compute_chain_weight
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
 from fedbandit.learning.estimation.rows import prepare_table, select_offers
@@ -48,6 +49,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     log_paths = paths.log_rate + paths.offer_variance / 2 - np.log1p(-structure.zero_probability)
     jumps = (np.diff(paths.offer, axis=0) * np.minimum(paths.steps.jump_probability, 1)).sum(axis=0)
     store_variance = structure.store_variance + constants.JUMP_SPREAD_SHARE * np.minimum(jumps**2, 1.0)
+    store_variance = store_variance + constants.SMALL_CHAIN_VARIANCE * (1 - compute_chain_weight(store_count))
     drift_per_day = dynamics.drift_per_day + dynamics.segment_drift_per_day
     # A walk that is known with the variance V lags by about V over its drift, and stores must follow that part alone.
     lag_days = (

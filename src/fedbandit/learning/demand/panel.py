@@ -8,7 +8,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.demand.value import compute_need, describe_market
+from fedbandit.learning.demand.value import Need, compute_chain_weight, compute_need, describe_market
 from fedbandit.learning.estimation import reporting
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
@@ -63,7 +63,7 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     checkouts_per_s, age_s, keyless_spent_share = _measure_stores(rows, chain)
     end_s = chain.catalogue.campaign_end_s or np.inf
     end_s = end_s if end_s > now_s else np.inf
-    wait_s = reporting.get_waits_s(fit.reported_shares)
+    wait_s = reporting.choose_waits_s(fit.reported_shares, min(age_s + MIN_DOWNLOAD_INTERVAL_S, constants.MAX_LATENCY_S))
     remaining_s = np.clip(np.minimum(offers.end_s, end_s) - now_s - wait_s, 0, constants.STORE.max_horizon_s)
     budget_s = min(end_s, chain.budget_end_s) - now_s
     budget_s = budget_s if budget_s < np.inf else max(age_s, constants.STORE.max_horizon_s)
@@ -73,7 +73,7 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     segment_counts = chain.segment_store_counts + 1e-3
     market = describe_market(fit, log_rate, is_active, checkouts_per_s * segment_counts)
     rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=segment_counts), 1.0)
-    age_bins = delay.get_delay_bins(wait_s + 1 / rate / checkouts_per_s)
+    age_bins = delay.get_delay_bins(np.maximum(wait_s, 1 / rate / checkouts_per_s))
     seen_share = fit.eligible_shares * fit.reported_shares[np.arange(len(rate)), age_bins]
     # A poor offer's run need only be long enough to show a rise.
     test_rate = seen_share * np.sqrt(rate * np.maximum(rate, market.best_revenue.mean() / offers.values))
@@ -114,6 +114,7 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     need = compute_need(
         fit, market, probe_information / probe_length, remaining_s, self_learning_s, response_s, offer_age_s
     )
+    need = Need(*(compute_chain_weight(chain.store_count) * each for each in need))
 
     survey_run_s, survey_cycle_s = supply.get_cycle_s(survey_length, survey_plan_s)
     survey_run_count = min(constants.SURVEY_RUN_COUNT, max(int(is_active.sum()), 1))

@@ -35,6 +35,11 @@ class Need(NamedTuple):
     suspicion_rate: FloatArray
 
 
+def compute_chain_weight(store_count: int) -> float:
+    """Return how far a chain acts on its model, from 0 to 1. A few stores cannot check the model, and learn alone."""
+    return 1 / (1 + (constants.SMALL_CHAIN_SIZE / store_count) ** 3)
+
+
 def describe_market(fit: Fit, log_rate: FloatArray, is_active: FloatArray, checkouts_per_s: FloatArray) -> Market:
     """Find the revenue that exactly one offer is expected to exceed in a store, and each offer's density there."""
     log_revenue = log_rate + np.log(fit.offers.values)
@@ -48,7 +53,8 @@ def describe_market(fit: Fit, log_rate: FloatArray, is_active: FloatArray, check
         total = share.sum(axis=1, keepdims=True) + 1e-9
         step = np.log(total) * total / (density.sum(axis=1, keepdims=True) + 1e-9)
         threshold = np.maximum(threshold + np.clip(step, -0.3, 0.3), best_mean - 0.3)
-    best_revenue = np.exp((best_mean + np.maximum(threshold, best_mean)) / 2)
+    known_share = float(np.median(fit.structure.spread / variance))
+    best_revenue = np.exp(best_mean + known_share * np.maximum(threshold - best_mean, 0.0) / 2)
     return Market(checkouts_per_s[:, None], best_revenue, np.exp(log_revenue), density)
 
 
@@ -82,7 +88,9 @@ def compute_need(
             * get_horizon_s(variance * DAY_S / drift_per_day, constants.MEAN_HORIZON_EXPONENT)
         )
         information = 1 / np.maximum(variance, 1e-9)
-        return np.asarray(np.clip(np.sqrt(value) - information, 0, constants.INFORMATION_GROWTH * information))
+        # Each round shows which offers still compete, but a slow round keeps the stores waiting.
+        limit = constants.INFORMATION_GROWTH * information + np.sqrt(constants.ROUND_VALUE * loss_rate * response_s)
+        return np.asarray(np.clip(np.sqrt(value) - information, 0, limit))
 
     deficit = compute_deficit(loss_rate.sum(axis=0), paths.offer_variance, dynamics.drift_per_day)
     if len(shares) > 1:

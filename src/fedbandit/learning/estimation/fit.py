@@ -253,7 +253,7 @@ def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -
 
 
 def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure:
-    is_used = (rows.stores != COHORT_STORE_INDEX) & (rows.trust > 0.3) & (weighted.expected > 0.05)
+    is_used = (rows.stores != COHORT_STORE_INDEX) & (rows.trust > 0.3) & (weighted.expected**2 > constants.MIN_SIGNAL_SHARE * rows.sum_variance)
     if not is_used.any():
         return fit.structure
     stores, offers = np.unique(rows.stores[is_used], return_inverse=True)[1], rows.offers[is_used]

@@ -59,7 +59,6 @@ def get_reported_shares(posterior: FloatArray) -> FloatArray:
     return np.maximum(_GRID_SHARE @ posterior, 1e-4)
 
 
-def get_waits_s(shares: FloatArray) -> FloatArray:
-    """Return, by offer, the age at which `WAIT_QUANTILE` of its redemptions are reported."""
-    upper = np.clip((shares < constants.WAIT_QUANTILE).sum(axis=1), 1, delay.BIN_COUNT - 1)
-    return np.asarray(_AGE_S[upper])
+def choose_waits_s(shares: FloatArray, latency_s: float) -> FloatArray:
+    """Return, by offer, the age at which to seal. Evidence that is `latency_s` late is worth a quarter."""
+    return np.asarray(_AGE_S[(shares / (1 + _AGE_S / latency_s) ** 2).argmax(axis=1)])

@@ -97,7 +97,9 @@ def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray)
         :, is_used
     ]
     scores, couplings, pair_information = ((each.T @ each).astype(float) for each in tables)
-    loadings = _fit_loadings(scores + couplings, pair_information)
+    # The stores per pair of offers. While they are few, each one's own deviations look like a factor.
+    sample_size = float((pair_information**2).sum() / (((tables[2] ** 2).sum(axis=1) ** 2).sum() + 1e-9))
+    loadings = _fit_loadings(scores + couplings, pair_information, sample_size)
 
     level_variance = _fit_level_variance(cells.stores, precision, residual, previous.level_variance)
     loadings /= np.sqrt(1 + level_variance)
@@ -200,7 +202,7 @@ def _fit_tail_probability(cells: Cells, likelihood_ratio: FloatArray, offer_coun
     )
 
 
-def _fit_loadings(gradient: FloatArray, pair_information: FloatArray) -> FloatArray:
+def _fit_loadings(gradient: FloatArray, pair_information: FloatArray, sample_size: float) -> FloatArray:
     """Keep the eigenvectors of the covariance that stand out from its sampling noise, and shrink them.
 
     After scaling, the noise is about a Wigner matrix, whose eigenvalues lie within twice the root of its dimension.
@@ -214,12 +216,13 @@ def _fit_loadings(gradient: FloatArray, pair_information: FloatArray) -> FloatAr
     scaled = gradient / np.sqrt(np.maximum(pair_information, expected_information))
     projection = np.eye(len(weight)) - np.outer(direction, direction)
     dimension = (pair_information > 0.1 * expected_information).sum() / len(weight) + 1
+    threshold = constants.FACTOR_THRESHOLD * np.sqrt(dimension) + dimension / np.sqrt(sample_size + 1e-9) + 1
     loadings = np.zeros((0, len(weight)))
     for _ in range(3):  # The diagonal holds the store-offer effects too, so it is imputed.
         np.fill_diagonal(scaled, (loadings**2).sum(axis=0))
         eigenvalues, vectors = np.linalg.eigh(projection @ scaled @ projection)
         is_signal = eigenvalues > max(
-            constants.FACTOR_THRESHOLD * np.sqrt(dimension) + 1, eigenvalues[-MAX_FACTOR_COUNT - 1 :][0]
+            threshold, eigenvalues[-MAX_FACTOR_COUNT - 1 :][0]
         )
         strength = (eigenvalues[is_signal] + np.sqrt(np.maximum(eigenvalues[is_signal] ** 2 - 4 * dimension, 0))) / 2
         loadings = (vectors[:, is_signal] * np.sqrt(np.maximum(strength - dimension / strength, 0))).T
