@@ -8,7 +8,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.panel import Request, plan_request
-from fedbandit.learning.demand.value import compute_chain_weight
+
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
 from fedbandit.learning.estimation.rows import prepare_table, select_offers
@@ -34,10 +34,12 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     prepared = prepare_table(table, offers, chain, previous.prepared if previous else None)
     rows = prepared.rows
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
-    request = plan_request(fit, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
+    error = fit.paths.offer_variance + constants.CYCLE_ERROR * fit.cycles.get_error_variance(chain.now_s)
+    present = replace(fit, paths=replace(fit.paths, offer_variance=error))
+    request = plan_request(present, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
     if fit.refit_row_count:
         fit = replace(fit, slot_exponents=tuple(demand.slot_exponent for demand in request.demands))
-    priors = build_priors(fit, request.resolved_share, chain.now_s, chain.store_count)
+    priors = build_priors(present, request.resolved_share, chain.now_s, chain.store_count)
     models = [SegmentModel(offers.numbers, prior, request.demands, request.download_interval_s) for prior in priors]
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
 
@@ -48,29 +50,22 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     error = paths.offer_variance + paths.segment_variance
     log_paths = paths.log_rate + paths.offer_variance / 2 - np.log1p(-structure.zero_probability)
     jumps = (np.diff(paths.offer, axis=0) * np.minimum(paths.steps.jump_probability, 1)).sum(axis=0)
-    store_variance = structure.store_variance + constants.JUMP_SPREAD_SHARE * np.minimum(jumps**2, 1.0)
-    store_variance = store_variance + constants.SMALL_CHAIN_VARIANCE * (1 - compute_chain_weight(store_count))
-    drift_per_day = dynamics.drift_per_day + dynamics.segment_drift_per_day
+    store_variance = structure.store_variance + constants.STORE.path_step_share / 2 * np.minimum(jumps**2, 1.0)
+
     # A walk that is known with the variance V lags by about V over its drift, and stores must follow that part alone.
-    lag_days = (
-        float(
-            np.median(
-                error[
-                    :,
-                    paths.offer[-1] + np.log(fit.offers.values)
-                    >= np.quantile(paths.offer[-1] + np.log(fit.offers.values), 0.8),
-                ]
-            )
-        )
-        / drift_per_day
+    shocks_per_day = float(paths.steps.shock_variance.sum(axis=0).mean()) / (
+        1 + (now_s - paths.epoch_start_s[0]) / DAY_S
     )
-    unexplained_share = constants.STORE_DRIFT_SHARE + (1 - constants.STORE_DRIFT_SHARE) * lag_days / (
-        lag_days + constants.STORE.jump_lifetime_s / DAY_S
-    )
-    # Stores leave it to a large chain to confirm that an offer has outliers.
-    unconfirmed = (
-        constants.UNCONFIRMED_OUTLIER_PROBABILITY * (store_count / (store_count + constants.LAUNCH_PANEL_SIZE)) ** 2
-    )
+    drift_per_day = dynamics.drift_per_day + dynamics.segment_drift_per_day + constants.SHOCK_SHARE * shocks_per_day
+    log_revenue = paths.offer[-1] + np.log(fit.offers.values)
+    lag_s = DAY_S * float(np.median(error[:, log_revenue >= np.quantile(log_revenue, 0.8)])) / drift_per_day
+    lag_share = lag_s / (lag_s + constants.STORE.max_horizon_s / 2)
+    unexplained_share = constants.STORE_DRIFT_SHARE + (1 - constants.STORE_DRIFT_SHARE) * lag_share
+
+    # Stores leave it to a large chain to confirm an offer's outliers. A small one sees too few stores to rule them out.
+    size_share = store_count / (store_count + constants.LAUNCH_PANEL_SIZE)
+    outliers = structure.outlier_probability
+    outliers = outliers**2 / (outliers + constants.UNCONFIRMED_OUTLIER_PROBABILITY * size_share**2)
     return [
         Prior(
             time_s=now_s,
@@ -80,15 +75,15 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
             pending_variance=resolved_share * paths.offer_variance,
             store_variance=store_variance,
             zero_probability=structure.zero_probability,
-            outlier_probability=structure.outlier_probability**2 / (structure.outlier_probability + unconfirmed),
+            outlier_probability=np.maximum(outliers, constants.OUTLIER_PROBABILITY * (1 - size_share) ** 2),
             loadings=structure.loadings,
             cycle_profile=fit.cycles.profile,
             cycle_loadings=fit.cycles.loadings,
             level_variance=structure.level_variance + paths.level_variance,
             drift_variance_per_day=constants.STORE_DRIFT_VARIANCE_PER_DAY + unexplained_share * drift_per_day,
-            level_drift_variance_per_day=constants.STORE_LEVEL_DRIFT_SHARE * dynamics.level_drift_per_day,
-            tail_share=structure.tail_share,
+            level_drift_variance_per_day=dynamics.level_drift_per_day,
             rise_hazard_per_day=constants.STORE_RISE_HAZARD_SHARE * dynamics.jump_hazard_per_day,
+            tail_share=structure.tail_share,
         )
         for segment in range(len(error))
     ]

@@ -63,7 +63,9 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     checkouts_per_s, age_s, keyless_spent_share = _measure_stores(rows, chain)
     end_s = chain.catalogue.campaign_end_s or np.inf
     end_s = end_s if end_s > now_s else np.inf
-    wait_s = reporting.choose_waits_s(fit.reported_shares, min(age_s + MIN_DOWNLOAD_INTERVAL_S, constants.MAX_LATENCY_S))
+    wait_s = reporting.choose_waits_s(
+        fit.reported_shares, min(age_s + MIN_DOWNLOAD_INTERVAL_S, constants.MAX_LATENCY_S)
+    )
     remaining_s = np.clip(np.minimum(offers.end_s, end_s) - now_s - wait_s, 0, constants.STORE.max_horizon_s)
     budget_s = min(end_s, chain.budget_end_s) - now_s
     budget_s = budget_s if budget_s < np.inf else max(age_s, constants.STORE.max_horizon_s)

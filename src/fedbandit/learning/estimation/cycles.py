@@ -18,7 +18,7 @@ _HOURS_PER_BLOCK = 6
 _BLOCK_COUNT = HOURS_PER_WEEK // _HOURS_PER_BLOCK
 _HOURS = np.arange(HOURS_PER_WEEK)
 _FEATURES = np.hstack([np.eye(24)[_HOURS % 24], np.eye(_BLOCK_COUNT)[_HOURS // _HOURS_PER_BLOCK]])
-_SCALES = np.array([0.5, 1.0, 2.0])[:, None, None]
+_SCALES = np.array([0.7, 1.5])[:, None, None]
 
 
 def _build_profiles() -> tuple[FloatArray, FloatArray]:
@@ -37,10 +37,14 @@ _PROFILES, _LOG_PRIOR = _build_profiles()
 
 
 class Cycles(NamedTuple):
-    """One row per cycle: the profile by hour of the week, and the loading by offer."""
+    """One row per cycle: the profile by hour of the week, and each offer's loading with its error variance."""
 
     profile: FloatArray
     loadings: FloatArray
+    variances: FloatArray
+
+    def get_error_variance(self, time_s: float) -> FloatArray:
+        return np.asarray(self.profile[:, int(time_s // HOUR_S) % HOURS_PER_WEEK] ** 2 @ self.variances)
 
     def get_log_factors(self, times_s: FloatArray, offers: IndexArray) -> FloatArray:
         hours = (times_s * (1 / HOUR_S)).astype(np.intp) % HOURS_PER_WEEK if len(self.profile) else 0
@@ -48,12 +52,18 @@ class Cycles(NamedTuple):
 
 
 def create_cycles(offer_count: int) -> Cycles:
-    return Cycles(np.zeros((0, HOURS_PER_WEEK)), np.zeros((0, offer_count)))
+    return Cycles(np.zeros((0, HOURS_PER_WEEK)), *np.zeros((2, 0, offer_count)))
 
 
 def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_variance: FloatArray) -> Cycles:
     """`precision` and `score` are by day, hour and offer, and `step_variance` is by day after the first and offer."""
     retention = 1 / (1 + precision * constants.CELL_VARIANCE)
+    precision, score = precision * retention, score * retention
+    jump_variance = _find_daily_jumps(precision.sum(axis=1), score.sum(axis=1))
+    step_variance = step_variance + jump_variance
+    # The hour of a jump is unknown, so the days around it say little about that offer's cycle.
+    nearby = np.pad(jump_variance, ((1, 0), (0, 0))) + np.pad(jump_variance, ((0, 1), (0, 0)))
+    retention = 1 / (1 + precision.sum(axis=1, keepdims=True) * nearby[:, None])
     precision, score = precision * retention, score * retention
     days = first_day + np.arange(len(precision))
     features = _FEATURES[(24 * days[:, None] + np.arange(24)) % HOURS_PER_WEEK]
@@ -61,23 +71,35 @@ def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_va
     total = precision.sum(axis=2, keepdims=True)
     offer_mean = score.sum(axis=(0, 1)) / (precision.sum(axis=(0, 1)) + 1e-9)
     common_score = (score - precision * offer_mean).sum(axis=2, keepdims=True)
-    profiles, loadings = [], []
+    profiles, loadings, variances = [], [], []
 
-    level_steps = np.full((len(step_variance), 1), constants.LEVEL_DRIFT_VARIANCE_PER_DAY)
+    level_steps = np.full((len(step_variance), 1), constants.LEVEL_DRIFT_VARIANCE_PER_DAY + constants.CELL_VARIANCE)
     retention = 1 / (1 + total * constants.CELL_VARIANCE) / 2
     if factor := _fit_factor(*_integrate_walks(total * retention, common_score * retention, features, level_steps)):
         profiles.append(factor[0] * factor[1])
         loadings.append(np.ones(precision.shape[2]))
+        variances.append(np.zeros(precision.shape[2]))
 
     score = score - precision * common_score / (total + 1 / constants.CYCLE_SD**2)
     information, gradient = _integrate_walks(precision, score, features, step_variance)
     while len(profiles) < MAX_CYCLE_COUNT and (factor := _fit_factor(information, gradient)):
         profiles.append(factor[0])
         loadings.append(factor[1])
+        variances.append(factor[2])
         gradient = gradient - factor[1][:, None] * (information @ factor[0])
     if not profiles:
         return create_cycles(precision.shape[2])
-    return Cycles(np.array(profiles) @ _FEATURES.T, np.array(loadings))
+    return Cycles(np.array(profiles) @ _FEATURES.T, np.array(loadings), np.array(variances))
+
+
+def _find_daily_jumps(precision: FloatArray, score: FloatArray) -> FloatArray:
+    """Return, by step between days and by offer, the variance of a change that is too large for a cycle."""
+    offer_mean = score.sum(axis=0) / (precision.sum(axis=0) + 1e-9)
+    variance = 1 / (precision + 1 / constants.STORE.jump_variance)
+    steps = np.diff((score - precision * offer_mean) * variance, axis=0)
+    steps -= np.median(steps, axis=1, keepdims=True) if len(steps) else 0.0
+    typical = variance[1:] + variance[:-1] + np.median(steps**2, axis=1, keepdims=True) + constants.CYCLE_SD**2 / 4
+    return np.asarray(np.maximum(steps**2 - constants.RESIDUAL_LIMIT**2 * typical, 0.0))
 
 
 def _integrate_walks(
@@ -96,18 +118,22 @@ def _integrate_walks(
     return information - explained[..., :-1], gradient - explained[..., -1]
 
 
-def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArray, FloatArray] | None:
-    """Return the posterior means of a profile and of its standard normal loadings, or None if it is unlikely."""
+def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray] | None:
+    """Return a profile, and the means and variances of its standard normal loadings, or None if it is unlikely."""
     precision, score = ((information @ _PROFILES.T) * _PROFILES.T).sum(axis=1), gradient @ _PROFILES.T
     sd = constants.CYCLE_SD * _SCALES
-    # No single offer proves a cycle: it may have jumped.
     evidence = compute_log_evidence(precision, score, sd**2)
-    limit = constants.MAX_OFFER_LOG_EVIDENCE if len(gradient) > 1 else np.inf
-    log_weight = (evidence.sum(axis=1) - np.maximum(evidence.max(axis=1) - limit, 0.0)) + _LOG_PRIOR
-    log_evidence = np.logaddexp.reduce(log_weight, axis=None)
-    if log_evidence < constants.MIN_CYCLE_LOG_EVIDENCE:
+    # A cycle moves many offers, so the few with the most evidence are left out. They may have jumped.
+    kept_count = len(gradient) - int(constants.CYCLE_EXCLUDED_SHARE * len(gradient))
+    if (
+        np.logaddexp.reduce(np.sort(evidence, axis=1)[:, :kept_count].sum(axis=1) + _LOG_PRIOR, axis=None)
+        < constants.MIN_CYCLE_LOG_EVIDENCE
+    ):
         return None
+    log_weight = evidence.sum(axis=1) + _LOG_PRIOR
+    log_evidence = np.logaddexp.reduce(log_weight, axis=None)
     # A profile and its negative are the same cycle, so the candidates are aligned with the best.
     signs = np.sign(score[:, log_weight.max(axis=0).argmax()] @ score)
     profile = ((np.exp(log_weight - log_evidence) * sd[:, 0]).sum(axis=0) * signs) @ _PROFILES
-    return profile, (gradient @ profile) / (1 + (information @ profile) @ profile)
+    variance = 1 / (1 + (information @ profile) @ profile)
+    return profile, variance * (gradient @ profile), variance

@@ -126,6 +126,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         Cycles(
             previous.cycles.profile,
             carry_over(previous.cycles.loadings, previous.cycles.loadings.mean(axis=1, keepdims=True)),
+            carry_over(previous.cycles.variances, np.sign(previous.cycles.variances.max(axis=1, keepdims=True))),
         ),
         carry_over(previous.eligible_shares, float(previous.eligible_shares.mean())),
         carry_over(previous.reported_shares.T, shares.T).T,
@@ -236,11 +237,9 @@ def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -
     shape = (int(now_s // DAY_S) - first_day + 1, 24, offer_count)
     hours = (rows.times_s // HOUR_S).astype(np.intp) - 24 * first_day
     cells, weight = np.maximum(hours, 0) * offer_count + rows.offers, weighted.weight * (hours >= 0)
-    # The fit so far is the point of linearization. Only the segments' effects and isolated jumps are taken as known.
+    # The fit so far is the point of linearization. Only the segments' effects are taken as known.
     epochs = paths.find_epochs(rows.times_s)
-    is_isolated = paths.steps.jump_probability * (paths.steps.jump_probability.mean(axis=1, keepdims=True) < 0.1)
-    jumps = np.vstack([np.zeros(offer_count), (np.diff(paths.offer, axis=0) * is_isolated).cumsum(axis=0)])
-    walk = (paths.level[:, None] + paths.offer - paths.offer[-1] - jumps + jumps[-1])[epochs, rows.offers]
+    walk = (paths.level[:, None] + paths.offer - paths.offer[-1])[epochs, rows.offers]
     expected = weight * weighted.expected * weighted.store_level
     information = sum_by_index(cells, expected, *shape)
     point = sum_by_index(cells, expected * (walk + np.log(weighted.cycle_factor)), *shape) / (information + 1e-12)
@@ -253,7 +252,11 @@ def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -
 
 
 def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure:
-    is_used = (rows.stores != COHORT_STORE_INDEX) & (rows.trust > 0.3) & (weighted.expected**2 > constants.MIN_SIGNAL_SHARE * rows.sum_variance)
+    is_used = (
+        (rows.stores != COHORT_STORE_INDEX)
+        & (rows.trust > 0.3)
+        & (weighted.expected**2 > constants.MIN_SIGNAL_SHARE * rows.sum_variance)
+    )
     if not is_used.any():
         return fit.structure
     stores, offers = np.unique(rows.stores[is_used], return_inverse=True)[1], rows.offers[is_used]

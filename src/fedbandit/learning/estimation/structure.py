@@ -221,9 +221,7 @@ def _fit_loadings(gradient: FloatArray, pair_information: FloatArray, sample_siz
     for _ in range(3):  # The diagonal holds the store-offer effects too, so it is imputed.
         np.fill_diagonal(scaled, (loadings**2).sum(axis=0))
         eigenvalues, vectors = np.linalg.eigh(projection @ scaled @ projection)
-        is_signal = eigenvalues > max(
-            threshold, eigenvalues[-MAX_FACTOR_COUNT - 1 :][0]
-        )
+        is_signal = eigenvalues > max(threshold, eigenvalues[-MAX_FACTOR_COUNT - 1 :][0])
         strength = (eigenvalues[is_signal] + np.sqrt(np.maximum(eigenvalues[is_signal] ** 2 - 4 * dimension, 0))) / 2
         loadings = (vectors[:, is_signal] * np.sqrt(np.maximum(strength - dimension / strength, 0))).T
     retention = 1 / (1 + weight.sum() / (strength[:, None] ** 2 * weight))
