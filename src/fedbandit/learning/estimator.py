@@ -34,12 +34,10 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     prepared = prepare_table(table, offers, chain, previous.prepared if previous else None)
     rows = prepared.rows
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
-    error = fit.paths.offer_variance + constants.CYCLE_ERROR * fit.cycles.get_error_variance(chain.now_s)
-    present = replace(fit, paths=replace(fit.paths, offer_variance=error))
-    request = plan_request(present, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
+    request = plan_request(fit, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
     if fit.refit_row_count:
         fit = replace(fit, slot_exponents=tuple(demand.slot_exponent for demand in request.demands))
-    priors = build_priors(present, request.resolved_share, chain.now_s, chain.store_count)
+    priors = build_priors(fit, request.resolved_share, chain.now_s, chain.store_count)
     models = [SegmentModel(offers.numbers, prior, request.demands, request.download_interval_s) for prior in priors]
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
 
@@ -56,7 +54,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     shocks_per_day = float(paths.steps.shock_variance.sum(axis=0).mean()) / (
         1 + (now_s - paths.epoch_start_s[0]) / DAY_S
     )
-    drift_per_day = dynamics.drift_per_day + dynamics.segment_drift_per_day + constants.SHOCK_SHARE * shocks_per_day
+    drift_per_day = dynamics.drift_per_day + dynamics.segment_drift_per_day + shocks_per_day
     log_revenue = paths.offer[-1] + np.log(fit.offers.values)
     lag_s = DAY_S * float(np.median(error[:, log_revenue >= np.quantile(log_revenue, 0.8)])) / drift_per_day
     lag_share = lag_s / (lag_s + constants.STORE.max_horizon_s / 2)

@@ -37,14 +37,10 @@ _PROFILES, _LOG_PRIOR = _build_profiles()
 
 
 class Cycles(NamedTuple):
-    """One row per cycle: the profile by hour of the week, and each offer's loading with its error variance."""
+    """One row per cycle: the profile by hour of the week, and the loading by offer."""
 
     profile: FloatArray
     loadings: FloatArray
-    variances: FloatArray
-
-    def get_error_variance(self, time_s: float) -> FloatArray:
-        return np.asarray(self.profile[:, int(time_s // HOUR_S) % HOURS_PER_WEEK] ** 2 @ self.variances)
 
     def get_log_factors(self, times_s: FloatArray, offers: IndexArray) -> FloatArray:
         hours = (times_s * (1 / HOUR_S)).astype(np.intp) % HOURS_PER_WEEK if len(self.profile) else 0
@@ -52,7 +48,7 @@ class Cycles(NamedTuple):
 
 
 def create_cycles(offer_count: int) -> Cycles:
-    return Cycles(np.zeros((0, HOURS_PER_WEEK)), *np.zeros((2, 0, offer_count)))
+    return Cycles(np.zeros((0, HOURS_PER_WEEK)), np.zeros((0, offer_count)))
 
 
 def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_variance: FloatArray) -> Cycles:
@@ -71,25 +67,24 @@ def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_va
     total = precision.sum(axis=2, keepdims=True)
     offer_mean = score.sum(axis=(0, 1)) / (precision.sum(axis=(0, 1)) + 1e-9)
     common_score = (score - precision * offer_mean).sum(axis=2, keepdims=True)
-    profiles, loadings, variances = [], [], []
+    profiles, loadings = [], []
 
     level_steps = np.full((len(step_variance), 1), constants.LEVEL_DRIFT_VARIANCE_PER_DAY + constants.CELL_VARIANCE)
     retention = 1 / (1 + total * constants.CELL_VARIANCE) / 2
     if factor := _fit_factor(*_integrate_walks(total * retention, common_score * retention, features, level_steps)):
         profiles.append(factor[0] * factor[1])
         loadings.append(np.ones(precision.shape[2]))
-        variances.append(np.zeros(precision.shape[2]))
 
     score = score - precision * common_score / (total + 1 / constants.CYCLE_SD**2)
     information, gradient = _integrate_walks(precision, score, features, step_variance)
     while len(profiles) < MAX_CYCLE_COUNT and (factor := _fit_factor(information, gradient)):
         profiles.append(factor[0])
         loadings.append(factor[1])
-        variances.append(factor[2])
+
         gradient = gradient - factor[1][:, None] * (information @ factor[0])
     if not profiles:
         return create_cycles(precision.shape[2])
-    return Cycles(np.array(profiles) @ _FEATURES.T, np.array(loadings), np.array(variances))
+    return Cycles(np.array(profiles) @ _FEATURES.T, np.array(loadings))
 
 
 def _find_daily_jumps(precision: FloatArray, score: FloatArray) -> FloatArray:
@@ -118,8 +113,8 @@ def _integrate_walks(
     return information - explained[..., :-1], gradient - explained[..., -1]
 
 
-def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray] | None:
-    """Return a profile, and the means and variances of its standard normal loadings, or None if it is unlikely."""
+def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArray, FloatArray] | None:
+    """Return the posterior means of a profile and of its standard normal loadings, or None if it is unlikely."""
     precision, score = ((information @ _PROFILES.T) * _PROFILES.T).sum(axis=1), gradient @ _PROFILES.T
     sd = constants.CYCLE_SD * _SCALES
     evidence = compute_log_evidence(precision, score, sd**2)
@@ -135,5 +130,4 @@ def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArr
     # A profile and its negative are the same cycle, so the candidates are aligned with the best.
     signs = np.sign(score[:, log_weight.max(axis=0).argmax()] @ score)
     profile = ((np.exp(log_weight - log_evidence) * sd[:, 0]).sum(axis=0) * signs) @ _PROFILES
-    variance = 1 / (1 + (information @ profile) @ profile)
-    return profile, variance * (gradient @ profile), variance
+    return profile, (gradient @ profile) / (1 + (information @ profile) @ profile)
