@@ -69,3 +69,10 @@ Ten keyless visits within the span are still guessed in 200 of 200 trials: witho
 They cannot decode the new model, and show an error only after a refused request. Refusing everything would keep recalls
 from them, and serving everything would tell them nothing. They get a view when their catalogue is outdated, and otherwise
 a refusal that asks for the upgrade. While refused they seal nothing, which also saves their customers' budgets.
+
+## Audit
+
+The table in `docs/privacy.md` is from commit `82ec6c1`, with the new learner. These cases ran only at `54dbfd7`, with the
+filter and the earlier learner, at their default trials: `repeat-customer` 0.55, `dishonest-coordinator` 0.75,
+`dishonest-aggregator` 0.78, `sampler-time-unpadded` and `block-time` 0. Planted: `private-upload` 3.65, `low-noise` 1.24,
+`outcome-trigger` 2.96, `collusion` 2.90. No single run covered all cases; one takes about 50 minutes on three cores.
