@@ -126,7 +126,6 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         Cycles(
             previous.cycles.profile,
             carry_over(previous.cycles.loadings, previous.cycles.loadings.mean(axis=1, keepdims=True)),
-            ,
         ),
         carry_over(previous.eligible_shares, float(previous.eligible_shares.mean())),
         carry_over(previous.reported_shares.T, shares.T).T,
