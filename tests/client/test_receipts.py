@@ -1,10 +1,13 @@
 """Several coupons for one checkout."""
 
+import functools
+
 import pytest
 
 from fedbandit import OutcomeResult
 from fedbandit.protocol.errors import InputError
 from tests.client.harness import OFFER_IDS, Coordinator, FixedPlanner, ManualClock, Store
+from tests.client.test_running_time import REFRESH_CALL, record_calls
 
 
 def list_offer_ids(decisions):
@@ -62,3 +65,17 @@ def test_earlier_outcomes_do_not_reach_an_increment_through_competing_coupons(tm
         store.skip_time(601)
         increments.append(store.link.list_increments())
     assert increments[0] == increments[1] != []
+
+
+def test_refreshes_and_padding_do_not_depend_on_a_receipts_eligibility(tmp_path):
+    traces = []
+    for eligible_offer_ids in (None, ()):
+        store = Store(Coordinator(ManualClock()), tmp_path / str(eligible_offer_ids))
+        traces.append([])
+        for _ in range(30):
+            for _ in range(10):
+                store.client.select_offers(3, eligible_offer_ids)
+            calls = record_calls(functools.partial(store.run_for, 1))
+            traces[-1].append((calls.count(REFRESH_CALL), store.client._engine.padding_end_s))
+    assert traces[0] == traces[1]
+    assert any(refresh_count for refresh_count, _ in traces[0])
