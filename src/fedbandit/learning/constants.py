@@ -42,7 +42,7 @@ STORE_RISE_HAZARD_SHARE = 0.01  # A store's own hazard of a rise under a fresh v
 class StoreConstants(NamedTuple):
     """A tuple, because compiled code cannot see a changed global."""
 
-    bonus_scale: float = 0.8  # Of the index's z-score.
+    bonus_scale: float = 0.84  # Of the index's z-score.
     horizon_scale: float = 0.6  # Of the horizon in that z-score.
     skew: float = 1.1  # Of the index's second-order term, for the lognormal's right tail.
     drift_horizon_scale: float = 0.4  # The drift, over the posterior's variance, that ends the horizon.
@@ -57,8 +57,8 @@ class StoreConstants(NamedTuple):
     return_hazard_per_day: float = 1.0  # That a leading offer returns after a fall.
     retest_scale: float = 1.0  # Scales how often a store tests whether an offer has risen.
     rise_ratio: float = 1.8  # A risen offer's revenue over the previous best.
-    tail_scale: float = 1.0
-    rise_scale: float = 0.18  # The inverse of the expected redemptions that a test of a rise costs.
+    tail_scale: float = 2.5
+    rise_scale: float = 0.08  # The inverse of the expected redemptions that a test of a rise costs.
     fall_scale: float = 0.1  # The same for a test of a fall.
     misfit_odds: float = 0.01  # That an offer's evidence is far from the view for any other reason.
     misfit_scale: float = 0.3  # The share of a store's mean outlier variance that its other offers get.
@@ -94,8 +94,9 @@ SURVEY_RUN_SIZE = 1.0
 SURVEY_TIME_SHARE = 1.0
 RUN_COUNT_SLACK = 1.5
 FACTOR_COUNT = 3.0
+
 MIN_SIGNAL_SHARE = 0.1
-TAIL_SHARE = 0.01
+TAIL_SHARE = 0.004
 OUTLIER_DISTANCE = 4.5
 UNCONFIRMED_OUTLIER_PROBABILITY = 0.01
 LEVEL_NOISE = 3e-4

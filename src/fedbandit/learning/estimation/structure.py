@@ -21,8 +21,8 @@ _OUTLIER_RATIOS = np.array([0.7, 1.0, 1.4])
 _ZERO_RATIO = 0.03
 _MAX_LIKELIHOOD_RATIO = 3000.0
 """Faulty stores can report anything, so no single cell proves a tail."""
-_TAIL_SHARES = np.array([0.002, 0.006, 0.015, 0.04, 0.1])
-_TAIL_SHARE_LOG_PRIOR = np.log([0.6, 0.1, 0.1, 0.1, 0.1])
+_TAIL_SHARES = np.array([0.0002, 0.006, 0.015, 0.04, 0.1])
+_TAIL_SHARE_LOG_PRIOR = np.log([0.8, 0.05, 0.05, 0.05, 0.05])
 
 
 class Cells(NamedTuple):
