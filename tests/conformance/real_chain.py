@@ -4,6 +4,7 @@ The engine supplies checkouts and hidden rates, so that this chain and `federate
 and the network are replaced, and a store takes a step after each tick instead of each second.
 """
 
+import functools
 import heapq
 import math
 import random
@@ -25,7 +26,8 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.simulation.coordinator_model import draw_noise
 from fedbandit.simulation.customers import StoreCustomers, draw_redemption_delay_s
-from fedbandit.simulation.engine import Learner
+from fedbandit.simulation.engine import Learner, run_learner
+from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.scenarios import generate_workload
 from tests.client.harness import START_S, Coordinator, ManualClock, create_config
 from tests.client.holding_link import HoldingLink
@@ -35,6 +37,7 @@ WEEK_START_S = START_S - START_S % (7 * DAY_S)
 MIN_TICK_S = 1.0
 EXCHANGE_S = 0.05
 EXCHANGES_PER_TICK = 4
+FIGURES = ("regret", "uploads_per_store", "shared_decision_percent")
 
 
 def create_workload(store_count, offer_count, checkouts_per_day, duration_s, seed=0, rate_scale=1.0):
@@ -55,6 +58,20 @@ def create_workload(store_count, offer_count, checkouts_per_day, duration_s, see
         coordinator_outages=np.zeros((0, 2)),
         reply_loss=0 * workload.reply_loss,
     )
+
+
+def run_both_chains(workload, settings, **options):
+    """Return `FIGURES` in one row for the real clients and one for the simulator."""
+    real = run_learner(workload, functools.partial(RealChain, **options), settings)
+    results = real, simulate_learner(workload, "federated", settings)
+    return np.array([[each.regret.mean(), *(each.statistics[key] for key in FIGURES[1:])] for each in results])
+
+
+def compare_runs(figures):
+    """Return each figure's ratio of real to simulated, and its standard error. `figures` has one entry per seed."""
+    real, simulated = figures[:, 0], figures[:, 1]
+    ratios = real.mean(axis=0) / simulated.mean(axis=0)
+    return ratios, np.std(real - ratios * simulated, axis=0, ddof=1) / np.sqrt(len(figures)) / simulated.mean(axis=0)
 
 
 class NoDatabase:

@@ -28,9 +28,9 @@ def test_large_change_is_published_within_the_download_interval(change, interval
     assert list_publication_times_s(models)[1] <= interval_s
 
 
-def test_unchanged_model_is_published_about_once_an_hour():
+def test_unchanged_model_is_published_about_twice_an_hour():
     times_s = list_publication_times_s(create_model(time_s, 600.0) for time_s in range(0, int(DAY_S), 60))
-    assert np.diff(times_s) == pytest.approx(HOUR_S, rel=0.5)
+    assert np.diff(times_s) == pytest.approx(HOUR_S / 2, rel=0.3)
 
 
 def test_model_that_always_changes_stays_within_the_token_bucket():

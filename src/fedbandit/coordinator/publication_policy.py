@@ -9,15 +9,15 @@ from fedbandit.learning.view.demand import Demand
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.clock import DAY_S
 
-MIN_INTERVAL_SHARE, MAX_INTERVAL_SHARE = 0.2, 6.0
+MIN_INTERVAL_SHARE, MAX_INTERVAL_SHARE = 0.2, 3.0
 """Of a model's `download_interval_s`: the time until the next publication after a large change, and after none."""
 MEAN_TOLERANCE = 1.0
 """A mean's change, in its standard deviations, that is published after one `download_interval_s`."""
 DEMAND_TOLERANCE = 0.5
 """The same for the change of the demanded runs, as a share of them."""
-MAX_PUBLICATIONS_PER_DAY = 60.0
+MAX_PUBLICATIONS_PER_DAY = 100.0
 PUBLICATION_BURST = 120.0
-"""The refill rate and the capacity of a token bucket."""
+"""The refill rate and the capacity of a token bucket. A model of 60 offers takes about 1.3 KB."""
 
 
 class PublicationPolicy:
