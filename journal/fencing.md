@@ -40,8 +40,8 @@ marker is committed beats every log that does not know that the removal is commi
   the just-admitted member as stopped. The leader now asks again just before the removal.
 - The first marker rule held with 2 terms and passed every process test. A search with 3 terms refuted it after 26 million states:
   a deposed leader B appends the marker in its old term, the new leader sends C newer entries without the commit, and B, rolled
-  back to that moment, votes for C. The marker must be committed (`WEAK_UNCOMMITTED_MARKER`). Three terms fit in memory only
-  with three entries, which leaves out C's return; 2 terms with four entries cover that.
+  back to that moment, votes for C. The marker must be committed (`WEAK_UNCOMMITTED_MARKER`). The corrected rules hold with 3
+  terms, in 73 million states.
 
 ## Result
 
@@ -51,6 +51,9 @@ Seconds without acknowledgements, on separate machines, 60 s after the first fau
 |---|---|---|
 | Destroyed, silently | 2.0 | 4.6, 5.4 |
 | Disk full | 2.0, 2.8 | 4.8 |
+
+With the committed marker and the hedged client, after a destroyed replica whose port refuses connections: 3.2, 4.3 and 5.4 s at one
+site, and 4.1, 5.5 and 5.7 s across three.
 
 After the follower's restart, 2 to 4 s pass until the leader notices that it has no quorum, and only then may it be stopped.
 The 2.8 s gap was probably the run's slow first start, not the restart. A second fault within about 15 to 25 s of the first

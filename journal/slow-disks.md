@@ -24,6 +24,11 @@ In 3.4 that path does not check for unapplied membership changes, so the supervi
 later etcd refuses the message, the timer still elects. Gap after a silent power loss: 0.8 s before, 0.37-0.42 s now. The
 storm's p99 stayed at 2.8 s with the unhedged client: a lost reply and then the dead replica cost two 1 s timeouts.
 
+With hedging, on one 4-vCPU generator, it was 1.7, 2.5 and 2.7 s; whether the generator or the two remaining replicas limited it
+was not examined. A leader killed before its first probe was answered fell back to the timer (3 s, once in each run of ten), so a
+refused first connection now counts too. On one machine, alternating with the release three times: a killed leader 0.61-0.72 s
+before and 0.11-0.14 s after, a paused one 0.54-0.68 and 0.37-0.38 (medians of ten).
+
 The same message starts the election of a cold start. etcd shortens its first timeout only with two connected peers, which a
 bare majority of three never has.
 
@@ -33,6 +38,7 @@ bare majority of three never has.
 |---|---|---|
 | The long timer alone, separate machines, unhedged client | 168-223 | 4 to 5 s on one machine |
 | Also one open write, and a proposal timeout that follows the commit time; one machine, hedged client | 459, onset included | 1.3 s |
+| The same on separate machines, over the fault's first minute | 436, 444, 450; across three sites 400, 429, 436 | |
 
 Stable leadership was not enough. Proposals timed out after 0.25 s, so three replicas wrote on their own, and each step of a
 write waited for another's fsync: 2.4 s a round. Stores timed out four times, and their abandoned requests filled the queue. In
@@ -45,13 +51,28 @@ The leader reads its mean fsync from etcd's metrics, only while its requests are
 second. A probe file of the supervisor's own was rejected: it adds writes to a disk that is short of them. The leadership moved
 once in each of three runs, 2.2 s after the onset in the one timed. The slow replica still answers its own stores late.
 
+The adaptive proposal timeout then made the transfer worse: proposals lost in it were awaited for four slow commits, and three of six
+runs had gaps of 2.5 to 3.5 s. A change of term now ends the wait, and the gaps are 0.7 to 1.3 s.
+
 ## Restart
 
 Reading a 64 MB WAL file of an idle cluster took 2.8 s in Python, for each of up to three files. Now only the files since the last
 snapshot are read, usually one, in 1.2-1.5 s when full. Skipping the CRCs too was rejected: etcd truncates its last file at a
 zeroed sector, so a log could start shorter than it was reported.
 
+Power loss of all three, with 1.1 s until their processes start. The target was 5 s:
+
+| | One site | Three sites, 80 ms apart |
+|---|---|---|
+| With the early election | 3.6, 4.3, 4.5 | 8.0, 9.1, 10.6 |
+| Also one coordinator, reused control connections and a later admission (not measured apart) | 3.4, 3.8, 3.8 | 5.7, 6.1, 6.5 |
+
+Across sites, each supervisor had the newest list of reachable peers and chose itself as the coordinator. The aborted starts doubled
+the backoff to 4 s. Each request also paid for a handshake. What remains: 1.1 s off, 1.3 s of Python imports, and about 40 round trips
+(reports, start, etcd's connections and election, verification, clock ticks, the store's exchange). Verification's reads could overlap.
+
 ## Clocks
 
 A clock 60 days behind rejected its peers' certificates, which were valid from 30 days before their issue. They are now valid
-from 1970. With an older certificate, or an expired one, the replica's status names its clock.
+from 1970. With an older certificate, or an expired one, the replica's status names its clock. With one clock 60 days behind
+(two runs) or ahead (one), all three served 3.0 to 3.8 s after a power loss of all.

@@ -33,7 +33,11 @@
 #define REMOVAL 1
 #define MARKER 2
 #define PROMOTION 3
-#define MAX_LENGTH (6 - MAX_TERM) /* Three terms with four entries do not fit in memory. */
+#ifdef WEAK_UNCOMMITTED_MARKER
+#define MAX_LENGTH 3 /* Shortens the search with three terms. */
+#else
+#define MAX_LENGTH 4
+#endif
 #define PREFIX(log, length) ((log) & ((1 << 4 * (length)) - 1))
 #define LAST_TERM(m) (m.length == 0 -> 0 : m.log >> (4 * m.length - 2))
 #define RANK(m) (LAST_TERM(m) * 8 + m.length)
