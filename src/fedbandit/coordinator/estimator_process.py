@@ -51,6 +51,7 @@ class JobRunner:
             budget_limit=job.budget.median_limit,
             budget_end_s=job.budget.period_end_s or np.inf,
             is_aggregated=job.is_aggregated,
+            segment_names=tuple(names),
         )
         if job.previous_revision != self._expected_revision:
             self._publication.forget_models()

@@ -70,7 +70,10 @@ STORE = StoreConstants()
 # The chain's fit.
 RESIDUAL_LIMIT = 3.5  # In standard deviations. It bounds one row's influence.
 FAULTY_SHARE = 0.01  # The share of stores that may be faulty.
-MIN_PANEL_DENSITY = 0.05  # The share of assigned stores that must answer for a slot to be trusted in full.
+MIN_PANEL_DENSITY = 0.05  # The share of assigned stores that must answer for a slot to count, and twice it in full.
+PANEL_RANGE_SLACK = 1.5  # How far a store's runs, costs and waits may lie outside its panel's range.
+MAX_ROW_MISFIT = 25.0  # The most that one row's squared standardized residuals add to its store's misfit.
+MISFIT_SLACK = 2.0  # The misfit per row that a store may have, besides one outlier.
 OFFER_DRAW_SLACK = 4.0  # How much more often than the panel's mean a store may measure an offer.
 UNASSIGNED_ROW_COUNT = 10.0  # The unassigned rows per offer and hour that count, if every store sends them.
 CELL_VARIANCE = 0.003  # What the model misses in one offer's hour, or in one bin of delays.

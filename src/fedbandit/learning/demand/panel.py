@@ -15,13 +15,12 @@ from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S
 from fedbandit.learning.view import delay
-from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, MAX_SLOT_EXPONENT, Demand
+from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, MAX_SLOT_EXPONENT, MIN_SLOT_EXPONENT, Demand
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 
-MIN_SLOT_EXPONENT = 4
 LAUNCH_SLOT_EXPONENT = 12
 DEFAULT_CHECKOUTS_PER_DAY = 3000.0
 
@@ -130,7 +129,13 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     supplied_rate = survey_rate * min(1.0, response_s / survey_cycle_s) ** 2
     probe_rate = is_active * (np.maximum(need.deficit / response_s - supplied_rate, 0.0) + need.suspicion_rate)
     probes = _create_demand(
-        probe_rate / probe_information, probe_length, probe_plan_s, cycle_s, fit.slot_exponents[0], supply
+        probe_rate / probe_information,
+        probe_length,
+        probe_plan_s,
+        cycle_s,
+        fit.slot_exponents[0],
+        supply,
+        survey.slot_exponent,
     )
     if not age_s:  # The stores' traffic is unknown.
         probes = replace(
@@ -150,6 +155,7 @@ def _create_demand(
     slot_s: float,
     last_exponent: int,
     supply: _Supply,
+    taken_exponent: int | None = None,
 ) -> Demand:
     """Return the demand that yields `run_rates` runs per second, with slots of about `slot_s`."""
     total_rate = float(run_rates.sum()) + 1e-12
@@ -163,6 +169,8 @@ def _create_demand(
     # Another length means another panel, whose stores start from the beginning.
     is_close = -1.0 < last_exponent - exponent < 1.5
     slot_exponent = last_exponent if is_close else int(np.clip(round(exponent), MIN_SLOT_EXPONENT, MAX_SLOT_EXPONENT))
+    if slot_exponent == taken_exponent:  # The rows of a slot are compared, so two demands must not share one.
+        slot_exponent += 1 if slot_exponent == MIN_SLOT_EXPONENT else -1
     slot_s = 2.0**slot_exponent
     slot_runs = total_rate * slot_s / supply.store_count
     # A store uploads once in an interval, so a launch must not use all stores for its first, shortest runs.
@@ -195,7 +203,7 @@ def _measure_stores(rows: Rows, chain: ChainDescription) -> tuple[float, float, 
     if not is_trusted.any():
         return DEFAULT_CHECKOUTS_PER_DAY / DAY_S, 0.0, 0.0
     traffic = np.zeros(len(chain.store_keys))
-    traffic[rows.stores[is_trusted][-5000:]] = rows.checkouts_per_day[is_trusted][-5000:] + 1
+    traffic[rows.stores[is_trusted]] = rows.checkouts_per_day[is_trusted] + 1
     is_spent = np.zeros(len(chain.store_keys), bool)
     is_spent[rows.stores[is_trusted & (rows.keyless_shares > 0)]] = True
     age_s = max(chain.now_s - float(rows.times_s[is_trusted].min()), 1.0)

@@ -62,6 +62,7 @@ class ChainDescription:
         budget_limit: A typical store's budget for one period, in nanoepsilon.
         budget_end_s: The end of the current budget period, or infinity if the budget does not renew.
         is_aggregated: Whether most stores use secure aggregation.
+        segment_names: By segment index. Needed only for offers that are limited to some segments.
     """
 
     now_s: float
@@ -71,6 +72,7 @@ class ChainDescription:
     budget_limit: int
     budget_end_s: float = np.inf
     is_aggregated: bool = False
+    segment_names: tuple[str, ...] = ()
 
     @property
     def store_count(self) -> int:

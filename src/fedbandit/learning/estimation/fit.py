@@ -27,7 +27,7 @@ from fedbandit.learning.estimation.paths import (
 from fedbandit.learning.estimation.rows import Offers, PreparedTable, Rows
 from fedbandit.learning.estimation.smoother import Steps, linearize_counts
 from fedbandit.learning.estimation.structure import Cells, Structure, create_structure, fit_structure
-from fedbandit.learning.estimation.trust import number_groups
+from fedbandit.learning.estimation.trust import limit_misfit, number_groups
 from fedbandit.learning.view import delay
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
@@ -51,10 +51,9 @@ class Fit:
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
     fit = start_fit(offers, len(chain.segment_store_counts), chain.now_s, previous)
-    is_trusted = rows.trust > 0.01
-    if not is_trusted.any():
+    if not len(rows.trust):
         return fit
-    epoch_start_s = choose_epoch_starts_s(rows.times_s.min(where=is_trusted, initial=np.inf), chain.now_s)
+    epoch_start_s = choose_epoch_starts_s(rows.times_s.min(), chain.now_s)
     fit = replace(fit, paths=move_to_epochs(fit.paths, epoch_start_s, chain.now_s))
     row_count, epochs = int(rows.trust.sum()), fit.paths.find_epochs(rows.times_s)
     growth = abs(row_count - fit.refit_row_count) / (fit.refit_row_count + 1)
@@ -147,6 +146,8 @@ class _WeightedRows(NamedTuple):
     """Lowers the weight for the common level, because a store's own level is in all of its rows."""
     observed: FloatArray
     """Within `RESIDUAL_LIMIT` of the fit."""
+    trust: FloatArray
+    """With the limit on each store's misfit."""
     weight: FloatArray
 
 
@@ -161,19 +162,24 @@ def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit) -> _WeightedRows:
     ] / rows.store_counts
     sampling_variance = dispersion * expected + rows.sum_variance
     error_variance = (paths.offer_variance + structure.level_variance + paths.level_variance)[offers]
-    limit = constants.RESIDUAL_LIMIT * np.sqrt(sampling_variance + (spread + error_variance) * expected**2)
+    variance = sampling_variance + (spread + error_variance) * expected**2
+    count_misfit = reporting.compute_count_misfit(rows, fit.eligible_shares)
+    trust = limit_misfit(rows.stores, rows.trust, (rows.sums - expected) ** 2 / variance + count_misfit)
+    limit = constants.RESIDUAL_LIMIT * np.sqrt(variance)
     observed = np.clip(rows.sums, expected - limit, expected + 1.3 * limit)
 
-    weight = rows.trust * expected / (sampling_variance + spread * expected**2)
+    weight = trust * expected / (sampling_variance + spread * expected**2)
     stores, is_single = np.maximum(rows.stores, 0), rows.stores != COHORT_STORE_INDEX
     information, score = weight * expected * is_single, weight * (observed - expected) * is_single
     store_information = np.bincount(stores, information)[stores] * is_single
     level_variance = 1 / (1 / structure.level_variance + store_information - information)
     store_level = np.maximum(1 + (np.bincount(stores, score)[stores] * is_single - score) * level_variance, 0.2)
-    weight = rows.trust * expected / (sampling_variance + (spread + level_variance / rows.store_counts) * expected**2)
+    weight = trust * expected / (sampling_variance + (spread + level_variance / rows.store_counts) * expected**2)
     store_level /= np.average(store_level, weights=weight * expected + 1e-12)  # Or it would absorb the chain's level.
     level_weight = 1 / (1 + structure.level_variance * np.minimum(store_information - information, 10 * information))
-    return _WeightedRows(log_rate, cycle_factor, expected, dispersion, store_level, level_weight, observed, weight)
+    return _WeightedRows(
+        log_rate, cycle_factor, expected, dispersion, store_level, level_weight, observed, trust, weight
+    )
 
 
 def _fit_means(
@@ -193,13 +199,9 @@ def _fit_means(
 
 
 def _refit_slow_parts(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -> Fit:
-    offer_count = len(fit.offers.numbers)
-    shares = reporting.fit_eligible_shares(
-        rows.offers, rows.decisions, rows.counts, rows.count_variance, rows.trust, offer_count
-    )
     return replace(
         fit,
-        eligible_shares=shares,
+        eligible_shares=reporting.fit_eligible_shares(rows, weighted.trust, len(fit.offers.numbers)),
         reported_shares=_refit_delays(rows, weighted, fit),
         cycles=_refit_cycles(rows, weighted, fit, now_s),
         structure=_refit_structure(rows, weighted, fit),
@@ -210,7 +212,7 @@ def _refit_delays(rows: Rows, weighted: _WeightedRows, fit: Fit) -> FloatArray:
     shares, offers = fit.reported_shares.copy(), fit.offers
     # The common level is left free, because it cannot be told from the share reported at one wait.
     relative = fit.paths.offer[0] - offers.prior.log_rate
-    weight = rows.trust / (1 + fit.structure.spread[rows.offers] * weighted.expected)
+    weight = weighted.trust / (1 + fit.structure.spread[rows.offers] * weighted.expected)
     expected = (
         weighted.expected
         / shares[rows.offers, rows.age_bins]
@@ -253,7 +255,7 @@ def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -
 def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure:
     is_used = (
         (rows.stores != COHORT_STORE_INDEX)
-        & (rows.trust > 0.3)
+        & (weighted.trust > 0.3)
         & (weighted.expected**2 > constants.MIN_SIGNAL_SHARE * rows.sum_variance)
     )
     if not is_used.any():
@@ -268,6 +270,8 @@ def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure
     observed, expected, noise_variance = (
         sum_by_index(cells, each[is_used], len(members)) for each in (rows.sums, core_expected, rows.sum_variance)
     )
-    dispersion, trust, best_ratio = (each[is_used][members] for each in (weighted.dispersion, rows.trust, best_ratio))
+    dispersion, trust, best_ratio = (
+        each[is_used][members] for each in (weighted.dispersion, weighted.trust, best_ratio)
+    )
     data = Cells(stores[members], offers[members], observed, expected, noise_variance, dispersion, trust, best_ratio)
     return fit_structure(fit.structure, data, np.zeros(len(fit.offers.numbers)))

@@ -4,6 +4,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.view import delay
 
 _AGE_S = delay.BIN_END_S * 2 ** (-0.5 / delay.BINS_PER_OCTAVE)
@@ -13,18 +14,17 @@ _AGE_VARIANCE = 0.01
 """What else can differ between rows of different waits, such as their stores' traffic."""
 
 
-def fit_eligible_shares(
-    offers: IndexArray,
-    decisions: FloatArray,
-    counts: FloatArray,
-    noise_variance: FloatArray,
-    trust: FloatArray,
-    offer_count: int,
-) -> FloatArray:
+def compute_count_misfit(rows: Rows, eligible_shares: FloatArray) -> FloatArray:
+    """Return the squared standardized residuals of the counts. A store's own eligible share may be 0 or 1."""
+    spread = constants.STORE_VARIANCE + np.maximum(eligible_shares * (1 - eligible_shares), 0.0)
+    residual = rows.counts - eligible_shares[rows.offers] * rows.decisions
+    return np.asarray(residual**2 / (rows.count_variance + spread[rows.offers] * rows.decisions**2))
+
+
+def fit_eligible_shares(rows: Rows, trust: FloatArray, offer_count: int) -> FloatArray:
     """Return the share of each offer's shared decisions that had an eligible customer."""
-    sd = np.sqrt(noise_variance) / decisions
-    ratio = np.clip(counts / decisions, -constants.RESIDUAL_LIMIT * sd, 1 + constants.RESIDUAL_LIMIT * sd)
-    weight = trust / (sd**2 + constants.STORE_VARIANCE)
+    offers, ratio = rows.offers, rows.counts / rows.decisions
+    weight = trust / (rows.count_variance / rows.decisions**2 + constants.STORE_VARIANCE)
     precision, score = sum_by_index(offers, weight, offer_count), sum_by_index(offers, weight * ratio, offer_count)
     variances = np.geomspace(1e-6, 0.1, 11)[:, None]
     retention = 1 / (1 + precision * variances)

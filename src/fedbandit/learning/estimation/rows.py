@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.paths import OfferPrior
@@ -15,6 +16,7 @@ from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S
 
+MIN_TRUST = 1e-3
 UPCOMING_S = DAY_S
 """Offers that start within this time are in the model already, for the stores that are offline then."""
 
@@ -31,7 +33,7 @@ class Offers(NamedTuple):
 
 
 class Rows(NamedTuple):
-    """The usable rows of an evidence table, as columns. `stores` is `COHORT_STORE_INDEX` in a pooled row."""
+    """The trusted rows of an evidence table, as columns. `stores` is `COHORT_STORE_INDEX` in a pooled row."""
 
     stores: IndexArray
     slot_ids: IntArray
@@ -69,52 +71,64 @@ def select_offers(catalogue: Catalogue, now_s: float) -> Offers:
 
 
 class PreparedTable(NamedTuple):
-    """`rows` are those of `table` at `positions`."""
-
     table: EvidenceTable
     offers: Offers
-    positions: IndexArray
     rows: Rows
 
 
 def prepare_table(
     table: EvidenceTable, offers: Offers, chain: ChainDescription, previous: PreparedTable | None
 ) -> PreparedTable:
-    """Drop the rows of other offers, and those that no honest store could send.
+    """Keep the trusted rows of `offers`, so that no other row can affect the fit or its cost.
 
-    If `table` only appends to the previous one, the work is limited to the new rows and their slots.
+    If `table` only appends to the previous one, the work is limited to the slots of the new rows.
     """
-    if previous is not None and not _is_extension(table, offers, previous):
-        previous = None
-    first = 0 if previous is None else len(previous.table)
-    numbers, decisions = table["offer_number"][first:], table["decision_count"][first:]
+    if previous is None or not _is_extension(table, offers, previous):
+        return PreparedTable(table, offers, _select_rows(table, offers, chain))
+    slot_ids = np.unique(table["slot_id"][len(previous.table) :])
+    if not len(slot_ids):
+        return PreparedTable(table, offers, previous.rows)
+    changed = _select_rows(table[np.isin(table["slot_id"], slot_ids)], offers, chain)
+    is_kept = ~np.isin(previous.rows.slot_ids, slot_ids)
+    columns = (np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
+    return PreparedTable(table, offers, Rows._make(columns))
+
+
+def _select_rows(table: EvidenceTable, offers: Offers, chain: ChainDescription) -> Rows:
+    numbers, decisions = table["offer_number"], table["decision_count"]
     indexes = np.searchsorted(offers.numbers[:-1], numbers)
     is_usable = (offers.numbers[indexes] == numbers) & (decisions > 0)
-    is_usable &= decisions <= 2 * MAX_RUN_LENGTH * table["effective_store_count"][first:]
-    positions, new = first + np.flatnonzero(is_usable), table[first:][is_usable]
-    rows = Rows(
-        stores=new["store_index"].copy(),
-        slot_ids=new["slot_id"].copy(),
-        segments=new["segment_index"].copy(),
-        offers=indexes[is_usable],
-        times_s=np.minimum(new["time_s"], chain.now_s),
-        age_bins=delay.get_delay_bins(new["wait_s"]),
-        decisions=new["decision_count"].copy(),
-        counts=new["noised_count"].copy(),
-        count_variance=new["noise_variance_factor"] * compute_noise_variance(new["count_cost"]),
-        sums=new["noised_sum"].copy(),
-        sum_variance=new["noise_variance_factor"] * compute_noise_variance(new["sum_cost"]),
-        store_counts=new["effective_store_count"].astype(float),
-        checkouts_per_day=new["checkouts_per_day"].astype(float),
-        keyless_shares=new["keyless_share"].astype(float),
-        trust=np.zeros(len(new)),
+    is_usable &= decisions <= 2 * MAX_RUN_LENGTH * table["effective_store_count"]
+    table, indexes = table[is_usable], indexes[is_usable]
+    trust, times_s = compute_trust(table, indexes, chain)
+    is_trusted = trust > MIN_TRUST
+    table = table[is_trusted]
+    counts, count_variance = _clip_to_possible(table, "noised_count", "count_cost")
+    sums, sum_variance = _clip_to_possible(table, "noised_sum", "sum_cost")
+    return Rows(
+        stores=table["store_index"].copy(),
+        slot_ids=table["slot_id"].copy(),
+        segments=table["segment_index"].copy(),
+        offers=indexes[is_trusted],
+        times_s=np.minimum(times_s[is_trusted], chain.now_s),
+        age_bins=delay.get_delay_bins(table["wait_s"]),
+        decisions=table["decision_count"].copy(),
+        counts=counts,
+        count_variance=count_variance,
+        sums=sums,
+        sum_variance=sum_variance,
+        store_counts=table["effective_store_count"].astype(float),
+        checkouts_per_day=table["checkouts_per_day"].astype(float),
+        keyless_shares=table["keyless_share"].astype(float),
+        trust=trust[is_trusted],
     )
-    if previous is not None:
-        positions = np.concatenate([previous.positions, positions])
-        rows = Rows._make(map(np.concatenate, zip(previous.rows, rows, strict=True)))
-    changed = np.flatnonzero(np.isin(rows.slot_ids, np.unique(new["slot_id"])))
-    rows.trust[changed] = compute_trust(table[positions[changed]], rows.offers[changed], chain)
-    return PreparedTable(table, offers, positions, rows)
+
+
+def _clip_to_possible(table: EvidenceTable, value_name: str, cost_name: str) -> tuple[FloatArray, FloatArray]:
+    """Return a noised column, clipped to what the decisions and the noise can give, and its noise variance."""
+    variance = table["noise_variance_factor"] * compute_noise_variance(table[cost_name])
+    limit = constants.RESIDUAL_LIMIT * np.sqrt(variance)
+    return np.clip(table[value_name], -limit, table["decision_count"] + limit), variance
 
 
 def _is_extension(table: EvidenceTable, offers: Offers, previous: PreparedTable) -> bool:

@@ -74,12 +74,13 @@ def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray)
     own_variance = previous.spread * (1 + previous.level_variance)
     variance = (cells.dispersion + cells.noise_variance / cells.expected) / cells.expected + own_variance[offers]
     limit = 1.5 * constants.RESIDUAL_LIMIT * np.sqrt(variance + previous.level_variance)
-    residual = np.clip(cells.observed / cells.expected - 1, -limit, 1.5 * limit)
+    residual = np.clip(cells.observed / cells.expected - 1, -limit, limit)
     level, level_error = _predict_levels(cells, residual, variance, previous.level_variance)
     structure, core_probability = _fit_tails(previous, cells, level, level_error)
 
     # The score of each cell under a model in which only the level couples a store's offers.
-    weight = cells.weight * core_probability
+    # A cell beyond the limit is left out, because a few clipped ones would decide the variances.
+    weight = cells.weight * core_probability * (np.abs(residual) < limit)
     precision = weight / variance
     store_precision = np.bincount(cells.stores, precision)
     retention = (1 / (1 / previous.level_variance + store_precision))[cells.stores]

@@ -1,17 +1,22 @@
-"""How far each row counts, judged from public fields alone.
+"""How far each row counts, so that `FAULTY_SHARE` of the stores get little more than that share of the influence.
 
-Invariant: stores that choose when and what to report get about their share of the chain in total weight, at every time
-and for every offer. Honest stores report where the lottery of `view.demand` sends them, so their draws crowd below
-the demand's probability. Other draws are uniform, and a minority cannot make them dense. No past demand is needed.
+Honest stores report where the lottery of `view.demand` sends them, so their draws crowd below the demand's probability.
+Other draws are uniform, and a minority cannot make them dense. A slot's panel then shows which times, waits, run
+lengths and costs the demand asked for, so no past demand is needed. Last, each store's total misfit is bounded.
 """
 
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
 from fedbandit.learning.view import demand as lottery
 from fedbandit.protocol.clock import DAY_S, HOUR_S
+
+_MIN_SURPRISE = 13.0
+"""The logarithm of about the number of slot IDs in a month, among which faulty stores can choose."""
+_DECAY_POWER = 6
+_WAIT_RESOLUTION_S = 1.0
 
 
 def number_groups(*columns: IndexArray) -> tuple[IndexArray, IndexArray]:
@@ -23,63 +28,129 @@ def number_groups(*columns: IndexArray) -> tuple[IndexArray, IndexArray]:
     return groups, members
 
 
-def compute_trust(rows: EvidenceTable, offers: IndexArray, chain: ChainDescription) -> FloatArray:
-    """Return weights from 0 to 1. `rows` must hold all rows of the slots in it, and `offers` indexes their offers."""
-    trust = np.ones(len(rows))
-    is_single = rows["store_index"] != COHORT_STORE_INDEX
-    if is_single.any():
-        rows, offers = rows[is_single], offers[is_single]
-        assigned = _weigh_assigned_rows(rows, offers, chain)
-        trust[is_single] = assigned + _weigh_unassigned_rows(rows, offers, 1 - assigned, chain.store_count)
-    return trust
+def compute_trust(rows: EvidenceTable, offers: IndexArray, chain: ChainDescription) -> tuple[FloatArray, FloatArray]:
+    """Return weights from 0 to 1, judged from public fields alone, and the rows' times within their panel's range.
+
+    `rows` must hold all rows of the slots in it, and `offers` indexes their offers.
+    """
+    is_single, slot_ids, times_s = rows["store_index"] != COHORT_STORE_INDEX, rows["slot_id"], rows["time_s"].copy()
+    trust = 1.0 - is_single
+    if len(unassigned := np.flatnonzero(is_single & (slot_ids == 0))):
+        trust[unassigned] = _weigh_unassigned_rows(rows[unassigned], offers[unassigned], chain.store_count)
+    start_s, end_s = lottery.get_slot_spans_s(slot_ids)
+    is_in_slot = (start_s - HOUR_S <= times_s) & (times_s <= 2 * end_s - start_s + DAY_S)
+    is_valid_slot = (slot_ids > 0) & (slot_ids % 2**lottery.MIN_SLOT_EXPONENT == 0)
+    if len(assigned := np.flatnonzero(is_single & is_valid_slot & is_in_slot)):
+        trust[assigned], times_s[assigned] = _weigh_assigned_rows(rows[assigned], offers[assigned], chain)
+    return trust, times_s
 
 
-def _weigh_assigned_rows(rows: EvidenceTable, offers: IndexArray, chain: ChainDescription) -> FloatArray:
+def limit_misfit(stores: IndexArray, trust: FloatArray, squared_residuals: FloatArray) -> FloatArray:
+    """Return `trust`, lowered in the stores whose standardized residuals add up to more than one outlier explains.
+
+    Clipping alone lets a few stores that are wrong in every row inflate each variance, and with it the clipping limit.
+    """
+    stores, limit = stores - COHORT_STORE_INDEX, constants.MAX_ROW_MISFIT
+    misfit = np.bincount(stores, trust * np.minimum(squared_residuals, limit))
+    allowed = constants.MISFIT_SLACK * np.bincount(stores, trust) + limit
+    weight = (allowed / np.maximum(misfit, allowed)) ** _DECAY_POWER
+    weight[0] = 1.0  # Pooled rows.
+    return np.asarray(trust * weight[stores])
+
+
+def _weigh_assigned_rows(
+    rows: EvidenceTable, offers: IndexArray, chain: ChainDescription
+) -> tuple[FloatArray, FloatArray]:
     slot_ids, slots = np.unique(rows["slot_id"], return_inverse=True)
     members, member_rows = number_groups(slots, rows["store_index"])
     member_slots, keys = slots[member_rows], chain.store_keys[rows["store_index"]]
     draws = lottery.draw_panel_numbers(keys[member_rows], slot_ids[member_slots])
-    member_weight = _weigh_panel_members(member_slots, draws, chain.store_count)
-    weight = member_weight[members]
+    member_weight, faulty_share = _weigh_panel_members(member_slots, draws, chain.store_count)
+    panel_size = np.bincount(member_slots, member_weight) + 1e-9
 
-    start_s, end_s = lottery.get_slot_spans_s(rows["slot_id"])
-    weight *= (
-        (rows["slot_id"] > 0) & (start_s - HOUR_S <= rows["time_s"]) & (rows["time_s"] <= 2 * end_s - start_s + DAY_S)
-    )
     runs, _ = number_groups(members, offers)
-    weight /= np.bincount(runs)[runs]
-    cells = slots * (offers.max() + 1) + offers
-    frequency = np.bincount(cells, weight)[cells] / np.maximum(np.bincount(member_slots, member_weight), 1e-9)[slots]
+    weight = 1 / np.bincount(runs)[runs]
+    run_counts, votes = np.bincount(members, weight)[members], (member_weight / np.bincount(members))[members]
+    # Information grows at most with the square of each. A short plan is no fault, but wide noise could hide others'.
+    for values, has_lower_limit in (
+        (run_counts.astype(float), False),
+        (rows["decision_count"], False),
+        (rows["sum_cost"], True),
+        (rows["count_cost"], True),
+        (rows["wait_s"] + _WAIT_RESOLUTION_S, True),
+    ):
+        lower, upper = _find_honest_range(slots, values, votes, faulty_share)
+        ratio = np.minimum(upper / values, values / lower) if has_lower_limit else upper / values
+        weight *= np.minimum(constants.PANEL_RANGE_SLACK * ratio, 1.0) ** 2
+    weight *= member_weight[members]
+
+    cells, _ = number_groups(slots, offers)
     offer_draws = lottery.draw_offer_numbers(keys, rows["slot_id"], rows["offer_number"])
-    return np.asarray(weight * np.minimum(constants.OFFER_DRAW_SLACK * frequency / offer_draws, 1.0) ** 4)
+    serving_count = panel_size[slots] * _compute_serving_shares(rows["offer_number"], chain)
+    trust = weight
+    for _ in range(2):  # Rows that fail the first pass do not make their offer look frequent in the second.
+        frequency = np.bincount(cells, trust)[cells] / serving_count
+        trust = weight * np.minimum(constants.OFFER_DRAW_SLACK * frequency / offer_draws, 1.0) ** _DECAY_POWER
+    return trust, np.clip(rows["time_s"], *_find_honest_range(slots, rows["time_s"], votes, faulty_share))
 
 
-def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_count: int) -> FloatArray:
-    """A member's density is the share of the stores with a draw up to its own that have answered."""
+def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_count: int) -> tuple[FloatArray, FloatArray]:
+    """Return each member's weight, and the share of each slot's panel that may be faulty.
+
+    The density is the share of the stores up to a draw that answered. The panel ends where it falls below
+    `MIN_PANEL_DENSITY`.
+    """
     order = np.argsort(slots + draws)
     slots, expected_count = slots[order], draws[order] * store_count
     starts = np.flatnonzero(np.diff(slots, prepend=-1))
     rank = np.arange(1, len(slots) + 1) - starts[slots]
-    honest_rank = rank - np.minimum(2 * np.sqrt(rank), constants.FAULTY_SHARE * store_count)
-    peak_density = np.maximum.reduceat(honest_rank / (expected_count + np.sqrt(expected_count) + 1), starts)[slots]
-    slot_weight = np.clip((peak_density - constants.FAULTY_SHARE) / constants.MIN_PANEL_DENSITY, 0.0, 1.0) ** 2
+    gain = rank - constants.MIN_PANEL_DENSITY * expected_count
+    size = np.maximum.reduceat(rank * (gain == np.maximum.reduceat(gain, starts)[slots]), starts)
+    faulty_count = constants.FAULTY_SHARE * expected_count[starts + size - 1]
+    # A Chernoff bound on the log probability that faulty stores alone have so many low draws.
+    ratio = np.maximum(size / faulty_count, 1.0)
+    is_proven = (size * (np.log(ratio) - 1 + 1 / ratio) > _MIN_SURPRISE) | (size > _count_faulty_stores(store_count))
+    density = size / (expected_count[starts + size - 1] + 1)
+    slot_weight = is_proven * np.clip(density / constants.MIN_PANEL_DENSITY - 1, 0.0, 1.0)
     weight = np.empty(len(slots))
-    weight[order] = slot_weight * np.minimum((rank + 1) / expected_count / np.maximum(0.6 * peak_density, 1e-9), 1) ** 4
-    return weight
+    weight[order] = slot_weight[slots] * (rank <= size[slots])
+    faulty_count = np.minimum(faulty_count + 3 * np.sqrt(faulty_count) + 0.5, _count_faulty_stores(store_count))
+    return weight, np.minimum(faulty_count / size, 0.5)
 
 
-def _weigh_unassigned_rows(rows: EvidenceTable, offers: IndexArray, weight: FloatArray, store_count: int) -> FloatArray:
+def _find_honest_range(
+    slots: IndexArray, values: FloatArray, votes: FloatArray, faulty_share: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return, for each row, the range of its slot's `values` without the slot's `faulty_share` at either end."""
+    order = np.lexsort((values, slots))
+    cumulative, ends = (votes[order] + 1e-6).cumsum(), np.bincount(slots).cumsum()
+    totals = np.diff(cumulative[ends - 1], prepend=0.0)
+    trimmed = faulty_share * totals + 1e-7
+    lower = order[np.searchsorted(cumulative, cumulative[ends - 1] - totals + trimmed)]
+    upper = order[np.searchsorted(cumulative, cumulative[ends - 1] - trimmed)]
+    return np.minimum(values[lower], values[upper])[slots], np.maximum(values[lower], values[upper])[slots]
+
+
+def _compute_serving_shares(offer_numbers: IntArray, chain: ChainDescription) -> FloatArray:
+    """Return the share of the stores whose segment serves each offer."""
+    numbers, indexes = np.unique(offer_numbers, return_inverse=True)
+    counts = dict(zip(chain.segment_names, chain.segment_store_counts.tolist(), strict=False))
+    segments = {offer.number: offer.segments for offer in chain.catalogue.offers}
+    serving_counts = [sum(counts.get(name, 0) for name in segments[number]) for number in numbers.tolist()]
+    return np.array([count / chain.store_count or 1.0 for count in serving_counts])[indexes]
+
+
+def _count_faulty_stores(store_count: int) -> int:
+    return int(constants.FAULTY_SHARE * store_count)
+
+
+def _weigh_unassigned_rows(rows: EvidenceTable, offers: IndexArray, store_count: int) -> FloatArray:
     """Stores of an earlier release know no lottery. Their rows count as far as many stores send them on one day."""
-    is_unassigned = rows["slot_id"] == 0
-    result = np.zeros(len(rows))
-    if is_unassigned.any():
-        rows, offers, weight = rows[is_unassigned], offers[is_unassigned], weight[is_unassigned]
-        hours = ((rows["time_s"] - rows["time_s"].min()) // HOUR_S).astype(np.intp)
-        _, members = number_groups(hours // 24, rows["store_index"])
-        store_share = np.bincount(hours[members] // 24)[hours // 24] / store_count
-        runs, _ = number_groups(hours // 24, rows["store_index"], offers)
-        weight = weight / np.bincount(runs)[runs]
-        cells, _ = number_groups(hours, offers)
-        limit = constants.UNASSIGNED_ROW_COUNT * store_share
-        result[is_unassigned] = weight * np.minimum(limit / sum_by_index(cells, weight, cells.max() + 1)[cells], 1.0)
-    return result
+    days, hours = np.divmod(((rows["time_s"] - rows["time_s"].min()) // HOUR_S).astype(np.intp), 24)
+    _, members = number_groups(days, rows["store_index"])
+    store_share = np.maximum(np.bincount(days[members]) - _count_faulty_stores(store_count), 0)[days] / store_count
+    runs, _ = number_groups(days, rows["store_index"], offers)
+    weight = 1 / np.bincount(runs)[runs]
+    cells, _ = number_groups(days, hours, offers)
+    limit = constants.UNASSIGNED_ROW_COUNT * store_share
+    return np.asarray(weight * np.minimum(limit / np.bincount(cells, weight)[cells], 1.0))

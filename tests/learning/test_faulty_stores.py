@@ -1,0 +1,126 @@
+"""Faulty stores barely move the model, whatever they send, and honest stores keep their weight."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.faulty_stores.runs import Run, measure_regret
+from benchmarks.faulty_stores.uploads import Fault, FaultyStores, draw_fault
+from fedbandit.learning.estimation.evidence import create_evidence_table
+from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.view import demand as lottery
+from tests.learning.samples import BUDGET, SLOT_EXPONENT, START_S, describe_chain, draw_evidence
+
+STORE_COUNT, OFFER_COUNT, RUN_COUNT, RUN_LENGTH = 4000, 20, 4, 150
+MEAN_RATES = np.geomspace(0.03, 0.12, OFFER_COUNT)
+TIMES_S = START_S + 2.0**SLOT_EXPONENT * np.arange(1, 9)
+CHAIN = describe_chain(STORE_COUNT, OFFER_COUNT, TIMES_S[-1])
+DEMAND = lottery.Demand(0.1, 0.1, SLOT_EXPONENT, RUN_COUNT, 600.0, *np.outer([1, RUN_LENGTH, 0], np.ones(OFFER_COUNT)))
+
+
+def draw_panel_evidence(chain, time_s, rng, probability=DEMAND.panel_probability, is_served=True):
+    """Return the rows that the lottery assigns. `is_served` is by store and offer."""
+    rates = MEAN_RATES * np.random.default_rng(1).lognormal(-0.02, 0.2, (chain.store_count, OFFER_COUNT))
+    rows = draw_evidence(chain, rates, time_s, rng, RUN_LENGTH, wait_s=300.0)
+    keys = chain.store_keys[rows["store_index"]]
+    draws = lottery.draw_offer_numbers(keys, rows["slot_id"], rows["offer_number"]).reshape(rates.shape)
+    is_assigned = np.where(is_served, draws, np.inf).argsort().argsort().ravel() < RUN_COUNT
+    return rows[is_assigned & (lottery.draw_panel_numbers(keys, rows["slot_id"]) < probability)]
+
+
+@pytest.fixture(scope="module")
+def honest_table():
+    rng = np.random.default_rng(0)
+    table = np.concatenate([draw_panel_evidence(CHAIN, time_s, rng) for time_s in TIMES_S])
+    return table[table["store_index"] >= STORE_COUNT // 100]
+
+
+@pytest.fixture(scope="module")
+def honest_estimate(honest_table):
+    return estimate_models(honest_table, CHAIN, None)
+
+
+def draw_faulty_evidence(fault, faulty_count):
+    stores = FaultyStores(fault, CHAIN.store_keys[:faulty_count], np.zeros(faulty_count, int), BUDGET, 0)
+    tables = []
+    for time_s in TIMES_S:
+        stores.record_demands((DEMAND,), np.arange(OFFER_COUNT), time_s)
+        tables += [stores.create_rows(MEAN_RATES, MEAN_RATES, time_s - delay_s) for delay_s in range(3000, -1, -600)]
+    return np.concatenate(tables)
+
+
+@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize(("faulty_count", "tolerance"), [(1, 0.01), (STORE_COUNT // 100, 0.06)])
+def test_random_faults_barely_move_the_model(honest_table, honest_estimate, seed, faulty_count, tolerance):
+    faulty_table = draw_faulty_evidence(draw_fault(np.random.default_rng(seed)), faulty_count)
+    actual = estimate_models(np.concatenate([faulty_table, honest_table]), CHAIN, None)
+    prior, expected = actual.models[0].prior, honest_estimate.models[0].prior
+    assert prior.mean_rate == pytest.approx(expected.mean_rate, rel=tolerance)
+    assert actual.fit.structure.spread.mean() == pytest.approx(
+        honest_estimate.fit.structure.spread.mean(), rel=5 * tolerance
+    )
+    assert actual.request.response_s == pytest.approx(honest_estimate.request.response_s, rel=5 * tolerance)
+    assert prior.epoch_start_s[0] == expected.epoch_start_s[0]
+
+
+@pytest.mark.parametrize("slots", ["assigned", "current", "lowest-draw", "invented", "zero"])
+def test_faulty_stores_alone_are_no_evidence(slots):
+    table = draw_faulty_evidence(Fault(slots, "all"), STORE_COUNT // 100)
+    assert len(table) > 100
+    assert not len(estimate_models(table, CHAIN, None).fit.prepared.rows.trust)
+
+
+@pytest.mark.parametrize("slot_id", [0, int(lottery.get_slot_ids(CHAIN.store_keys[:1], TIMES_S[-1], SLOT_EXPONENT)[0])])
+@pytest.mark.parametrize("decision_count", [RUN_LENGTH, lottery.MAX_RUN_LENGTH, 2**24])
+@pytest.mark.parametrize(
+    ("stores", "offer", "count_share", "sum_share"),
+    [(np.arange(STORE_COUNT // 100), OFFER_COUNT - 1, 1, 0), (np.zeros(432, int), OFFER_COUNT // 2, 0, 1)],
+    ids=["one percent report zeros", "one store reports no eligible customer"],
+)
+def test_false_reports_keep_an_offers_rate(
+    honest_table, honest_estimate, stores, offer, count_share, sum_share, decision_count, slot_id
+):
+    rows = np.resize(honest_table[-1:], len(stores))
+    rows["store_index"], rows["offer_number"], rows["slot_id"] = stores, offer, slot_id
+    rows["decision_count"] = decision_count
+    rows["noised_count"], rows["noised_sum"] = count_share * decision_count, sum_share * decision_count
+    prior = estimate_models(np.concatenate([honest_table, rows]), CHAIN, None).models[0].prior
+    assert prior.mean_rate == pytest.approx(honest_estimate.models[0].prior.mean_rate, rel=0.02)
+
+
+@pytest.mark.parametrize(("probability", "answered_share"), [(0.006, 1.0), (0.05, 0.15), (0.5, 1.0)])
+def test_honest_panels_keep_their_weight(probability, answered_share):
+    rng = np.random.default_rng(0)
+    table = np.concatenate([draw_panel_evidence(CHAIN, time_s, rng, probability) for time_s in TIMES_S])
+    table = table[table["store_index"] < answered_share * STORE_COUNT]
+    assert estimate_models(table, CHAIN, None).fit.prepared.rows.trust.sum() > 0.85 * len(table)
+
+
+def test_offer_of_one_small_segment_keeps_its_weight():
+    offers = (msgspec.structs.replace(CHAIN.catalogue.offers[0], segments=("small",)), *CHAIN.catalogue.offers[1:])
+    chain = replace(
+        CHAIN,
+        catalogue=msgspec.structs.replace(CHAIN.catalogue, offers=offers),
+        segment_store_counts=np.array([STORE_COUNT - 100, 100]),
+        segment_names=("large", "small"),
+    )
+    is_served = (np.arange(STORE_COUNT)[:, None] < 100) | (np.arange(OFFER_COUNT) > 0)
+    table = draw_panel_evidence(chain, chain.now_s, np.random.default_rng(0), 0.5, is_served)
+    rows = estimate_models(table, chain, None).fit.prepared.rows
+    assert rows.trust[rows.offers == 0].sum() > 0.9 * np.count_nonzero(table["offer_number"] == 0) > 0
+
+
+def test_appending_rows_equals_preparing_the_whole_table(honest_table):
+    table = np.concatenate([honest_table, draw_faulty_evidence(Fault("lowest-draw", "all"), 40)])
+    table, estimate = np.random.default_rng(0).permutation(table), estimate_models(create_evidence_table(), CHAIN, None)
+    for count in (100, 100, 5000, len(table) - 1, len(table)):
+        estimate = estimate_models(table[:count], CHAIN, estimate.fit)
+    expected = estimate_models(table, CHAIN, None).fit.prepared.rows
+    assert np.sort(estimate.fit.prepared.rows.trust) == pytest.approx(np.sort(expected.trust))
+
+
+def test_flood_of_zeros_does_not_raise_the_regret():
+    run = Run("launch-day", 2000, 0, 1, Fault("zero", "all", "zero", decisions="longest-run"))
+    assert measure_regret(run) == pytest.approx(measure_regret(run._replace(fault=Fault("zero", decisions="maximum"))))
