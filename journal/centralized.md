@@ -165,3 +165,41 @@ than the learners differ, so `federated` will keep winning single seeds. A `bonu
 
 The client must not import numba, and the simulator must run the client's code. [simulator-speed.md](simulator-speed.md)
 says how. numba's cache ignores changes to callees in other files, so the kernel's cache key includes a hash of their source.
+
+## Rebuilt on the product's model
+
+The sections above describe the learner of commit ce64bd3, whose scripts went with it. Figures below are regret per store,
+one run each. "Small chains" are 6 to 9 random chains at 300 to 2,000 stores, where a geometric mean has a standard error
+of about 0.05. The store learner changed during this work, so only figures within one row are comparable.
+
+**Design.** Probes alone would have been simple, but small chains cannot afford them, and a launch's private decisions are
+free. The choice of offers is ignorable given each store's posterior, so the learner runs expectation maximization with the
+store's own `fit_rates` as its expectation step. The score of a mean is then redemptions less expected redemptions, whatever
+the prior's tails are. `fit_paths` runs twice: on counts against the posterior rates, which gives changes in time within
+stores, and on the marginal likelihood, which gives the present means and their errors. One fit for both would have the
+right mode, but its errors would be far too small, and its constant would hardly converge.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| Centre the stores' factors (parameter expansion). Without it the level's variance ran to its limit | Chain 39 | 622 | 340 |
+| The variance's exact score, where the product uses moments | Small chains | 1 | 0.90 |
+| Up to four iterations in an update, and the structure only after them | Small chains | 1 | 0.92 |
+| Rescale the cycles' inputs to the present posteriors | Small chains | 1 | 0.91 |
+| Factors by Fisher scoring, where the product uses moments | `store-types` | 127 | 97 |
+| A floor of 0.01 on the posteriors' store variance, and smaller factor steps when little is new | Chain 6 | 118 in 20 days | 93 in 24 days |
+| Three times the product's monitoring. Twice is used | Chain 27 | 254 | 159 |
+| No fit below 1 redemption per offer, and no variances below 10 | Chain 20, delay of 2 days | 789 | 663 |
+
+What failed:
+
+- The quadratic approximation of the variance's score gave 0.057 for a true 0.04. The negative binomial's gives 0.042.
+- An unbounded Newton step in the cycles' fit overflowed on chain 39. Inputs that were weighed by old estimates showed a
+  trend on the first day, which became a cycle of ±1.2. No cycles before day 1.2 cost 8%, so the inputs were fixed instead.
+- A variance of 0.001 for what the model misses in an epoch cost 7%, and 1.6 times the probes cost 13%.
+- The loadings still grow slowly with repeated refits, from 0.14 to 0.20 in variance over a week of `store-types`. Shrinking
+  them at every step stops that, but found 0.18 for a planted 0.3.
+- Chains of 1,500 stores hid faults that appeared at 12,000: the first version had 0.88 times the release's regret on small
+  chains and 1.47 times on large ones.
+- Under a delay of two days the common level is wrong by up to a factor of 9 on the first day, because the reports cannot
+  tell a low rate from a long delay.
+- With one to five stores the hierarchy is barely identified, and regret was up to three times that of `local-only`.
