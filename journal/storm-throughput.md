@@ -250,3 +250,154 @@ In an earlier series, at 4,000 stores an exchange cost about 430 µs more than t
 checking, three applications and the replies take 48 µs together; in a storm, with cold caches, they take more than three times
 that. One write a round costs etcd 70 µs and its client about 60. Reaching the target needs a compiled state machine and a
 cheaper log than etcd, or rounds so long that the p99 target fails.
+
+## After the release
+
+Exchanges per core-second at 4,000 stores, alternating with ce64bd3: 1,100, 1,132 and 329 (the host withheld the cores)
+against 1,079, 1,143 and 1,129. That is 55% and 62% of `empty-handler`, and the target of 75% is missed. It allows 175 µs
+above that handler's 520. The three cores alone take 225, etcd 65 and the new estimator 55.
+
+Without I/O, one core needs 30 µs an exchange, of which 23 apply the two commands, so 25,000 a second is within reach of
+the state machine alone. In an overload it takes 68. The one change was a fast path for a store's fourth and later grants,
+whose gain is within the noise. Not built: computing the checksum once in the worker, and summing totals with NumPy, which
+together address about 6 of the 30 µs. On one machine, `empty-handler` itself reached only 18,103 a second.
+
+## The release's figures
+
+### The storm benchmark
+
+```sh
+make install-benchmarks
+python -m benchmarks.storm --target fedbandit --target empty-handler --target postgres --repeats 3 [--stores 12000]
+python -m benchmarks.storm --privacy distributed --repeats 5 [--stores 12000]
+```
+
+Every store starts within one second, opens a TLS connection, reserves, uploads and receives its acknowledgement and view.
+A tenth of the requests are sent twice. Latency runs from the scheduled start and includes backoff. CPU time covers all
+server processes, databases included, and each run checks the totals. The chain has 60 offers and 8 segments.
+
+| Target | What it is |
+|---|---|
+| `empty-handler` | The same HTTPS server with constant replies, whose estimates take 135 bytes: the roofline |
+| `postgres` | FastAPI, uvicorn, asyncpg and PostgreSQL 15 with quorum-synchronous standbys. It runs no estimator |
+| `baseline` | The tag of that name, with today's `tls.py` and `connection.py` in `benchmarks/storm`. Its `generator.py` then passes `load.ca_certificate` in place of a TLS context |
+| fedbandit, distributed | With three aggregator replicas on the same cores, whose CPU time counts. Cohorts have one store each, which is the worst case. Latency includes the cohort's merge |
+
+The rows of fedbandit with local privacy, `empty-handler` and `postgres` are from commit `93a15a4`.
+
+| Stores | Target | Exchanges per core-second | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 4,000 | fedbandit | 1,130 (1,081-1,135) | 47 | 84 (82-85) |
+| | fedbandit, distributed | 709 (550-785) | 385 | 554 (466-962) |
+| | `empty-handler` | 1,961 (1,893-1,974) | 36 | 65 (64-66) |
+| | `postgres` | 340 (330-355) | 29 | 592 (534-648) |
+| | `baseline` | 856 (637-900) | 47 | 86 (80-105) |
+| 12,000 | fedbandit | 1,361 (1,360-1,391) | 121 | 239 (228-258) |
+| | fedbandit, distributed | 777 (591-851) | 1,708 | 2,541 (2,076-4,004) |
+| | `empty-handler` | 2,203 (2,202-2,304) | 40 | 83 (82-87) |
+| | `postgres` | 271 (271-291) | 2,123 | 3,462 (3,090-3,597) |
+| | `baseline` | 1,233 (928-1,242) | 81 | 162 (151-826) |
+
+At 12,000 stores, `baseline` uses more CPU time but has the lower p99. About half of that difference comes from the workers'
+callback threads, which sleep between batches to save CPU time. Without the sleep (`python -m experiments.storm_variants --stores 12000
+--read-duration 0.02`), the p99 is 198 ms (192-230) at 1,298 exchanges per core-second (1,240-1,304).
+
+| Fault or load | Options | Result |
+|---|---|---|
+| Leader killed among 4,000 | `--kill-leader` | p99 0.81 s (0.66-0.82) |
+| Leader frozen among 4,000 | `--fault freeze-leader` | p99 1.10 s in each run |
+| All replicas restarted, 12,000 waiting | `--fault restart-all --stores 12000` | last acknowledgement 6.3 s (6.3-7.6) after the start |
+| One store floods on 100 connections and stalls 1,000, at each replica | `--fault abuse` | the others' p99 91 ms (85-228) |
+| Just above capacity | `--stores 45000 --window 3` | goodput 12,709/s (12,321-12,810) |
+| Ten times capacity | `--stores 150000` | goodput 12,463/s (9,514-12,903); 3.3 GiB for all replicas |
+| 600 offers, 120,000 enrolled | `--offers 600 --enrolled 120000` | 977 exchanges per core-second (940-1,027), p99 96 ms (93-102) |
+
+The leader was the same before and after each storm without a leader fault.
+
+### Targets
+
+Ratios compare runs of the same round.
+
+| Target | Measured | Met |
+|---|---|---|
+| 3x the exchanges per core-second of `postgres` | 3.3x (3.2-3.3) at 4,000 stores, 5.0x (4.7-5.1) at 12,000 | yes |
+| 70% of `empty-handler` | 57% (57-58) at 4,000, 62% (59-63) at 12,000 | **no** |
+| 4,000 stores: p99 at most 100 ms, and 3x below `postgres` | 84 ms; 7.0x (6.5-7.7) | yes |
+| 12,000 stores: p99 at most 500 ms | 239 ms | yes |
+| Leader killed or frozen: p99 at most 1.5 s | 0.81 s and 1.10 s | yes |
+| Restart of all: everything acknowledged within 10 s | 6.3 s | yes |
+| Ten times capacity: 80% of peak goodput | 98% (77-101) | in two runs of three; in the third, the vCPUs waited 103 s for the host |
+| Distributed privacy: half the exchanges per core-second of local privacy | 66% (60-68) at 4,000, 57% (42-79) at 12,000 | at 4,000; in four runs of five at 12,000 |
+| Doubling the cores gives 1.7x, up to a measured limit | 1.9x and 1.8x, then the test network's limit | yes |
+| An exchange on a slow link within 4 s | 2.9 s, and 3.8 s with 600 offers | yes |
+
+### Where the time goes
+
+Median CPU µs for one exchange, summed over all replicas. The benchmark prints them.
+
+| Process | 4,000 stores | 12,000 | 4,000, distributed | 12,000, distributed | What it does |
+|---|---|---|---|---|---|
+| Ingress worker | 584 | 528 | 668 | 581 | TCP, TLS, HTTP and parsing. The empty handler takes 533 and 515 |
+| Core | 203 | 161 | 542 | 579 | Each of three replicas applies both commands; one answers |
+| etcd | 62 | 37 | 151 | 112 | 50 writes a second for the whole cluster |
+| Estimator | 14 | 11 | 17 | 24 | |
+
+Distributed privacy needs at least 180 µs more than local privacy: 19 OpenDP draws of 6.6 µs, and 50 µs to open the envelope.
+That bounds it at about 80% of the local rate. The rest builds and merges batches, and keeps six replicas running for longer.
+
+| Resource | Limit | Basis |
+|---|---|---|
+| TLS | 2,200 exchanges/s for each ingress core | The best run of `empty-handler` |
+| Core | 18,000 exchanges/s, however many cores ingress has | One thread on each replica, 55 µs an exchange. With `--cores 5 --stores 60000 --window 3`, goodput was 14,439/s (14,405-15,173) |
+| Cohorts | about 4,400 masked increments/s | One batch of 2,000 is in flight at a time, and takes about 0.45 s. The distributed storm of 12,000 had a goodput of 3,437/s (2,272-3,736) |
+| Log | about 480,000 exchanges/s | 310 bytes an exchange; three replicas each commit at most one 1 MB record at a time, 50 times a second |
+| Disk | 3.7 MB/s of records and 50 writes a second at 12,000 exchanges/s | Snapshots add at most as many bytes again |
+| Network | about 25,000 exchanges/s for each Gbit/s | About 5 KB an exchange, mostly the handshake, plus the estimates |
+
+### Separate machines
+
+`python -m benchmarks.storm.remote` on commit `b6505ce`. Each replica has its own virtual machine and is confined to the
+stated cores. Six 8-vCPU machines generate the load, across a 40 ms round trip with 0.2% loss each way. Speeds differ between
+the machines by up to a factor of 2. 120,000 stores are enrolled, and each storm lasts 2.5 or 3 s. The totals were
+checked, and right, after every series of storms.
+
+| Replicas × cores | Offers | Offered per second | Goodput per second, median (range) |
+|---|---|---|---|
+| 3 × 1 | 60 | 3,600 | 3,005 (3,002-3,007) |
+| 3 × 2 | 60 | 7,000 | 5,706 (5,356-5,740) |
+| 3 × 4 | 60 | 15,600 | 10,401 (9,639-11,198) |
+| 3 × 8 | 60 | 15,600 | 11,994 (11,063-12,087) |
+| 3 × 8, two runs | 60 | 20,000 | 10,181 and 11,659 |
+| 3 × 8, `empty-handler`, one run | | 30,000 | 11,708 |
+| 5 × 4, two runs | 60 | 20,000 | 12,028 and 12,473 |
+| 3 × 4 | 600 | 15,600 | 6,354 (6,001-8,243) |
+
+**The limit here is the network, at about 4,000 exchanges a second for each machine.** One thread tunnels a machine's
+packets, and it was 99% busy when the empty handler reached the same goodput. With eight cores, fedbandit's workers used
+2.4 of their 7 and the core 0.75 of its one, so the core would be the next limit, near 16,000. The cause of the lower figure with
+600 offers, whose replies are seven times larger, was not isolated.
+
+A storm of 4,000 has a p99 of 0.54 s (0.53-0.55) here with 12,000 enrolled stores, and 0.73 s (0.60-1.31) with 120,000.
+
+### A slow link
+
+`python -m benchmarks.storm.slow_link [--offers 600]`: the store's transport reserves, uploads and receives new estimates on a
+new connection, through a user-space relay with 64 kbit/s and a 600 ms round trip. Four round trips take 2.4 s. The store
+already holds the catalogue.
+
+| Offers | Last reply | Seconds, median (range) |
+|---|---|---|
+| 60 | 1.2 KB | 2.90 (2.89-2.91) |
+| 600 | 8.1 KB | 3.79 (3.79-3.80) |
+
+### A long history
+
+`python -m benchmarks.compaction`, one run on commit `7482c21`, with 12,000 stores. In each stage one follower is down and misses
+the compacted log. Memory and disk are the leader's.
+
+| Increments | Core, MiB | etcd, workers and estimator, MiB | Disk, MiB | Follower catches up, s | All restart, s |
+|---|---|---|---|---|---|
+| 252,000 | 170 | 679 | 252 | 2.3 | 3.4 |
+| 504,000 | 198 | 806 | 318 | 2.7 | 4.1 |
+| 756,000 | 163 | 750 | 266 | 2.3 | 3.5 |
+| 1,008,000 | 198 | 838 | 282 | 2.4 | 3.3 |

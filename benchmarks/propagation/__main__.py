@@ -16,18 +16,20 @@ from benchmarks.storm.generator import Load, run_load
 from benchmarks.storm.monitor import ServerMonitor
 from benchmarks.storm.scenario import divide_cpus
 from fedbandit.cli.output import json_option, write_json
+from fedbandit.coordinator.publication_policy import MAX_PUBLICATIONS_PER_DAY
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.server.https import raise_file_limit
 from fedbandit.server.local_cluster import LocalCluster
 
 UPLOAD_COUNT = 600
-"""Before the measurement, so that the models have their full size."""
+"""Before the measurement, so that the models rest on evidence."""
 CONNECTIONS_PER_CORE_S = 300
 CHANGES_PER_CORE_S = 400
 """For each core of the generator. These two only space the phases."""
 MIN_PHASE_S = 5.0
 CHANGE_COUNT = 3
-MAX_PUBLICATIONS_PER_DAY = 60
+MATURE_MODEL_BYTES = 1_300
+"""A model of 60 offers grows to this with more evidence than this benchmark uploads."""
 POSITIVE = click.IntRange(min=1)
 
 
@@ -89,10 +91,11 @@ def main(
             result = run_load(load, generator_cpus, lambda: futures.append(executor.submit(run_operator)))
             figures = summarize_arrivals(result, *futures[0].result())
             sizes = measure_exchanges(chain.first_store_config)
-    publication_interval_s = DAY_S / MAX_PUBLICATIONS_PER_DAY
+    publication_interval_s, measured_sizes = DAY_S / MAX_PUBLICATIONS_PER_DAY, sizes
+    sizes = sizes._replace(model=max(sizes.model, MATURE_MODEL_BYTES))
     figures |= {
         "server_bytes_per_store": (monitor.peak_memory_bytes - idle_memory_bytes) / store_count,
-        "exchange_bytes": sizes._asdict(),
+        "exchange_bytes": measured_sizes._asdict(),
         "idle_bytes_per_store_day": compute_daily_bytes(sizes, publication_interval_s, can_hold=mode == "held"),
         "idle_bytes_if_always_new": compute_daily_bytes(sizes, 1.0, can_hold=mode == "held"),
     }
