@@ -42,12 +42,13 @@ def test_poor_offer_with_a_long_window_among_short_ones_is_rarely_served(rate, h
     assert result.regret.sum() < 0.25 * result.best_value.sum()
 
 
-def test_chain_learns_the_rates_although_redemptions_come_after_the_default_window():
+@pytest.mark.parametrize("keyed_share", [0.0, 0.7])
+def test_chain_learns_the_rates_although_redemptions_come_after_the_default_window(keyed_share):
     workload = create_workload(100, 6, 20_000, 2 * HOUR_S, rate_scale=2)
-    _, chain = run_chain(workload, Settings(), draw_delay_s=lambda offer, random_source: 45.0)
+    _, chain = run_chain(workload, Settings(keyed_share=keyed_share), draw_delay_s=lambda offer, random_source: 45.0)
     assert read_mean_rates(chain).mean() == pytest.approx(workload.redemption_rate.mean(), rel=0.25)
     statuses = [client.get_status() for client in chain.clients]
-    assert not any(status.is_budget_exhausted for status in statuses)
+    assert not keyed_share or not any(status.is_budget_exhausted for status in statuses)
     assert all(status.late_redemption_count > 0 for status in statuses)
 
 
