@@ -115,7 +115,9 @@ def compute_need(
     breadth = np.minimum((value / (value.max() + 1e-300)) ** 0.25 / constants.SURVEY_BREADTH, 1.0)
     structure_deficit = np.maximum(np.sqrt(value) - known, 0.0).sum() * breadth / (breadth.sum() + 1e-9)
 
-    jump_loss_rate = (market.checkouts_per_s * market.best_revenue).sum() / cost
+    # An offer far below the best must jump further to matter.
+    reach = 1 / (1 + (np.log(market.best_revenue / market.revenue).clip(0) / constants.GAP_SCALE) ** 2) ** 2
+    jump_loss_rate = (market.checkouts_per_s * market.best_revenue * reach).sum(axis=0) / cost
     monitoring_rate = np.sqrt(constants.MONITORING_VALUE * jump_loss_rate * dynamics.jump_hazard_per_day / DAY_S)
     # A check pays only if enough time is left to use its result.
     monitoring_rate *= np.clip(monitoring_rate * remaining_s / constants.MIN_CHECK_INFORMATION - 1, 0, 1)

@@ -13,6 +13,7 @@ from fedbandit.learning.estimation.smoother import Steps, filter_backward, linea
 from fedbandit.learning.view.prior import MAX_EPOCH_COUNT
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
+USUAL_OFFER_COUNT = 60
 MIN_EPOCH_S = HOUR_S / 8
 _VARIANCE_GRID = np.exp(np.linspace(-1.8, 1.8, 5))
 
@@ -71,6 +72,11 @@ def choose_epoch_starts_s(first_s: float, now_s: float) -> FloatArray:
     return np.append(np.floor(first_s), starts_s[starts_s > first_s][1 - MAX_EPOCH_COUNT :])
 
 
+def get_prior_hazard(offer_count: int) -> float:
+    """Return an offer's jumps per day. A large catalogue has no more events than a usual one."""
+    return constants.JUMP_HAZARD_PER_DAY * min(1.0, USUAL_OFFER_COUNT / offer_count)
+
+
 def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:
     offer_count = len(prior.log_rate)
     return Paths(
@@ -87,7 +93,7 @@ def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:
             constants.DRIFT_VARIANCE_PER_DAY,
             constants.STORE_DRIFT_VARIANCE_PER_DAY,
             constants.OFFER_VARIANCE,
-            constants.JUMP_HAZARD_PER_DAY,
+            get_prior_hazard(offer_count),
             constants.LEVEL_DRIFT_VARIANCE_PER_DAY,
         ),
     )
@@ -159,7 +165,7 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
             dynamics.drift_per_day,
             constants.DRIFT_VARIANCE_PER_DAY,
         )
-        hazard = (1 + (steps.jump_probability**2).sum()) / (1 / constants.JUMP_HAZARD_PER_DAY + offer_days.sum())
+        hazard = (1 + (steps.jump_probability**2).sum()) / (1 / get_prior_hazard(offer.shape[1]) + offer_days.sum())
         dynamics = replace(dynamics, drift_per_day=drift_per_day, jump_hazard_per_day=float(hazard))
     paths = replace(paths, offer=offer, offer_variance=error, steps=steps, dynamics=dynamics)
     if exposure.shape[1] == 1:

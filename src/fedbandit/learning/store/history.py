@@ -166,7 +166,8 @@ def filter_buckets(
     table[layout.PENDING] = pending
 
     inverse_dispersion = 1.0 / np.maximum(1.0 - rate, constants.min_dispersion)
-    drift_per_s, hazard_per_s = scalars[layout.PRIOR_DRIFT_PER_S], constants.jump_hazard_per_day / DAY_S
+    drift_per_s = scalars[layout.PRIOR_DRIFT_PER_S] + store[layout.EXCESS_DRIFT_PER_S]
+    hazard_per_s, drift_score, drift_information = constants.jump_hazard_per_day / DAY_S, 0.0, 0.0
     redeemed, exposure, retention = 0.0 * rate, 0.0 * rate, 0.0 * rate + 1.0
     level_drift_per_s, merged_shift = scalars[layout.PRIOR_LEVEL_DRIFT_PER_S], 0.0
     rise_odds, fall_odds = (
@@ -214,6 +215,9 @@ def filter_buckets(
                 constants.jump_variance,
             )
             variance += tail_variance
+            weight = (interval_s + later_s) * precision * damping
+            drift_score += (weight * (np.minimum(inverse_dispersion * deviance * damping, 9.0) - 1.0)).sum()
+            drift_information += (weight**2).sum()
             # The offers that were served on both sides show how the store's level has changed.
             damping = 1.0 / (1.0 / damping + precision * tail_variance)
             level_precision = (damping * precision).sum()
@@ -230,6 +234,10 @@ def filter_buckets(
         discount = 1.0 / (1.0 + variance * 0.5 * (redeemed + pooled_rate * exposure))
         redeemed, exposure = discount * redeemed, discount * exposure * np.exp(-shift)
     table[layout.RISE_ODDS], table[layout.FALL_ODDS] = rise_odds, fall_odds
+    excess = store[layout.EXCESS_DRIFT_PER_S] * drift_information + drift_score
+    store[layout.EXCESS_DRIFT_PER_S] = max(excess, 0.0) / (
+        drift_information + (DAY_S / constants.excess_drift_per_day) ** 2
+    )
     if merged_bucket >= 0:
         merge_buckets(table, store, prior, scalars, merged_bucket, retention, merged_shift)
         store[layout.BUCKET_START_S + _LAST] = now_s

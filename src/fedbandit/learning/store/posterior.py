@@ -88,7 +88,7 @@ def refresh_posterior(
         table, store, prior, scalars, scratch, rise_hazard_per_s, merged_bucket, now_s, has_delay, constants
     )
 
-    drift_per_s = scalars[layout.PRIOR_DRIFT_PER_S]
+    drift_per_s = scalars[layout.PRIOR_DRIFT_PER_S] + store[layout.EXCESS_DRIFT_PER_S]
     pending_variance = prior[layout.PRIOR_PENDING_VARIANCE] * np.exp(-view_age_s / constants.pending_lifetime_s)
     variance = prior[layout.PRIOR_VARIANCE] - pending_variance + drift_per_s * view_age_s
     loadings = prior[layout.PRIOR_LOADINGS : layout.PRIOR_LOADINGS + int(scalars[layout.PRIOR_LOADING_COUNT])]

@@ -40,12 +40,13 @@ WEIGHT = REDEEMED + BUCKET_COUNT  # The mean weight. Merging buckets lowers it, 
 OFFSET_S = WEIGHT + BUCKET_COUNT  # The decisions' mean time since the start of the bucket.
 OFFER_ROW_COUNT = OFFSET_S + BUCKET_COUNT
 
-# Entries of the store vector. None depends on an outcome or on eligibility.
+# Entries of the store vector. Only `EXCESS_DRIFT_PER_S` depends on outcomes.
 REFRESH_TIME_S = 0
 NEW_CHECKOUT_COUNT = 1
 CHECKOUT_COUNT = 2  # With OBSERVED_S, an exponentially weighted checkout rate.
 OBSERVED_S = 3
-BUCKET_START_S = 4
+EXCESS_DRIFT_PER_S = 4  # Beyond the view's.
+BUCKET_START_S = 5
 BUCKET_TIME_S = BUCKET_START_S + BUCKET_COUNT  # The mean time of the bucket's checkouts.
 BUCKET_CHECKOUT_COUNT = BUCKET_TIME_S + BUCKET_COUNT
 STORE_ENTRY_COUNT = BUCKET_CHECKOUT_COUNT + BUCKET_COUNT
