@@ -26,8 +26,6 @@ from fedbandit.protocol.limits import Count
 
 EVALUATION_INTERVAL_S = 4.0
 """A store with checkouts consults the lottery this often, and after each new model. That takes about 0.1 ms."""
-MIN_OBSERVED_CHECKOUT_COUNT = 5
-"""A plan's size and kind depend on the rate of checkouts and on their share with a key."""
 CLOSED_GAP_S = 1200.0
 """After so long without a checkout, the store is taken to have been closed."""
 
@@ -125,7 +123,7 @@ class StorePlanner:
         """The plan's remaining decisions, last first."""
         self._open_count = self._served_count = 0
         self._start_s = self._next_offer_end_s = self._seal_s = self._deadline_s = 0.0
-        self._checkout_count = self._keyless_count = self._unspent_count = self._observed_count = 0
+        self._checkout_count = self._keyless_count = self._unspent_count = 0
         self._counted_until_s = self._last_advance_s = -math.inf
         self._saved: bytes | None = None
 
@@ -231,7 +229,6 @@ class StorePlanner:
         self._checkout_count += status.checkout_count
         self._keyless_count += status.keyless_count
         self._unspent_count += status.unspent_count
-        self._observed_count += status.checkout_count
         duration_s = now_s - self._counted_until_s
         if not self._checkout_count or (0 <= duration_s < EVALUATION_INTERVAL_S and not is_urgent):
             return False
@@ -245,7 +242,7 @@ class StorePlanner:
 
     def _start_plan(self, status: SharingStatus) -> None:
         model, policy, now_s = self._model, self._policy, status.now_s
-        if model is None or self._observed_count < MIN_OBSERVED_CHECKOUT_COUNT or status.budget_left < status.min_cost:
+        if model is None or status.budget_left < status.min_cost:
             return
         checkout_count, _, keyed_count, _ = policy.traffic[:, 0].tolist()
         cost = status.budget_left

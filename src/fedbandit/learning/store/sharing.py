@@ -25,6 +25,8 @@ MAX_SEAL_DELAY_S = 120.0
 MAX_KEYLESS_SPAN_S = 12 * HOUR_S
 RATE_MEMORY_S = HOUR_S
 MIN_DEADLINE_S = 30.0
+MIN_OBSERVED_CHECKOUT_COUNT = 5
+"""A plan's size and kind depend on the rate of checkouts and on their share with a key."""
 
 
 class SharingPolicy:
@@ -50,6 +52,7 @@ class SharingPolicy:
         self.deadline_s, self.wait_s = np.zeros((2, count))
         self.seal_s = np.full(count, np.inf)
         self.allowance = np.full(count, SHARED_DECISION_BURST)
+        self.checkout_count = np.zeros(count)
         self.traffic = np.zeros((4, count))
         """Exponentially weighted: checkouts, seconds, checkouts with a key, and checkouts with an unspent key."""
 
@@ -68,6 +71,7 @@ class SharingPolicy:
         """Call it for stores with a checkout in the last `duration_s`, so that rates refer to opening hours."""
         retention = np.exp(-duration_s / RATE_MEMORY_S)
         added = np.array([counts, np.full(len(stores), duration_s), keyed_counts, unspent_counts])
+        self.checkout_count[stores] += counts
         self.traffic[:, stores] = retention * self.traffic[:, stores] + added
         self.allowance[stores] = np.minimum(
             self.allowance[stores] + MAX_SHARED_FRACTION * counts, SHARED_DECISION_BURST
@@ -87,10 +91,11 @@ class SharingPolicy:
         """
         checkouts, duration_s, keyed, unspent = self.traffic[:, stores]
         unspent_share = (unspent + 0.5) / (checkouts + 1.0)
-        is_final = unspent_share < constants.MIN_UNSPENT_SHARE
+        is_final = unspent < constants.MIN_UNSPENT_SHARE * checkouts
         usable_share = np.minimum(unspent_share + has_keyless_budget * (1 - keyed / np.maximum(checkouts, 1)), 1)
         rates = usable_share * (checkouts + 1) / (duration_s + 1)
         can_start = (self.allowance[stores] > 0) & (has_keyless_budget | ~is_final)
+        can_start &= self.checkout_count[stores] >= MIN_OBSERVED_CHECKOUT_COUNT
         for index, demand in enumerate(demands):
             slot_ids = lottery.get_slot_ids(self._store_keys[stores], now_s, demand.slot_exponent)
             probability = np.where(is_final, demand.final_probability, demand.panel_probability)
