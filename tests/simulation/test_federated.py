@@ -32,8 +32,9 @@ def test_a_chain_without_a_coordinator_shares_nothing():
     assert result.regret.mean() == pytest.approx(simulate("local-only", end_s=7200.0).regret.mean(), rel=0.01)
 
 
-def test_a_longer_outcome_window_delays_the_first_uploads():
-    assert simulate(outcome_delay_s=10 * 3600.0, end_s=600.0).statistics["uploads_per_store"] == 0
+def test_keyless_stores_keep_their_budget_until_redemptions_can_arrive():
+    early = simulate(outcome_delay_s=10 * 3600.0, keyed_share=0.0, end_s=3600.0).statistics
+    assert early["keyless_budget_left_percent"] > 80
     assert simulate(outcome_delay_s=3600.0, end_s=7200.0).statistics["uploads_per_store"] > 0
 
 

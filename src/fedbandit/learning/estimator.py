@@ -79,8 +79,10 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
             level_variance=structure.level_variance + paths.level_variance,
             drift_variance_per_day=constants.STORE_DRIFT_VARIANCE_PER_DAY + unexplained_share * drift_per_day,
             level_drift_variance_per_day=dynamics.level_drift_per_day,
-            rise_hazard_per_day=constants.STORE_RISE_HAZARD_SHARE * dynamics.jump_hazard_per_day,
-            tail_share=structure.tail_share,
+            rise_hazard_per_day=constants.STORE.rise_hazard_per_day
+            * dynamics.jump_hazard_per_day
+            / constants.STORE.jump_hazard_per_day,
+            tail_share=max(structure.tail_share, constants.TAIL_SHARE * (1 - size_share)),
         )
         for segment in range(len(error))
     ]

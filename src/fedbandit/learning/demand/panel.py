@@ -13,7 +13,7 @@ from fedbandit.learning.estimation import reporting
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import Rows
-from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S
+from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, split_cost
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, MAX_SLOT_EXPONENT, MIN_SLOT_EXPONENT, Demand
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S
@@ -46,124 +46,128 @@ class _Supply(NamedTuple):
     keyless_spent_share: float
     budget_s: float
     """The time that the keyless budgets must last."""
+    remaining_s: FloatArray
+    """The time for which evidence that is requested now can be used."""
     wait_s: FloatArray
     is_active: FloatArray
 
-    def get_cycle_s(self, run_length: FloatArray, plan_duration_s: float) -> tuple[float, float]:
-        """Return the time of a typical run, and that of a typical increment."""
-        length, wait_s = (float(np.average(each, weights=self.is_active + 1e-9)) for each in (run_length, self.wait_s))
-        run_s = length / self.checkouts_per_s
-        return run_s, max(run_s, plan_duration_s) + wait_s
+    def compute_mean(self, values: FloatArray) -> float:
+        return float(np.average(values, weights=self.is_active + 1e-9))
+
+
+class _Runs(NamedTuple):
+    """The runs of one demand: by offer their length and information, and a typical store's times."""
+
+    length: FloatArray
+    information: FloatArray
+    plan_duration_s: float
+    run_s: float
+    cycle_s: float
+    """From the start of a plan to its seal."""
+
+    @property
+    def runs_per_s(self) -> float:
+        return max(1.0, self.plan_duration_s / self.run_s) / self.cycle_s
 
 
 def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_factor: float) -> Request:
-    offers, now_s = fit.offers, chain.now_s
-    is_active = (offers.prior.start_s <= now_s + MAX_DOWNLOAD_INTERVAL_S) * (1 - offers.is_paused)
-    checkouts_per_s, age_s, keyless_spent_share = _measure_stores(rows, chain)
-    end_s = chain.catalogue.campaign_end_s or np.inf
-    end_s = end_s if end_s > now_s else np.inf
-    wait_s = reporting.choose_waits_s(
-        fit.reported_shares, min(age_s + MIN_DOWNLOAD_INTERVAL_S, constants.MAX_LATENCY_S)
-    )
-    remaining_s = np.clip(np.minimum(offers.end_s, end_s) - now_s - wait_s, 0, constants.STORE.max_horizon_s)
-    budget_s = min(end_s, chain.budget_end_s) - now_s
-    budget_s = budget_s if budget_s < np.inf else max(age_s, constants.STORE.max_horizon_s)
-    supply = _Supply(chain.store_count, checkouts_per_s, age_s, keyless_spent_share, budget_s, wait_s, is_active)
-
-    log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), np.arange(len(wait_s)))
+    supply, offers, now_s = _describe_supply(fit, rows, chain), fit.offers, chain.now_s
+    log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), np.arange(len(offers.values)))
     segment_counts = chain.segment_store_counts + 1e-3
-    market = describe_market(fit, log_rate, is_active, checkouts_per_s * segment_counts)
+    market = describe_market(fit, log_rate, supply.is_active, supply.checkouts_per_s * segment_counts)
     rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=segment_counts), 1.0)
-    age_bins = delay.get_delay_bins(np.maximum(wait_s, 1 / rate / checkouts_per_s))
+    age_bins = delay.get_delay_bins(np.maximum(supply.wait_s, 1 / rate / supply.checkouts_per_s))
     seen_share = fit.eligible_shares * fit.reported_shares[np.arange(len(rate)), age_bins]
     # A poor offer's run need only be long enough to show a rise.
-    test_rate = seen_share * np.sqrt(rate * np.maximum(rate, market.best_revenue.mean() / offers.values))
-    rate = rate * seen_share
+    test_rate = np.sqrt(rate * np.maximum(rate, market.best_revenue.mean() / offers.values))
+    noise_variance = noise_variance_factor * float(compute_noise_variance(float(split_cost(chain.budget_limit)[1])))
+    probe_runs, survey_runs = _design_runs(fit, supply, seen_share * rate, seen_share * test_rate, noise_variance)
 
-    noise_variance = noise_variance_factor * float(
-        compute_noise_variance((1 - constants.COUNT_COST_SHARE) * chain.budget_limit)
-    )
-    spread = fit.structure.spread + fit.structure.level_variance / 4
-    best_size = np.sqrt((noise_variance + 0.5) / spread)
-    first_size = constants.LAUNCH_RUN_REDEMPTIONS * math.sqrt(noise_variance / 2 + 0.1)
-    launch_size = first_size + constants.LAUNCH_TIME_SHARE * age_s * checkouts_per_s * rate
-    probe_length = np.clip(np.minimum(constants.RUN_SIZE * best_size, launch_size) / test_rate, 1, MAX_RUN_LENGTH)
-    survey_length = np.clip(constants.SURVEY_RUN_SIZE * best_size / test_rate, 1, MAX_RUN_LENGTH)
+    offer_age_s = np.minimum(supply.age_s, np.abs(now_s - offers.prior.start_s))
+    change_s = max(offer_age_s.min(), min(probe_runs.run_s, supply.age_s))
+    download_interval_s = float(np.clip(0.1 * change_s, MIN_DOWNLOAD_INTERVAL_S, MAX_DOWNLOAD_INTERVAL_S))
+    response_s = probe_runs.cycle_s + download_interval_s
+    spread = float(np.median(fit.structure.spread)) + constants.STORE_VARIANCE / 2
+    self_learning_s = constants.SELF_LEARNING_COUNT / (spread * supply.checkouts_per_s * (seen_share * rate).mean())
+    per_decision = probe_runs.information / probe_runs.length
+    need = compute_need(fit, market, per_decision, supply.remaining_s, self_learning_s, response_s, offer_age_s)
+    need = Need._make(compute_chain_weight(chain.store_count) * supply.is_active * each for each in need)
 
-    def compute_run_information(length: FloatArray) -> FloatArray:
-        size = length * rate
-        return np.asarray(
-            size / (np.maximum(1 - rate, constants.STORE.min_dispersion) + noise_variance / size + spread * size)
-        )
-
-    probe_information, survey_information = (
-        compute_run_information(probe_length),
-        compute_run_information(survey_length),
-    )
-    shortest_plan_s = float(np.average(wait_s, weights=is_active + 1e-9)) / 2
-    survey_plan_s = max(constants.PLAN_DURATION_S, shortest_plan_s)
-    probe_plan_s = max(min(constants.PLAN_DURATION_S, constants.LAUNCH_TIME_SHARE * age_s), shortest_plan_s)
-    run_s, cycle_s = supply.get_cycle_s(probe_length, probe_plan_s)
-    offer_age_s = np.minimum(age_s, np.abs(now_s - offers.prior.start_s))
-    download_interval_s = float(
-        np.clip(0.1 * max(offer_age_s.min(), min(run_s, age_s)), MIN_DOWNLOAD_INTERVAL_S, MAX_DOWNLOAD_INTERVAL_S)
-    )
-    response_s = cycle_s + download_interval_s
-    self_learning_s = constants.SELF_LEARNING_COUNT / (
-        checkouts_per_s * float(rate.mean()) * (float(np.median(fit.structure.spread)) + constants.STORE_VARIANCE / 2)
-    )
-    need = compute_need(
-        fit, market, probe_information / probe_length, remaining_s, self_learning_s, response_s, offer_age_s
-    )
-    need = Need(*(compute_chain_weight(chain.store_count) * each for each in need))
-
-    survey_run_s, survey_cycle_s = supply.get_cycle_s(survey_length, survey_plan_s)
-    survey_run_count = min(constants.SURVEY_RUN_COUNT, max(int(is_active.sum()), 1))
-    survey_s = survey_run_count * survey_cycle_s / max(1.0, survey_plan_s / survey_run_s)
-    survey_rate = is_active * np.maximum(
-        need.structure_deficit / (survey_s * constants.SURVEY_TIME_SHARE), need.monitoring_rate
-    )
-    survey = _create_demand(
-        survey_rate / survey_information, survey_length, survey_plan_s, survey_s, fit.slot_exponents[1], supply
-    )
-    supplied_rate = survey_rate * min(1.0, response_s / survey_cycle_s) ** 2
-    probe_rate = is_active * (np.maximum(need.deficit / response_s - supplied_rate, 0.0) + need.suspicion_rate)
+    survey_s = min(constants.SURVEY_RUN_COUNT, max(supply.is_active.sum(), 1)) / survey_runs.runs_per_s
+    survey_rate = np.maximum(need.structure_deficit / survey_s, need.monitoring_rate)
+    survey = _create_demand(survey_rate, survey_runs, supply, survey_s, fit.slot_exponents[1])
+    timely_rate = survey_rate * min(1.0, response_s / survey_runs.cycle_s) ** 2
+    probe_rate = np.maximum(need.deficit / response_s - timely_rate, 0.0) + need.suspicion_rate
     probes = _create_demand(
-        probe_rate / probe_information,
-        probe_length,
-        probe_plan_s,
-        cycle_s,
-        fit.slot_exponents[0],
-        supply,
-        survey.slot_exponent,
+        probe_rate, probe_runs, supply, probe_runs.cycle_s, fit.slot_exponents[0], survey.slot_exponent
     )
-    if not age_s:  # The stores' traffic is unknown.
+    if not supply.age_s:  # The stores' traffic is unknown.
+        probability = min(constants.LAUNCH_PANEL_SIZE / chain.store_count, constants.MAX_PANEL_PROBABILITY)
         probes = replace(
-            probes,
-            panel_probability=min(constants.LAUNCH_PANEL_SIZE / chain.store_count, constants.MAX_PANEL_PROBABILITY),
-            slot_exponent=LAUNCH_SLOT_EXPONENT,
-            weight=is_active,
+            probes, panel_probability=probability, slot_exponent=LAUNCH_SLOT_EXPONENT, weight=supply.is_active
         )
     supplied = need.deficit * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LAUNCH_PANEL_SIZE)
     return Request((probes, survey), download_interval_s, supplied / (1 + supplied), response_s)
 
 
+def _describe_supply(fit: Fit, rows: Rows, chain: ChainDescription) -> _Supply:
+    offers, now_s, max_horizon_s = fit.offers, chain.now_s, constants.STORE.max_horizon_s
+    checkouts_per_s, age_s, keyless_spent_share = _measure_stores(rows, chain)
+    end_s = chain.catalogue.campaign_end_s or np.inf
+    end_s = end_s if end_s > now_s else np.inf
+    budget_s = min(end_s, chain.budget_end_s) - now_s
+    wait_s = reporting.choose_waits_s(
+        fit.reported_shares, min(age_s + MIN_DOWNLOAD_INTERVAL_S, constants.MAX_LATENCY_S)
+    )
+    return _Supply(
+        store_count=chain.store_count,
+        checkouts_per_s=checkouts_per_s,
+        age_s=age_s,
+        keyless_spent_share=keyless_spent_share,
+        budget_s=budget_s if budget_s < np.inf else max(age_s, max_horizon_s),
+        remaining_s=np.clip(np.minimum(offers.end_s, end_s) - now_s - wait_s, 0, max_horizon_s),
+        wait_s=wait_s,
+        is_active=(offers.prior.start_s <= now_s + MAX_DOWNLOAD_INTERVAL_S) * (1 - offers.is_paused),
+    )
+
+
+def _design_runs(
+    fit: Fit, supply: _Supply, rate: FloatArray, test_rate: FloatArray, noise_variance: float
+) -> tuple[_Runs, _Runs]:
+    """Return the probes' runs and the survey's. Noise makes a short run wasteful, and the spread a long one."""
+    spread, wait_s = fit.structure.spread + fit.structure.level_variance / 4, supply.compute_mean(supply.wait_s)
+
+    def create_runs(redemption_count: FloatArray, plan_duration_s: float) -> _Runs:
+        length, plan_duration_s = (
+            np.clip(redemption_count / test_rate, 1, MAX_RUN_LENGTH),
+            max(plan_duration_s, wait_s / 2),
+        )
+        size, run_s = length * rate, supply.compute_mean(length) / supply.checkouts_per_s
+        overdispersion = np.maximum(1 - rate, constants.STORE.min_dispersion) + noise_variance / size + spread * size
+        return _Runs(length, size / overdispersion, plan_duration_s, run_s, max(run_s, plan_duration_s) + wait_s)
+
+    best_count, launch_s = np.sqrt((noise_variance + 0.5) / spread), constants.LAUNCH_SHARE * supply.age_s
+    first_count = constants.LAUNCH_RUN_REDEMPTIONS * math.sqrt(noise_variance / 2 + 0.1)
+    probe_count = np.minimum(best_count, first_count + launch_s * supply.checkouts_per_s * rate)
+    return create_runs(probe_count, min(DEFAULT_UPLOAD_INTERVAL_S, launch_s)), create_runs(
+        best_count, DEFAULT_UPLOAD_INTERVAL_S
+    )
+
+
 def _create_demand(
-    run_rates: FloatArray,
-    run_length: FloatArray,
-    plan_duration_s: float,
+    information_rates: FloatArray,
+    runs: _Runs,
+    supply: _Supply,
     slot_s: float,
     last_exponent: int,
-    supply: _Supply,
     taken_exponent: int | None = None,
 ) -> Demand:
-    """Return the demand that yields `run_rates` runs per second, with slots of about `slot_s`."""
+    """Return the demand that yields `information_rates` per second, with slots of about `slot_s`."""
+    run_rates = information_rates / runs.information
     total_rate = float(run_rates.sum()) + 1e-12
-    run_s, cycle_s = supply.get_cycle_s(run_length, plan_duration_s)
-    runs_per_s = max(1.0, plan_duration_s / run_s) / cycle_s
     # An offer is measured at most once in a slot, so the most needed one limits a slot's runs.
     max_run_count = constants.RUN_COUNT_SLACK * total_rate / (run_rates.max() + 1e-12)
-    run_count = int(np.clip(min(runs_per_s * slot_s + 0.5, max_run_count), 1, MAX_RUN_COUNT))
+    run_count = int(np.clip(min(runs.runs_per_s * slot_s + 0.5, max_run_count), 1, MAX_RUN_COUNT))
     panel_size = min(constants.MIN_PANEL_SIZE, 3 * constants.FAULTY_SHARE * supply.store_count)
     exponent = math.log2(max(slot_s, min(panel_size * run_count / total_rate, 8 * slot_s)))
     # Another length means another panel, whose stores start from the beginning.
@@ -172,27 +176,24 @@ def _create_demand(
     if slot_exponent == taken_exponent:  # The rows of a slot are compared, so two demands must not share one.
         slot_exponent += 1 if slot_exponent == MIN_SLOT_EXPONENT else -1
     slot_s = 2.0**slot_exponent
-    slot_runs = total_rate * slot_s / supply.store_count
+    slot_runs, age_share = total_rate * slot_s / supply.store_count, slot_s / (supply.age_s + slot_s)
     # A store uploads once in an interval, so a launch must not use all stores for its first, shortest runs.
-    available_share = (
-        constants.LAUNCH_PANEL_SHARE * slot_s / (supply.age_s + slot_s) + slot_s / DEFAULT_UPLOAD_INTERVAL_S
+    available_share = min(
+        constants.LAUNCH_SHARE * age_share + slot_s / DEFAULT_UPLOAD_INTERVAL_S, constants.MAX_PANEL_PROBABILITY
     )
-    probability = min(slot_runs / min(run_count, runs_per_s * slot_s), available_share)
 
-    final_run_count = np.clip(
-        min(constants.FINAL_PLAN_STRETCH * plan_duration_s, MAX_KEYLESS_SPAN_S / 2) / run_s, 1, run_count
-    )
-    affordable = slot_s / max(supply.budget_s, slot_s) + constants.FINAL_LAUNCH_SHARE * slot_s / (supply.age_s + slot_s)
-    final_probability = min(slot_runs / final_run_count / (1.01 - supply.keyless_spent_share), affordable, 1.0)
+    final_plan_s = min(constants.FINAL_PLAN_STRETCH * runs.plan_duration_s, MAX_KEYLESS_SPAN_S / 2)
+    final_share = slot_runs / np.clip(final_plan_s / runs.run_s, 1, run_count) / (1.01 - supply.keyless_spent_share)
+    affordable_share = slot_s / max(supply.budget_s, slot_s) + constants.FINAL_LAUNCH_SHARE * age_share
     return Demand(
-        min(probability, constants.MAX_PANEL_PROBABILITY),
-        float(final_probability),
-        slot_exponent,
-        run_count,
-        plan_duration_s,
-        run_rates / (run_rates.max() + 1e-300),
-        run_length,
-        supply.wait_s,
+        panel_probability=min(slot_runs / min(run_count, runs.runs_per_s * slot_s), available_share),
+        final_probability=float(min(final_share, affordable_share, 1.0)),
+        slot_exponent=slot_exponent,
+        slot_run_count=run_count,
+        plan_duration_s=runs.plan_duration_s,
+        weight=run_rates / (run_rates.max() + 1e-300),
+        run_length=runs.length,
+        wait_s=supply.wait_s,
     )
 
 

@@ -12,6 +12,7 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.estimation.fit import Fit
+from fedbandit.learning.view.prior import MAX_EPOCH_COUNT
 from fedbandit.protocol.clock import DAY_S
 
 _LOGISTIC_SCALE = 0.55  # At which a logistic distribution has the variance 1.
@@ -27,12 +28,16 @@ class Market(NamedTuple):
 
 
 class Need(NamedTuple):
-    """By offer: the information that is missing now, and the information per second that watches for jumps."""
+    """By offer: information that is missing now, and information per second."""
 
     deficit: FloatArray
-    monitoring_rate: FloatArray
+    """Of the mean."""
     structure_deficit: FloatArray
+    """Of the loadings."""
+    monitoring_rate: FloatArray
+    """To notice a jump."""
     suspicion_rate: FloatArray
+    """To confirm or rule out one that the evidence suggests."""
 
 
 def compute_chain_weight(store_count: int) -> float:
@@ -67,66 +72,63 @@ def compute_need(
     response_s: float,
     age_s: FloatArray | float = 0.0,
 ) -> Need:
-    """A store relies on the chain less as its own evidence grows, which takes about `self_learning_s`."""
+    """After a time t with an offer, a store relies on the chain's precision by (1 + t / `self_learning_s`) ** -2."""
     paths, dynamics = fit.paths, fit.paths.dynamics
     shares = market.checkouts_per_s / market.checkouts_per_s.sum()
     regret = np.maximum(market.best_revenue - market.revenue, 0) + constants.MIN_COST_SHARE * market.best_revenue
     cost = (shares * regret).sum(axis=0) / information_per_decision
-    loss_rate = market.checkouts_per_s * market.best_revenue * market.margin_density / cost
+    revenue_rate = market.checkouts_per_s * market.best_revenue / cost
+    loss_rate = revenue_rate * market.margin_density
 
-    def get_horizon_s(lifetime_s: FloatArray | float, exponent: float) -> FloatArray:
-        """Return the time for which stores rely on knowledge that lasts `lifetime_s`."""
+    def compute_value(loss_rate: FloatArray, lifetime_s: FloatArray | float) -> FloatArray:
+        """Return the square of the information at which a unit more, which lasts `lifetime_s`, just pays."""
         start = 1 + np.minimum(age_s, lifetime_s) / self_learning_s
         end = start + np.minimum(remaining_s, lifetime_s) / self_learning_s
-        return np.asarray(self_learning_s * (start**-exponent - end**-exponent) / exponent)
+        return np.asarray(constants.PRECISION_VALUE * loss_rate * self_learning_s * (1 / start - 1 / end))
 
     def compute_deficit(loss_rate: FloatArray, variance: FloatArray, drift_per_day: float) -> FloatArray:
-        """Return the information that brings `variance` to where a unit more saves as much as it costs."""
-        value = (
-            constants.PRECISION_VALUE
-            * loss_rate
-            * get_horizon_s(variance * DAY_S / drift_per_day, constants.MEAN_HORIZON_EXPONENT)
-        )
-        information = 1 / np.maximum(variance, 1e-9)
+        target, information = np.sqrt(compute_value(loss_rate, variance * DAY_S / drift_per_day)), 1 / (variance + 1e-9)
         # Each round shows which offers still compete, but a slow round keeps the stores waiting.
         limit = constants.INFORMATION_GROWTH * information + np.sqrt(constants.ROUND_VALUE * loss_rate * response_s)
-        return np.asarray(np.clip(np.sqrt(value) - information, 0, limit))
+        return np.asarray(np.clip(target - information, 0, limit))
 
     deficit = compute_deficit(loss_rate.sum(axis=0), paths.offer_variance, dynamics.drift_per_day)
     if len(shares) > 1:
-        by_segment = compute_deficit(loss_rate, paths.segment_variance, dynamics.segment_drift_per_day)
-        limit = constants.INFORMATION_GROWTH / paths.offer_variance
-        deficit = np.maximum(deficit, np.minimum(by_segment.sum(axis=0), limit))
-    # The errors of an offer's loadings add up to an error of its rate in each store, of at most its spread.
-    value = (
-        constants.STRUCTURE_VALUE
-        * constants.FACTOR_COUNT
-        * loss_rate.sum(axis=0)
-        * get_horizon_s(np.inf, constants.HORIZON_EXPONENT)
-    )
-    # The survey waits until the means show which offers compete.
-    value *= (1 + constants.SURVEY_DELAY * paths.offer_variance / fit.structure.spread) ** -2
-    known = fit.structure.information + 2 * constants.FACTOR_COUNT / fit.structure.spread
-    possible = (
-        fit.structure.spread - fit.structure.store_variance + constants.UNFOUND_SHARE * constants.FACTOR_COUNT / known
-    )
-    value *= np.minimum(2 * possible / fit.structure.spread, 1.0) ** 2
-    # A store's factors show only in offers that it measures together, so the deficit is spread over many.
-    breadth = np.minimum((value / (value.max() + 1e-300)) ** 0.25 / constants.SURVEY_BREADTH, 1.0)
-    structure_deficit = np.maximum(np.sqrt(value) - known, 0.0).sum() * breadth / (breadth.sum() + 1e-9)
-
+        by_segment = compute_deficit(loss_rate, paths.segment_variance, dynamics.segment_drift_per_day).sum(axis=0)
+        deficit = np.maximum(deficit, np.minimum(by_segment, constants.INFORMATION_GROWTH / paths.offer_variance))
     # An offer far below the best must jump further to matter.
-    reach = 1 / (1 + (np.log(market.best_revenue / market.revenue).clip(0) / constants.GAP_SCALE) ** 2) ** 2
-    jump_loss_rate = (market.checkouts_per_s * market.best_revenue * reach).sum(axis=0) / cost
-    monitoring_rate = np.sqrt(constants.MONITORING_VALUE * jump_loss_rate * dynamics.jump_hazard_per_day / DAY_S)
-    # A check pays only if enough time is left to use its result.
-    monitoring_rate *= np.clip(monitoring_rate * remaining_s / constants.MIN_CHECK_INFORMATION - 1, 0, 1)
-    probability = paths.steps.jump_probability
-    suspicion = (probability * (1 - np.minimum(probability.sum(axis=0), 1)))[-12:].sum(axis=0)
-    suspicion_rate = suspicion * np.sqrt(constants.SUSPICION_VALUE * jump_loss_rate / response_s)
+    gap = np.maximum(np.log(market.best_revenue / market.revenue), 0.0)
+    jump_loss_rate = (revenue_rate / (1 + gap**2 / (2 * constants.STORE.jump_variance)) ** 2).sum(axis=0)
     return Need(
         deficit,
-        monitoring_rate,
-        structure_deficit,
-        np.minimum(suspicion_rate, constants.MAX_CHECK_INFORMATION / response_s),
+        _compute_structure_deficit(fit, compute_value(loss_rate.sum(axis=0), np.inf)),
+        *_compute_check_rates(fit, jump_loss_rate, remaining_s, response_s),
     )
+
+
+def _compute_structure_deficit(fit: Fit, mean_value: FloatArray) -> FloatArray:
+    """The errors of an offer's loadings add up to an error of its rate in each store, of at most half its spread."""
+    structure, rank = fit.structure, constants.FACTOR_COUNT
+    information = structure.information + 2 * rank / structure.spread
+    # Factors matter as far as they are found or could be hidden, and once the means show which offers compete.
+    possible_variance = structure.spread - structure.store_variance + 2 * rank / information
+    relevance = np.minimum(2 * possible_variance / structure.spread, 1.0) / (
+        1 + fit.paths.offer_variance / structure.spread
+    )
+    value = rank * mean_value * relevance**2
+    # A store's factors show only in offers that it measures together, so the deficit is spread over many.
+    breadth = np.minimum((value / (value.max() + 1e-300)) ** 0.25 / constants.SURVEY_BREADTH, 1.0)
+    return np.asarray(np.maximum(np.sqrt(value) - information, 0.0).sum() * breadth / (breadth.sum() + 1e-9))
+
+
+def _compute_check_rates(
+    fit: Fit, loss_rate: FloatArray, remaining_s: FloatArray, response_s: float
+) -> tuple[FloatArray, FloatArray]:
+    """The time until a jump is noticed is inverse to the rate of checks, so the best rate is a square root."""
+    monitoring_rate = np.sqrt(constants.MONITORING_VALUE * loss_rate * fit.paths.dynamics.jump_hazard_per_day / DAY_S)
+    # A check pays only if enough time is left to use its result.
+    monitoring_rate *= np.clip(monitoring_rate * remaining_s / constants.CHECK_INFORMATION - 1, 0, 1)
+    probability = fit.paths.steps.jump_probability
+    suspicion = (probability * (1 - np.minimum(probability.sum(axis=0), 1)))[-MAX_EPOCH_COUNT // 2 :].sum(axis=0)
+    suspicion_rate = suspicion * np.sqrt(constants.ROUND_VALUE * loss_rate / response_s)
+    return monitoring_rate, np.minimum(suspicion_rate, constants.CHECK_INFORMATION / response_s)

@@ -69,7 +69,7 @@ def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_va
     common_score = (score - precision * offer_mean).sum(axis=2, keepdims=True)
     profiles, loadings = [], []
 
-    level_steps = np.full((len(step_variance), 1), constants.LEVEL_DRIFT_VARIANCE_PER_DAY + constants.CELL_VARIANCE)
+    level_steps = np.full((len(step_variance), 1), constants.DRIFT_VARIANCE_PER_DAY + constants.CELL_VARIANCE)
     retention = 1 / (1 + total * constants.CELL_VARIANCE) / 2
     if factor := _fit_factor(*_integrate_walks(total * retention, common_score * retention, features, level_steps)):
         profiles.append(factor[0] * factor[1])
@@ -118,11 +118,11 @@ def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArr
     precision, score = ((information @ _PROFILES.T) * _PROFILES.T).sum(axis=1), gradient @ _PROFILES.T
     sd = constants.CYCLE_SD * _SCALES
     evidence = compute_log_evidence(precision, score, sd**2)
-    # A cycle moves many offers, so the few with the most evidence are left out. They may have jumped.
-    kept_count = len(gradient) - int(constants.CYCLE_EXCLUDED_SHARE * len(gradient))
+    # A cycle moves many offers, so the one with the most evidence is left out. It may have jumped.
+    kept_count = len(gradient) - (len(gradient) > 1)
     if (
         np.logaddexp.reduce(np.sort(evidence, axis=1)[:, :kept_count].sum(axis=1) + _LOG_PRIOR, axis=None)
-        < constants.MIN_CYCLE_LOG_EVIDENCE
+        < -constants.CYCLE_LOG_ODDS
     ):
         return None
     log_weight = evidence.sum(axis=1) + _LOG_PRIOR

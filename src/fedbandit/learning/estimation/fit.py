@@ -117,7 +117,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             structure.level_variance,
             carry_over(structure.loadings, 0.0),
             carry_over(structure.store_variance, float(structure.spread.mean())),
-            carry_over(structure.zero_probability, constants.ZERO_PROBABILITY),
+            carry_over(structure.zero_probability, constants.OUTLIER_PROBABILITY),
             carry_over(structure.outlier_probability, constants.OUTLIER_PROBABILITY),
             carry_over(structure.information, 0.0),
             structure.tail_share,

@@ -74,7 +74,7 @@ def choose_epoch_starts_s(first_s: float, now_s: float) -> FloatArray:
 
 def get_prior_hazard(offer_count: int) -> float:
     """Return an offer's jumps per day. A large catalogue has no more events than a usual one."""
-    return constants.JUMP_HAZARD_PER_DAY * min(1.0, USUAL_OFFER_COUNT / offer_count)
+    return constants.STORE.jump_hazard_per_day * min(1.0, USUAL_OFFER_COUNT / offer_count)
 
 
 def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:
@@ -94,7 +94,7 @@ def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:
             constants.STORE_DRIFT_VARIANCE_PER_DAY,
             constants.OFFER_VARIANCE,
             get_prior_hazard(offer_count),
-            constants.LEVEL_DRIFT_VARIANCE_PER_DAY,
+            constants.DRIFT_VARIANCE_PER_DAY,
         ),
     )
 
@@ -125,7 +125,7 @@ def fit_level(paths: Paths, counts: Counts, now_s: float, refits_dynamics: bool 
                 precision, score, value * days + shocks, constants.UNKNOWN_LEVEL_VARIANCE
             ),
             paths.dynamics.level_drift_per_day,
-            constants.LEVEL_DRIFT_VARIANCE_PER_DAY,
+            constants.DRIFT_VARIANCE_PER_DAY,
         )
         paths = replace(paths, dynamics=replace(paths.dynamics, level_drift_per_day=drift_per_day))
     step_variance = paths.dynamics.level_drift_per_day * days + shocks

@@ -62,7 +62,7 @@ def create_structure(offer_count: int) -> Structure:
         constants.STORE_LEVEL_VARIANCE,
         np.zeros((0, offer_count)),
         constants.STORE_VARIANCE * ones,
-        constants.ZERO_PROBABILITY * ones,
+        constants.OUTLIER_PROBABILITY * ones,
         constants.OUTLIER_PROBABILITY * ones,
         0 * ones,
     )
@@ -217,7 +217,7 @@ def _fit_loadings(gradient: FloatArray, pair_information: FloatArray, sample_siz
     scaled = gradient / np.sqrt(np.maximum(pair_information, expected_information))
     projection = np.eye(len(weight)) - np.outer(direction, direction)
     dimension = (pair_information > 0.1 * expected_information).sum() / len(weight) + 1
-    threshold = constants.FACTOR_THRESHOLD * np.sqrt(dimension) + dimension / np.sqrt(sample_size + 1e-9) + 1
+    threshold = 2 * np.sqrt(dimension) + dimension / np.sqrt(sample_size + 1e-9) + 1
     loadings = np.zeros((0, len(weight)))
     for _ in range(3):  # The diagonal holds the store-offer effects too, so it is imputed.
         np.fill_diagonal(scaled, (loadings**2).sum(axis=0))

@@ -204,9 +204,7 @@ def filter_buckets(
             precision = inverse_dispersion * expected * later_expected / (expected + later_expected + _TINY)
             later_s = 0.5 * (now_s - time_s)
             damping = 1.0 / (1.0 + precision * (variance + drift_per_s * later_s))
-            level_variance = (
-                level_drift_per_s * interval_s + constants.level_step_share * (level_step - 1.0) ** 2 / level_step
-            )
+            level_variance = level_drift_per_s * interval_s + (level_step - 1.0) ** 2 / level_step
             level_damping = 1.0 / (1.0 + precision * damping * level_variance)
             tail_variance = compute_tail_variance(
                 np.maximum(inverse_dispersion * deviance * damping * level_damping, 0.0),

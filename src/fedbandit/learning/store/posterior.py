@@ -75,7 +75,7 @@ def refresh_posterior(
     view_age_s = max(now_s - scalars[layout.PRIOR_TIME_S], 0.0)
 
     staleness = view_age_s / (view_age_s + DAY_S)
-    rise_hazard_per_day = staleness * constants.lone_rise_hazard_per_day + table[layout.RETURN_HAZARD_PER_DAY]
+    rise_hazard_per_day = staleness * constants.rise_hazard_per_day + table[layout.RETURN_HAZARD_PER_DAY]
     rise_hazard_per_s = scalars[layout.PRIOR_RISE_HAZARD_PER_S] + rise_hazard_per_day / DAY_S
     set_rise_rate(table, values, constants)
     remaining_s = np.minimum(
@@ -83,7 +83,7 @@ def refresh_posterior(
     )
     # A test of a rise that can happen at any time gains only the time until the next test, and not the whole horizon.
     test_rate = np.sqrt(rise_hazard_per_s * get_checkouts_per_s(store) * table[layout.RISE_RATE])
-    rise_hazard_per_s = rise_hazard_per_s / (1.0 + test_rate * remaining_s / constants.retest_scale)
+    rise_hazard_per_s = rise_hazard_per_s / (1.0 + test_rate * remaining_s)
     redeemed, exposure = filter_buckets(
         table, store, prior, scalars, scratch, rise_hazard_per_s, merged_bucket, now_s, has_delay, constants
     )
@@ -109,8 +109,8 @@ def refresh_posterior(
     tail = compute_tail_probability(np.log(np.maximum(table[layout.RISE_RATE] / predicted, 1.0)), variance)
     table[layout.TAIL_ODDS] = constants.tail_scale * scalars[layout.PRIOR_TAIL_SHARE] * tail
     test_count = horizon * table[layout.RISE_RATE]
-    table[layout.RISE_ODDS] = table[layout.RISE_ODDS] * test_count * constants.rise_scale
-    table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.fall_scale)
+    table[layout.RISE_ODDS] = table[layout.RISE_ODDS] * test_count * constants.test_scale
+    table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.test_scale)
 
     cycle_factor = compute_cycle_factor(prior, scalars, now_s)
     rate = np.minimum(rate * cycle_factor, layout.MAX_RATE)
@@ -175,9 +175,6 @@ def fit_rates(
         damping = 1.0 / (1.0 + information * predicted_variance)
         deviance = np.maximum(compute_deviance(redeemed, expected) * damping, 0.0)
         tail_variance = compute_tail_variance(deviance, information * damping, outlier_odds, constants.jump_variance)
-        # A store with some outliers is likely to have more.
-        misfit = tail_variance.sum() / ((1.0 - damping).sum() + constants.misfit_prior_count)
-        tail_variance += constants.misfit_scale * misfit
         own_variance = variance
     size = 1.0 / (predicted_variance + tail_variance)
     rate = np.maximum((size + redeemed) / (size / predicted + exposure), layout.MIN_RATE)

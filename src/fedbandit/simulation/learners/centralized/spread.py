@@ -83,7 +83,7 @@ def _update_loadings(loadings: FloatArray, gradient: FloatArray, pair_informatio
     eigenvalues, vectors = np.linalg.eigh(covariance * np.sqrt(np.outer(weight, weight)))
     eigenvalues, vectors = eigenvalues[::-1][:MAX_FACTOR_COUNT], vectors[:, ::-1][:, :MAX_FACTOR_COUNT]
     dimension = np.count_nonzero(weight > 1e-3 * weight.max())
-    is_signal = eigenvalues > constants.FACTOR_THRESHOLD * np.sqrt(dimension) + 1.0
+    is_signal = eigenvalues > 2 * np.sqrt(dimension) + 1.0
     strength = (eigenvalues[is_signal] + np.sqrt(eigenvalues[is_signal] ** 2 - 4 * dimension)) / 2
     estimate = (vectors[:, is_signal] * np.sqrt((strength - dimension / strength) / weight[:, None])).T
     retention = 1 / (1 + weight.sum() / (strength[:, None] ** 2 * weight))
