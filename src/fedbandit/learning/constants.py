@@ -79,8 +79,6 @@ UNASSIGNED_ROW_COUNT = 10.0  # The unassigned rows per offer and hour that count
 # The value of evidence.
 PRECISION_VALUE = 1.3  # Scales the regret that an error of a mean or of a loading causes.
 SELF_LEARNING_COUNT = 19.0  # Over the spread, the redemptions after which a store has learned much by itself.
-    14.0  # Over the spread, the redemptions after which a store relies on the chain a quarter as much.
-)
 MONITORING_VALUE = 0.1  # The regret that an undetected jump causes, over the best revenue.
 ROUND_VALUE = 0.3  # Scales the regret of waiting for one more round of evidence.
 CHECK_INFORMATION = 15.0  # What it takes to confirm or rule out a jump.
