@@ -40,6 +40,7 @@ def search_faults(pool: Executor, run: Run, generation_count: int, population_si
 @click.command(help=__doc__)
 @click.option("--workload", default="launch-day", show_default=True)
 @click.option("--stores", "store_count", type=click.IntRange(2), default=12_000, show_default=True)
+@click.option("--redemption-delay-s", type=click.FloatRange(0), default=0.0, help="The median.")
 @click.option("--seed", default=0, show_default=True)
 @click.option("--generations", "generation_count", type=click.IntRange(1), default=3, show_default=True)
 @click.option("--population", "population_size", type=click.IntRange(1), default=23, show_default=True)
@@ -50,6 +51,7 @@ def search_faults(pool: Executor, run: Run, generation_count: int, population_si
 def main(
     workload: str,
     store_count: int,
+    redemption_delay_s: float,
     seed: int,
     generation_count: int,
     population_size: int,
@@ -58,7 +60,7 @@ def main(
     process_count: int | None,
     json_path: Path | None,
 ) -> None:
-    run, results = Run(workload, store_count, seed, max(store_count // 100, 1)), []
+    run, results = Run(workload, store_count, seed, max(store_count // 100, 1), Fault(), redemption_delay_s), []
     seeds = range(seed + generation_count, seed + generation_count + seed_count)
     with ProcessPoolExecutor(process_count) as pool:
         faults = search_faults(pool, run, generation_count, population_size)[:finalist_count]

@@ -23,6 +23,7 @@ class Run(NamedTuple):
     seed: int
     faulty_count: int = 0
     fault: Fault = Fault()
+    redemption_delay_s: float = 0.0
 
 
 class _Coordinator(CoordinatorModel):
@@ -77,5 +78,6 @@ class _Chain(FederatedLearner):
 def measure_regret(run: Run) -> float:
     """Return the mean regret of the honest stores."""
     workload = generate_workload(run.workload, run.store_count, run.seed)
-    result = run_learner(workload, lambda *arguments: _Chain(*arguments, run), Settings(seed=run.seed))
+    settings = Settings(seed=run.seed, redemption_delay_s=run.redemption_delay_s)
+    result = run_learner(workload, lambda *arguments: _Chain(*arguments, run), settings)
     return result.statistics["regret"]
