@@ -124,3 +124,14 @@ def test_appending_rows_equals_preparing_the_whole_table(honest_table):
 def test_flood_of_zeros_does_not_raise_the_regret():
     run = Run("launch-day", 2000, 0, 1, Fault("zero", "all", "zero", decisions="longest-run"))
     assert measure_regret(run) == pytest.approx(measure_regret(run._replace(fault=Fault("zero", decisions="maximum"))))
+
+
+def test_one_outlier_in_each_faulty_store_is_no_tail():
+    """At launch each store has one row, so no store's misfit shows yet."""
+    table = draw_panel_evidence(CHAIN, CHAIN.now_s, np.random.default_rng(0), 0.5)
+    table = table[table["offer_number"] == table["offer_number"].reshape(-1, RUN_COUNT)[:, 0].repeat(RUN_COUNT)]
+    expected = estimate_models(table, CHAIN, None).fit.structure
+    table["noised_sum"][table["store_index"] < STORE_COUNT // 100] = RUN_LENGTH
+    actual = estimate_models(table, CHAIN, None).fit.structure
+    assert actual.outlier_probability.sum() < 3 * expected.outlier_probability.sum()
+    assert actual.tail_share < 3 * expected.tail_share

@@ -157,6 +157,10 @@ def _fit_tails(
     core = _NODE_WEIGHTS @ likelihood[: len(_NODES)] / _NODE_WEIGHTS.sum()
     outlier, zero = likelihood[len(_NODES) : -1].mean(axis=0), likelihood[-1]
     zero = np.where(expected**2 > cells.noise_variance, zero, core)  # Noise hides a zero in a short run.
+    # A faulty store can report an outlier before its misfit shows, so only outliers beyond that rate are evidence.
+    cell_counts = np.bincount(cells.stores)
+    faulty_probability = 2 * constants.FAULTY_SHARE / (cell_counts.mean() * cell_counts[cells.stores])
+    honest_core, core = core, core + faulty_probability * outlier
     tail = compute_tail_probability(np.log(outlier_ratio), sd**2)
     log_likelihood = np.array(
         [
@@ -166,6 +170,7 @@ def _fit_tails(
     )
     tail_share = float(normalize_log_weights(log_likelihood + _TAIL_SHARE_LOG_PRIOR) @ _TAIL_SHARES)
     core += tail_share * tail * (outlier - core)
+    honest_share = honest_core / (honest_core + faulty_probability * outlier)
     zero_part, outlier_part = previous.zero_probability[offers], previous.outlier_probability[offers]
     zero_probability = _fit_tail_probability(
         cells, zero / ((1 - outlier_part) * core + outlier_part * outlier), len(previous.spread)
@@ -179,7 +184,7 @@ def _fit_tails(
     structure = replace(
         previous, zero_probability=zero_probability, outlier_probability=outlier_probability, tail_share=tail_share
     )
-    return structure, core / (core + zero_part * zero + outlier_part * outlier)
+    return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier)
 
 
 def _fit_tail_probability(cells: Cells, likelihood_ratio: FloatArray, offer_count: int) -> FloatArray:
