@@ -203,3 +203,9 @@ What failed:
 - Under a delay of two days the common level is wrong by up to a factor of 9 on the first day, because the reports cannot
   tell a low rate from a long delay.
 - With one to five stores the hierarchy is barely identified, and regret was up to three times that of `local-only`.
+- Loadings are shrunk too far in small chains: a planted 0.3 comes out as 0.19 at 600 stores, and as 0.26 at 2,000.
+
+**Result** at commit c3c9ae7, as geometric means over the release's `centralized`: 0.85 on the tuning chains 0 to 47, from
+0.21 to 2.16, and 1.25 on the seven standard workloads, where it is worse on each. The worst ratio to the new `local-only` is
+0.77. A run takes at most 240 s on one core of a busy machine. On `week` the fitted prior was right to 1%, and the stores'
+own tests for heavy tails cost 28% of the first eight hours' regret.

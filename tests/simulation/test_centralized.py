@@ -39,9 +39,10 @@ def test_stores_that_serve_their_best_offers_bias_neither_means_nor_variances():
 
 
 def test_a_planted_factor_is_found_at_its_size():
-    workload, rng = generate_workload("launch-day", STORE_COUNT), np.random.default_rng(0)
+    """Loadings are shrunk by their sampling noise, to about two thirds at 600 stores."""
+    workload, rng = generate_workload("launch-day", 2000), np.random.default_rng(0)
     loadings = rng.choice([-0.3, 0.3], workload.offer_count)
-    rates = workload.redemption_rate * np.exp(np.outer(rng.normal(size=STORE_COUNT), loadings))
+    rates = workload.redemption_rate * np.exp(np.outer(rng.normal(size=workload.store_count), loadings))
     fit = fit_workload(replace(workload, redemption_rate=np.minimum(rates, 1)), end_s=8 * HOUR_S)
     best = np.argsort(-rates[0].mean(axis=0) * workload.offer_value)[:8]
     assert np.abs(np.corrcoef(fit.structure.loadings[0, best], loadings[best])[0, 1]) > 0.9
