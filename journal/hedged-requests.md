@@ -37,4 +37,5 @@ emulated in the generator:
 
 It still costs goodput. On one machine at 25,000 offered stores a second, alternating with the release: 11,927, 12,736 and
 12,399 against 14,171, 15,006 and 7,653, the last while the host withheld the cores. The core then handles 1.3 hedges per
-store. An overload of ten times the capacity was not repeated.
+store. A run with 100,000 stores in a second gave no figure: all three tries passed a limit of 55 s while about one core was
+busy, probably in the benchmark's set-up, which plans each increment in about 0.3 ms. The release had 11,650 to 14,152 a second there.
