@@ -4,7 +4,8 @@ python -m experiments.storm_variants [--state-per-worker] [--round-interval S] [
     [--election-timeout S] [OPTIONS]
 
 With --state-per-worker, each ingress worker has its own state machine, group commit and etcd connection, and answers
-without the hop to the core. The core keeps the supervisor and the estimator.
+without the hop to the core. The core keeps the supervisor and the estimator. A single replica has no etcd, so this
+needs at least three.
 
 With --read-duration 0.02, a whole round, the workers' callback threads never sleep between batches.
 """
