@@ -8,8 +8,8 @@ does not rely on them.
 
 The first review predates the change to Laplace noise ([noise-mechanism.md](noise-mechanism.md)) and the removal of the timing
 dependence ([timing-channels.md](timing-channels.md)), so its figures are those of Gaussian noise with padding alone.
-The [second review](#second-review) covers both, the [third](#third-review) watermarks and held uploads, and the
-[fourth](#fourth-review) the final learner.
+The [second review](#second-review) covers both, the [third](#third-review) watermarks and held uploads, the
+[fourth](#fourth-review) the learner of release 0.1.0, and the [fifth](#fifth-review) the per-customer filter and the new learner.
 
 ## Findings that were fixed
 
@@ -209,3 +209,60 @@ regret benchmark's 0 and 600 s are unaffected.
 - The planted block of one draw gave 1.03, against 4.07 in the previous run. The load average reached 130, which is the likely cause.
   The timing cases have less power on such a machine.
 - The estimator and the demand were not read, because their inputs are noised.
+
+## Fifth review
+
+This is a model's review, not a person's or a formal one. The model wrote none of the code, and had about 35 minutes. It read
+the client, the filter, the coordinator's ledger, and the store's planner and learner at `838e16c`, and compared them with
+release 0.1.0 (`ce64bd3`).
+
+It first listed what is promised:
+
+1. A key loses at most ε per period, and so does the keyless account, under the lower of two limits.
+2. Only the noised values depend on outcomes or eligibility: no byte, size, time or disconnection does.
+3. A shared decision is released once, and its bytes never change.
+4. No view, ledger or clock from the coordinator raises a budget or lowers the noise.
+5. Copies, restores, wipes, renewals and upgrades keep 1 to 3, within the stated limits.
+
+### Findings that were fixed
+
+Each test failed before its fix.
+
+| # | Finding | Evidence before the fix | Fix |
+|---|---|---|---|
+| 16 | **The padding hid almost nothing below 1 ms.** For held downloads, the thread's sleep had changed from `Event.wait` to `poll`, which rounds its timeout up to whole milliseconds. The timeout is the padding minus the running time, so each request showed that time modulo 1 ms, at no cost to the budget. The release did not have this | Timeouts of 5.05, 5.3, 5.6 and 5.9 ms overshot by 1.11, 0.85, 0.55 and 0.25 ms. The new audit case `padding-time`, whose secret adds 0.4 ms to a commit, gave a bound of 2.27 from 120 trials | `poll` starts on the millisecond grid that ends at the deadline, and a precise sleep ends the wait. The case gives 0 from 400 trials, and 2.08 with the rounding planted |
+| 17 | After an internal error, the next step came 0.9 s after the failed step's end. No view is known that causes one | A step that took 5 ms longer moved the next by 5 ms | The delay counts from the step's start |
+| 18 | The padding grew with the catalogue and the reply's bytes, but a compressed model of 2.3 kB can describe 10,000 offers. Its decoding takes 10 ms of 20, so the coordinator could move a step's end towards the padding's | `test_compressed_model_does_not_use_up_the_padding` | The padding counts the model's offers too |
+| 19 | A granted increment was checked only against the store's own limit. The coordinator no longer sees a key's total, so after `set-budget` lowered the limit, a sealed increment could exceed it | A regular was charged 0.4 under a limit of 0.2 | The lower limit applies |
+| 20 | An increment can now name 64 offers, but the noise pool was sized for 32. A seal could wait for a block that it had just started, and then use its draws | `test_largest_seal_waits_for_no_block_that_it_started` | Blocks have 1,024 draws |
+
+The audit had missed 16 because its padded cases have no difference in running time to hide, and the tests of the padding use
+a manual clock and never sleep. `select` has microsecond timeouts but fails for descriptors above 1,023, and `timerfd` needs
+Python 3.13. Rounding down and sleeping for the rest would leave the moment at which `poll` ends dependent on the running time.
+
+### Checked without a finding
+
+| Area | How |
+|---|---|
+| The filter | 1,192 random histories of real clients with lost replies, crashes, file and machine copies, running clones, wipes, upgrades, renewals and restored ledgers, except the combinations that `docs/privacy.md` excludes. The regular's exact loss reached 1 in 271 and never exceeded it. Without charges for foreign grants, 18 of 107 exceeded it |
+| Receipts, private checkouts, holdouts, coupon codes | Read, and added to the transcripts that `test_non_interference.py` compares |
+| The version in a request | A constant |
+| Errors of the learner for some outcomes only | 550 random sequences of up to 200 extreme views, clock jumps and outcomes, with warnings as errors and a save and load after each step. None failed. This is a search, not a proof |
+| The learner's running time | The largest model with 23 window classes takes 4.5 ms at 60 offers and 63 ms at 10,000, against a padding of 21 and 220 ms |
+| The tests can fail | 13 mutations of the client. 11 failed a test. Two that made a receipt's entries depend on eligibility passed, and now fail one |
+| The fault checkers | Their changes were read. They are as strict as before for a store without keys, and each of nine planted bugs is reported. Under renewal they allow two budgets in a span just below a period, so they would miss a slightly short one |
+| The audit, 17 of 29 cases at their default trials | `regular` 0.75, with metadata 0. Four timing cases 0. Twelve planted bugs, from 1.02 to 3.61. The load average was 40 to 90 |
+| The five faults of the release | A restored directory releases nothing again, with or without a ledger. One more visit changes no reported rate, and a cost of 2e-9 is not sent. A store at ε = 0.3 shares. "Never the same coupon twice" loses 0 with `is_private`, and a median of 5.0 without. A keyed regular is guessed in 56 of 80 trials, within the 73% that ε = 1 allows |
+
+### What remains
+
+- A customer with several accounts (two cards, or visits with and without a card) can lose ε on each. In the release, that needed
+  both visits to fall into the store's one increment. The worst case is the same, but it is now likely. A key that changes
+  at every visit has no bound over time. This follows from the design, and `docs/privacy.md` states it.
+- The release allowed one budget in each of the coordinator's periods. One can now hold two, if a store's period ends within it.
+  The store's own period still holds one.
+- Ten keyless visits within 12 hours are guessed in 77 of 80 trials.
+- A key whose customer has contributed is skipped, so many small increments show more about visits than one did. Visits
+  were never protected.
+- Held downloads were read and tested with a manual clock. No audit case holds a real connection.
+- Distributed privacy was not reviewed again.
