@@ -1,6 +1,7 @@
 """Entry point. A subcommand's module is imported only when that subcommand runs."""
 
 import importlib
+import os
 import pkgutil
 from typing import Any, cast
 
@@ -20,6 +21,8 @@ class LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
+        # The matrices are small, so BLAS threads only spin. OpenBLAS reads this when the command imports numpy.
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
         return cast(click.Command, importlib.import_module(f"{commands.__name__}.{cmd_name}").command)
 
     def invoke(self, ctx: click.Context) -> Any:
