@@ -3,6 +3,7 @@
 import os
 import socket
 import time
+from dataclasses import replace
 
 import numpy as np
 
@@ -38,8 +39,10 @@ class JobRunner:
         columns["wait_s"] = np.where((rows["slot_id"] == 0) & (rows["store_index"] >= 0), MAX_WAIT_S, rows["wait_s"])
         if (names := [segment.name for segment in job.segments]) != self._segment_names:
             self._segment_names, self._fit = names, None
-        if job.basis.change_count != self._change_count and not len(rows):
-            self._fit = None  # Without rows, no pass would move it to a new `prior_rate` or undo an excluded store.
+        if job.basis.change_count != self._change_count and self._fit is not None:
+            # The prepared rows depend on the stores' segments and exclusions. Without rows, no pass would move the fit
+            # to a new `prior_rate` or undo an excluded store.
+            self._fit = replace(self._fit, prepared=None) if len(rows) else None
         self._change_count = job.basis.change_count
         new_keys = np.fromiter(map(compute_store_key, job.new_store_ids), np.uint64)
         self._store_keys = np.concatenate([self._store_keys, new_keys])
