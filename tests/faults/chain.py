@@ -16,10 +16,10 @@ from fedbandit.coordinator.deployment import (
     DeploymentOptions,
     create_deployment,
 )
-from fedbandit.coordinator.enrolment import get_store_config_path
+from fedbandit.coordinator.enrolment import convert_to_renewal_ms, get_store_config_path
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
-from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.server.config import ReplicaConfig, load_replica_config
@@ -43,7 +43,9 @@ SMALL_BUDGET = PrivacyConfig(epsilon=1.0)
 MAX_INCREMENT_COUNT = 10_000_000
 """A store uploads several times per second."""
 BUDGET_CYCLE_LENGTH = 11
-"""Of each 11 stores, two have the small budget in `store.toml`, one of them with keys, and one in the ledger."""
+"""Of each 11 stores, four have the small budget in `store.toml`, and one in the ledger. Two of the four renew it."""
+RENEWAL_PERIOD_S = 4_000.0
+"""In campaign time: 20 real seconds at `DEFAULT_CLOCK_SCALE`."""
 
 
 def create_catalogue(start_s: float) -> Catalogue:
@@ -55,17 +57,18 @@ def create_stores(store_count: int) -> list[events.StoreEnrolled]:
     return [
         events.StoreEnrolled(
             0,
-            f"store-{index:05}{KEYED_STORE_SUFFIX if index % BUDGET_CYCLE_LENGTH == 3 else ''}",
+            f"store-{index:05}{KEYED_STORE_SUFFIX if index % BUDGET_CYCLE_LENGTH in (3, 10) else ''}",
             f"segment-{index % SEGMENT_COUNT}",
-            (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH in (3, 4) else LARGE_BUDGET).epsilon,
+            (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH in (3, 4, 9, 10) else LARGE_BUDGET).epsilon,
             (SMALL_BUDGET if index % BUDGET_CYCLE_LENGTH == 5 else LARGE_BUDGET).epsilon,
+            RENEWAL_PERIOD_S / DAY_S if index % BUDGET_CYCLE_LENGTH in (9, 10) else None,
         )
         for index in range(store_count)
     ]
 
 
 def runs_product_planner(store_index: int) -> bool:
-    return store_index % BUDGET_CYCLE_LENGTH in (1, 7, 8)
+    return store_index % BUDGET_CYCLE_LENGTH in (1, 7, 8, 10)
 
 
 def has_small_budget(store: events.StoreEnrolled) -> bool:
@@ -117,13 +120,21 @@ def load_coordinator_config(directory: Path) -> ReplicaConfig:
 def load_store_config(directory: Path, store: events.StoreEnrolled) -> StoreConfig:
     config = load_toml(get_store_config_path(directory / STORES_DIRECTORY_NAME, store.store_id), StoreConfig)
     aggregator_key = None if store.segment == LOCAL_PRIVACY_SEGMENT else config.privacy.aggregator_key
-    privacy = PrivacyConfig(epsilon=store.store_epsilon, aggregator_key=aggregator_key)
+    privacy = PrivacyConfig(
+        epsilon=store.store_epsilon, renew_every_days=store.renew_every_days, aggregator_key=aggregator_key
+    )
     return replace(config, privacy=privacy, upload_interval_s=0.0)
 
 
 def lower_coordinator_limits(directory: Path, stores: Sequence[events.StoreEnrolled]) -> None:
     enrolments = tuple(
-        Enrolment(store.store_id, store.segment, None, convert_to_nanoepsilon(store.coordinator_epsilon))
+        Enrolment(
+            store.store_id,
+            store.segment,
+            None,
+            convert_to_nanoepsilon(store.coordinator_epsilon),
+            convert_to_renewal_ms(store.renew_every_days and store.renew_every_days / 4),
+        )
         for store in stores
     )
     client = AdminClient.open(directory / ADMIN_FILE_NAME)

@@ -59,6 +59,8 @@ class CallReturned(_Event):
     exchange_id: int
     decision_count: int
     is_answered: bool
+    held_s: float = 0.0
+    """The hold that the returned reply claims. A link fault may have substituted an earlier reply."""
 
 
 class DecisionMade(_Event):
@@ -120,6 +122,10 @@ class StateCopied(_Event):
 
 
 class StoreClockJumped(_Event):
+    store_id: str
+
+
+class StoreDiskFailed(_Event):
     store_id: str
 
 
@@ -186,6 +192,7 @@ Event = (
     | StoreEnrolled
     | StateCopied
     | StoreClockJumped
+    | StoreDiskFailed
     | BackupRestored
     | OfferChanged
     | AggregatorStarted

@@ -230,6 +230,7 @@ class SimulatedStore:
                 if store._delivery is Delivery.CRASH_BEFORE_COMMIT:
                     raise Crash
                 if store.is_disk_full:
+                    simulation.record_event(events.StoreDiskFailed, store.enrolment.store_id)
                     raise StorageError("no space left on device")
                 super().commit_records(records, is_durable=is_durable)
 

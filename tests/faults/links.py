@@ -13,7 +13,8 @@ import msgspec
 import numpy as np
 
 from fedbandit.client.transport import HttpsTransport, TransportError
-from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, ViewReply
 from fedbandit.protocol.store_config import StoreConfig
 from tests.faults.controls import CrashStep, LinkFault
 from tests.faults.recording import Recorder
@@ -74,7 +75,8 @@ class FaultyTransport:
             if (received := self._transport.poll_reply(timeout_s, on_wait)) is None:
                 return None
             reply = self._inject_reply_faults(self._held_exchange_id, VIEW_PATH, received, self._draw_faults(), on_wait)
-        self._recorder.record_return(self._held_exchange_id, reply[0])
+        held_s = decode_message(reply[1], ViewReply).held_s if reply[0] == 200 else 0.0
+        self._recorder.record_return(self._held_exchange_id, reply[0], held_s)
         self._held_exchange_id = None
         return reply
 

@@ -28,6 +28,7 @@ MAX_DECISIONS_PER_OFFER = 2
 KEYED_STORE_SUFFIX = "-keyed"
 REGULAR_KEY = "regular"
 REGULAR_OFFER_ID, KEYLESS_OFFER_ID, ONE_TIME_OFFER_ID = "offer-00", "offer-02", "offer-03"
+MARKER_OFFER_IDS = (REGULAR_OFFER_ID, KEYLESS_OFFER_ID, ONE_TIME_OFFER_ID)
 
 
 def has_customer_keys(store_id: str) -> bool:
@@ -39,7 +40,7 @@ class Customers:
 
     def __init__(self, store_id: str) -> None:
         self.has_keys = has_customer_keys(store_id)
-        self._offer_ids = itertools.cycle([REGULAR_OFFER_ID, KEYLESS_OFFER_ID, ONE_TIME_OFFER_ID])
+        self._offer_ids = itertools.cycle(MARKER_OFFER_IDS)
         self.offer_id = KEYLESS_OFFER_ID
         """The one that marks the current customer."""
 
@@ -67,16 +68,33 @@ class ProductPlanner(StorePlanner):
     """The product's planner, with its saved state, under a constant demand for short plans of a low cost."""
 
     def __init__(
-        self, *arguments, plan_id: PlanIdFile, may_plan: Callable[[], bool], download_interval_s: float
+        self,
+        *arguments,
+        customers: Customers,
+        plan_id: PlanIdFile,
+        may_plan: Callable[[], bool],
+        download_interval_s: float,
     ) -> None:
         super().__init__(*arguments)
+        self._customers = customers
         self._plan_id, self._may_plan, self._download_interval_s = plan_id, may_plan, download_interval_s
 
     def set_model(self, model, catalogue) -> None:
         numbers = np.sort([offer.number for offer in catalogue.offers])
         ones = np.ones(len(numbers))
-        demand = Demand(1.0, 1.0, 0, MAX_PLAN_OFFER_COUNT, 600.0, ones, MAX_DECISIONS_PER_OFFER * ones, 20 * ones)
+        weights, run_lengths = ones, MAX_DECISIONS_PER_OFFER * ones
+        if self._customers.has_keys:
+            marker_numbers = [offer.number for offer in catalogue.offers if offer.offer_id in MARKER_OFFER_IDS]
+            weights, run_lengths = ones * np.isin(numbers, marker_numbers), ones
+        demand = Demand(1.0, 1.0, 0, MAX_PLAN_OFFER_COUNT, 600.0, weights, run_lengths, 20 * ones)
         super().set_model(SegmentModel(numbers, None, (demand,), self._download_interval_s), catalogue)
+
+    def select_shared_offer(self) -> str | None:
+        if self._customers.has_keys:
+            if self._customers.offer_id not in self._queue:
+                return None
+            self._queue.sort(key=lambda offer_id: offer_id == self._customers.offer_id)
+        return super().select_shared_offer()
 
     def advance(self, status: SharingStatus) -> Seal | Discard | None:
         budgets = {name: min(getattr(status, name), 2 * BASE_COST) for name in ("budget_left", "keyless_budget_left")}
@@ -160,5 +178,5 @@ class EagerPlanner(StorePlanner):
         offer_ids = self._random.sample(self._offer_ids, self._random.randint(1, MAX_PLAN_OFFER_COUNT))
         self._planned_offer_ids = offer_ids * self._random.randint(1, MAX_DECISIONS_PER_OFFER)
         if self._customers.has_keys:
-            self._planned_offer_ids = [REGULAR_OFFER_ID, KEYLESS_OFFER_ID, ONE_TIME_OFFER_ID] * MAX_DECISIONS_PER_OFFER
+            self._planned_offer_ids = list(MARKER_OFFER_IDS) * MAX_DECISIONS_PER_OFFER
         self._is_plan_due = False

@@ -48,9 +48,11 @@ class Recorder:
         self._write_event(events.ReplyReceived(self._get_time_s(), exchange_id, status, body))
         return status, body
 
-    def record_return(self, exchange_id: int, status: int | None) -> None:
+    def record_return(self, exchange_id: int, status: int | None, held_s: float = 0.0) -> None:
         is_answered = status is not None and status < 500
-        self._write_event(events.CallReturned(self._get_time_s(), exchange_id, self.decision_count, is_answered))
+        self._write_event(
+            events.CallReturned(self._get_time_s(), exchange_id, self.decision_count, is_answered, held_s)
+        )
 
     def record_exception(self) -> None:
         self._write_event(events.CallRaised(self._get_time_s(), traceback.format_exc()))

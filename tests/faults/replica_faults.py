@@ -47,9 +47,9 @@ def _choose_replica(system, random_source):
     return _shuffle_replicas(system, random_source)[0]
 
 
-def _wait_until_serving(system, replica) -> None:
+def _wait_until_serving(system, replica) -> bool:
     start_s = time.time()
-    wait_until(lambda: replica.config.url not in system.probes.find_silent_urls(start_s), ELECTION_TIMEOUT_S)
+    return wait_until(lambda: replica.config.url not in system.probes.find_silent_urls(start_s), ELECTION_TIMEOUT_S)
 
 
 @define_replica_fault()
@@ -197,8 +197,9 @@ def restart_second_replica(system, random_source):
                 second.wipe_disk()
             elif disk != "intact":
                 second.restore_disk(-1 if disk == "old" else 0)
-        _wait_until_serving(system, second)
-        yield f"{absent} {'paused' if is_paused else 'stopped'}{', fenced' * is_fenced}; {second} with {disk} disk"
+        result = "serves" if _wait_until_serving(system, second) else "does not serve"
+        absence = f"{'paused' if is_paused else 'stopped'}{', fenced' * is_fenced}"
+        yield f"{absent} {absence}; {second} with {disk} disk {result}"
 
 
 def _flip_bytes(path, random_source) -> None:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from tests.faults import events
-from tests.faults.chain import has_small_budget
+from tests.faults.chain import RENEWAL_PERIOD_S, has_small_budget
 from tests.faults.cluster import Replica
 from tests.faults.fault import Fault, System, enter_all
 from tests.faults.planner import has_customer_keys
@@ -151,13 +151,17 @@ def settle_stores(system: System) -> None:
     # The second acknowledgement proves that the store has accepted the first.
     target_counts = fleet.controls["acknowledged_count"] + 2
     initial_positions = fleet.controls["view_position"].copy()
-    may_finish = np.array(list(map(has_small_budget, system.enrolments)))
+    renews_in_time = fleet.stores[0].assignment.load.clock.to_real_s(RENEWAL_PERIOD_S) < RECOVERY_TIMEOUT_S / 3
+    may_finish = np.array(
+        [has_small_budget(store) and not (store.renew_every_days and renews_in_time) for store in system.enrolments]
+    )
     must_finish = may_finish & [not has_customer_keys(store.store_id) for store in system.enrolments]
 
     def find_stuck_stores() -> list[str]:
         has_progressed = np.where(must_finish, 0, fleet.controls["acknowledged_count"] >= target_counts)
         has_progressed |= np.where(may_finish, fleet.controls["has_finished_uploading"], 0)
-        is_done = has_progressed & (fleet.controls["view_epoch"] == system.epochs[-1])
+        epochs = fleet.controls["view_epoch"]  # An operator of remote replicas may have started an epoch.
+        is_done = has_progressed & (epochs == max(system.epochs[-1], epochs.max()))
         is_done &= fleet.controls["view_position"] != initial_positions
         return [store.store_id for store in itertools.compress(fleet.stores, is_done == 0)]
 

@@ -165,6 +165,8 @@ def clone_store(system, random_source):
 @define_store_fault(Requirement.STRACE)
 def fill_store_disk(system, random_source):
     stores = _choose_stores(system, random_source)
+    for store in stores:
+        system.writer.write(events.StoreDiskFailed(time.time(), store.store_id))
     with inject_into_syscalls([store.process.pid for store in stores], DATABASE_WRITE_CALLS, "error=ENOSPC"):
         yield _name_stores(stores)
 

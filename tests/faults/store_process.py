@@ -129,7 +129,7 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
     if runs_product_planner(assignment.slot_index):
         plan_id = PlanIdFile(assignment.state_directory, create_plan_id, load.must_survive_power_loss)
         options = {"plan_id": plan_id, "may_plan": may_plan, "download_interval_s": download_interval_s * clock.scale}
-        planner_class = staticmethod(functools.partial(ProductPlanner, **options))
+        planner_class = staticmethod(functools.partial(ProductPlanner, customers=recorder.customers, **options))
         planner, client_class = None, type("ProductClient", (client_class,), {"planner_class": planner_class})
     return client_class(
         config, assignment.state_directory, clock=clock, transport=transport, sampler=draw_noise, planner=planner

@@ -275,6 +275,12 @@ def understate_the_view_age(history):
 
 
 @corrupt_for("check_view_age")
+def date_a_late_answer_by_its_arrival(history):
+    for exchange in history.exchanges:
+        exchange.sent = replace(exchange.sent, time_s=exchange.sent.time_s - 600)
+
+
+@corrupt_for("check_view_age")
 def invent_a_version(history):
     replace_last_decision(history, view_version=ViewVersion(2, 0))
 

@@ -3,12 +3,13 @@
 import bisect
 from collections.abc import Iterator
 
+from fedbandit.protocol.messages import RESERVE_PATH
 from tests.faults.history import History
 
 MIN_STALL_S = 2.0
 """The load makes a decision every few milliseconds, so a transport call of this real duration spans many."""
 AGE_TOLERANCE_S = 1.0
-"""In real seconds. The client may date an answer by the time at which it has stored it."""
+"""In real seconds. The harness and the client read their clocks at different moments."""
 
 
 def check_decisions_never_wait(history: History) -> Iterator[str]:
@@ -29,26 +30,33 @@ def check_decisions_never_fail(history: History) -> Iterator[str]:
 
 
 def check_view_age(history: History) -> Iterator[str]:
-    """A decision's view age is at least the time since the last answer, and its view version is one that was served."""
+    """A decision's view version was served, and its age is at least the time since an answer was last current.
+
+    An answer is current when its request is sent or its hold ends, however late it arrives.
+    """
     served_versions = {exchange.version for exchange in history.exchanges}
     for processes in history.lineages.values():
-        answer_times_s = []
+        answer_times_s, current_times_s = [], []
         for process in processes:
             store_id = process.header.store_id
             if store_id in history.clock_fault_store_ids:
-                answer_times_s = []  # Across a restart, only the wall clock measures the age.
-            answer_times_s += [e.returned.time_s for e in process.exchanges if e.returned and e.returned.is_answered]
+                answer_times_s, current_times_s = [], []  # Across a restart, only the wall clock measures the age.
+            for exchange in process.exchanges:
+                if (returned := exchange.returned) and returned.is_answered and exchange.sent.path != RESERVE_PATH:
+                    held_s = max(exchange.held_s, returned.held_s)
+                    answer_times_s.append(returned.time_s)
+                    current_times_s.append(min(exchange.sent.time_s + held_s, returned.time_s))
             for decision in process.decisions:
                 if decision.view_version is None:
                     continue
                 if decision.view_version not in served_versions:
                     yield f"{store_id} decided from {decision.view_version}, which no replica served"
                 if answer_count := bisect.bisect(answer_times_s, decision.time_s):
-                    silence_s = decision.start_s - answer_times_s[answer_count - 1]
+                    silence_s = decision.start_s - current_times_s[answer_count - 1]
                     if decision.view_age_s < (silence_s - AGE_TOLERANCE_S) * history.run.clock_scale:
                         yield (
                             f"{store_id} reported a view age of {decision.view_age_s:.1f} s at {decision.time_s:.3f}, "
-                            f"{silence_s * history.run.clock_scale:.1f} s after its last answer"
+                            f"{silence_s * history.run.clock_scale:.1f} s after its last answer was current"
                         )
 
 

@@ -15,12 +15,14 @@ MAX_WRITE_DELAY_S = 1.0
 def check_outcomes_are_durable(history: History) -> Iterator[str]:
     """An outcome is still a duplicate after a crash if it was written, and after a power loss if it was synced."""
     may_lose_power = any(run.may_lose_power for run in history.get_events(events.RunStarted))
+    failed_store_ids = {event.store_id for event in history.get_events(events.StoreDiskFailed)}
     for processes in history.lineages.values():
         durable_ids = set()
         for process in processes:
             durable_until_s = _find_synced_until_s(process)
             if not may_lose_power:
-                durable_until_s = max(durable_until_s, _find_written_until_s(process))
+                has_failed_disk = process.header.store_id in failed_store_ids
+                durable_until_s = max(durable_until_s, _find_written_until_s(process, has_failed_disk))
             for outcome in process.outcomes:
                 if not outcome.is_repeated:
                     if outcome.time_s < durable_until_s:
@@ -51,11 +53,11 @@ def _find_synced_until_s(process: ProcessRecord) -> float:
     return max(first_sent_times_s.values(), default=-math.inf)
 
 
-def _find_written_until_s(process: ProcessRecord) -> float:
+def _find_written_until_s(process: ProcessRecord, has_failed_disk: bool) -> float:
     """The step of a request, answered or not, writes what is due, and the status reports a failed write.
 
     Unlike a deadline before the crash, this bound also holds on a full disk and for a thread that gets no CPU time.
     """
     requests = [exchange.sent for exchange in process.exchanges if exchange.sent.charged_cost is not None]
-    sent_times_s = [request.time_s for request in requests if not request.has_storage_error]
+    sent_times_s = [request.time_s for request in requests if not (request.has_storage_error and has_failed_disk)]
     return sent_times_s[-2] - MAX_WRITE_DELAY_S if len(sent_times_s) >= 2 else -math.inf

@@ -18,6 +18,9 @@ from tests.faults.planner import (
     has_customer_keys,
 )
 
+SPAN_PERIOD_COUNTS = (1, 2, 4, 8, 16)
+"""A span of one period alone would pass a store that renews almost twice as often as it may."""
+
 
 def compute_cost_limit(epsilon: float) -> int:
     """Return the largest cost in nanoepsilon within `epsilon`, independently of the product's accountant."""
@@ -64,17 +67,20 @@ def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
         increments = [release.increment for release in releases]
         if (cost := max(increment.cost for increment in increments)) > limit:
             yield f"one increment of {store_id} cost {cost} nanoepsilon, above the limit of {limit}"
-        period_s = math.inf
-        if store.renew_every_days is not None:  # A span shorter than a period touches two. Times are rounded to 10 s.
-            period_s, limit = store.renew_every_days * DAY_S - 20, 2 * limit
+        limits_by_span_s = {math.inf: limit}
+        if (
+            store.renew_every_days is not None
+        ):  # A span shorter than n periods touches n + 1. Times are rounded to 10 s.
+            limits_by_span_s = {n * store.renew_every_days * DAY_S - 20: (n + 1) * limit for n in SPAN_PERIOD_COUNTS}
         for name, counts in (
             ("the regular", map(_count_regular, increments)),
             ("the keyless checkouts", (_count_keyless(each) > 0 for each in increments)),
         ):
             rows = zip(increments, counts, strict=True)
             charges = [(each.evidence_end_s + each.wait_s, each.cost * count) for each, count in rows]
-            if (cost := _find_max_charge(charges, period_s)) > limit:
-                yield f"{store_id} charged {name} {cost} nanoepsilon, above the limit of {limit}"
+            for span_s, span_limit in limits_by_span_s.items():
+                if (cost := _find_max_charge(charges, span_s)) > span_limit:
+                    yield f"{store_id} charged {name} {cost} nanoepsilon in {span_s} s, above the limit of {span_limit}"
 
 
 def check_keyless_decisions_are_declared(history: History) -> Iterator[str]:
