@@ -1,10 +1,12 @@
 """Each checker reports a history that breaks its promise. `test_fault_runs` plants bugs in the running product."""
 
 import random
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from fedbandit.coordinator.admin.schema import OfferTotals
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.increment import pack_values
 from fedbandit.protocol.messages import Grant, ReserveRequest, UploadReply, ViewReply
@@ -16,6 +18,7 @@ from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.history import History
 from tests.faults.in_process import Delivery, Simulation
 from tests.faults.planted_bugs import PLANTED_BUGS
+from tests.faults.upgrade import check_upgrade
 
 CORRUPTIONS = []
 
@@ -347,3 +350,19 @@ def test_unacknowledged_increments_may_be_merged(recorded_files):
 @pytest.mark.parametrize("epsilon", [0.25, 1.0, 1e4])
 def test_independent_limit_agrees_with_the_accountant(epsilon):
     assert compute_cost_limit(epsilon) == convert_to_nanoepsilon(epsilon)
+
+
+@pytest.mark.parametrize(("merge_count", "is_violation"), [(0, True), (1, False), (2, True)])
+def test_upgrade_check_requires_one_merge(recorded_files, merge_count, is_violation):
+    release = next(iter(History(recorded_files).releases.values()))
+    empty = {"uploads": [], "decisions": [], "errors": []}
+    before = empty | {
+        "stores": [[release.increment.store_id, "city", 1.0, 1.0]],
+        "uploads": [[release.uploads[0].request.sealed_bytes.hex(), 1.0]],
+    }
+    rows = [
+        OfferTotals("city", offer_id, *(merge_count * value for value in values))
+        for offer_id, *values in release.increment.list_rows()
+    ]
+    admin = Mock(**{"get_totals.return_value.totals": rows})
+    assert any(check_upgrade(before, empty, admin)) == is_violation

@@ -1,0 +1,141 @@
+"""python -m tests.faults.upgrade: upgrades the replicas and then the stores from release 0.1.0, under load.
+
+The release's own harness runs the stores until they are killed for their upgrade. Its history has another wire format,
+so a child process reduces it to uploads and decisions. The final totals are compared as integers.
+"""
+
+import contextlib
+import json
+import logging
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+
+from fedbandit.admin.client import AdminClient
+from fedbandit.coordinator.deployment import ADMIN_FILE_NAME
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.increment import Increment
+from fedbandit.server.deployment import find_replica_configs
+from tests.faults import chain, events, sandbox
+from tests.faults.checkers import find_violations
+from tests.faults.checkers.privacy import compute_cost_limit
+from tests.faults.cluster import REPOSITORY_DIRECTORY
+from tests.faults.fault import Requirement
+from tests.faults.history import group_by, load_history
+from tests.faults.run import FAULTS, RunOptions, inject_faults, start_stores
+from tests.faults.store_process import Load
+
+EXPORT_PROGRAM = """
+import json, pathlib, sys
+from tests.faults.history import load_history
+history = load_history(pathlib.Path(sys.argv[1]))
+json.dump({
+    "stores": [[s.store_id, s.segment, s.store_epsilon, s.coordinator_epsilon] for s in history.stores.values()],
+    "uploads": [
+        [r.uploads[0].request.sealed_bytes.hex(), min((u.received_s for u in r.acknowledged_uploads), default=None)]
+        for r in history.releases.values()
+    ],
+    "decisions": [[p.header.store_id, d.view_version or [0, 0]] for p in history.processes for d in p.decisions],
+    "errors": [error.error for process in history.processes for error in process.errors],
+}, sys.stdout)
+"""
+"""Runs in either version."""
+WHOLE_HISTORY_CHECKERS = ("check_totals", "check_view_age", "check_exhaustion_is_reported")
+"""These need every earlier exchange of a store, so they cannot check the history after the upgrade alone."""
+
+
+def start_python(checkout: Path, *arguments, **options) -> subprocess.Popen:
+    environment = os.environ | {"PYTHONPATH": str(checkout / "src")}
+    return subprocess.Popen([sys.executable, *map(str, arguments)], cwd=checkout, env=environment, **options)
+
+
+@contextlib.contextmanager
+def run_replicas(checkout: Path, deployment_directory: Path) -> Iterator[None]:
+    paths = find_replica_configs(deployment_directory)
+    with (deployment_directory / "serve.log").open("ab") as log:
+        processes = [start_python(checkout, "-m", "fedbandit", "serve", path, stderr=log) for path in paths]
+    yield
+    for process in processes:
+        process.terminate()
+    for process in processes:
+        process.wait()
+
+
+def export_history(checkout: Path, directory: Path) -> dict:
+    return json.loads(start_python(checkout, "-c", EXPORT_PROGRAM, directory, stdout=subprocess.PIPE).communicate()[0])
+
+
+def check_upgrade(before: dict, after: dict, admin: AdminClient) -> Iterator[str]:
+    yield from before["errors"]
+    for store_id, rows in group_by(before["decisions"] + after["decisions"], lambda row: row[0]).items():
+        if rows != sorted(rows):
+            yield f"the view version of {store_id} decreased"
+    uploads = before["uploads"] + after["uploads"]
+    acknowledged = {payload for payload, time_s in uploads if time_s}
+    increments = {payload: decode_message(bytes.fromhex(payload), Increment) for payload, _ in uploads}
+    payloads_by_store = group_by(increments, lambda payload: increments[payload].store_id)
+    expected = defaultdict(Counter)
+    for store_id, segment, *epsilons in before["stores"]:
+        payloads, merged_sequence = payloads_by_store[store_id], admin.get_store(store_id).merged_sequence
+        if len({increments[payload].sequence for payload in payloads}) < len(payloads):
+            yield f"{store_id} released two payloads with one sequence number"
+        if sum(increments[payload].cost for payload in payloads) > compute_cost_limit(min(epsilons)):
+            yield f"{store_id} exceeded its budget"
+        for payload in payloads:
+            if payload in acknowledged or increments[payload].sequence <= merged_sequence:
+                for offer_id, *values in increments[payload].list_rows():
+                    expected[segment, offer_id].update(dict(enumerate(values)))
+    for row in admin.get_totals().totals:
+        values = [row.increment_count, row.decision_count, row.noised_count, row.noised_sum]
+        if values != (sums := list(expected.pop((row.segment, row.offer_id), {}).values())):
+            yield f"{row} differs from the uploads' sums {sums}"
+    yield from (f"the totals lack {key}" for key in expected)
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.argument("release_checkout", type=click.Path(exists=True, resolve_path=True, path_type=Path))
+@click.option("--stores", "store_count", default=33)
+@click.option("--seed", default=0, help="Determines the store and link faults.")
+@click.option("--duration", "duration_s", default=30.0, help="Seconds of each of the three phases.")
+def main(release_checkout: Path, store_count: int, seed: int, duration_s: float) -> None:
+    sandbox.enter_sandbox()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    directory = Path(tempfile.mkdtemp(prefix="fedbandit-upgrade-"))
+    logging.info("files in %s", directory)
+    deployment, state, old_history, new_history = (directory / name for name in ("chain", "state", "before", "after"))
+    harness = (release_checkout, "-m", "tests.faults.remote")
+    start_python(*harness, "init", deployment, "--stores", store_count, *["--host", "127.0.0.1"] * 3).wait()
+    with run_replicas(release_checkout, deployment):
+        options = ("--stores", store_count, "--seed", seed, "--duration", 10 * duration_s)
+        old_load = start_python(*harness, "load", deployment, state, old_history, *options, process_group=0)
+        time.sleep(duration_s)
+    upgrade_s = time.time()
+    with run_replicas(REPOSITORY_DIRECTORY, deployment):
+        time.sleep(duration_s)
+        os.killpg(old_load.pid, signal.SIGKILL)
+        before = export_history(release_checkout, old_history)
+        stores = [events.StoreEnrolled(0, *row) for row in before["stores"]]
+        load = Load(chain.load_coordinator_config(deployment).clock, must_survive_power_loss=True)
+        names = [name for name, fault in FAULTS.items() if Requirement.INTACT_LEDGER not in fault.requirements]
+        with start_stores(deployment, stores, load, state, new_history) as system:
+            inject_faults(system, RunOptions(seed=seed + 1, duration_s=duration_s, fault_names=names))
+        time.sleep(1)  # Uploads in flight commit or fail.
+        after = export_history(REPOSITORY_DIRECTORY, new_history)
+        violations = list(check_upgrade(before, after, AdminClient.open(deployment / ADMIN_FILE_NAME)))
+    violations += [v for v in find_violations(load_history(new_history)) if v.checker not in WHOLE_HISTORY_CHECKERS]
+    times_s = [time_s for _, time_s in before["uploads"] if time_s]
+    counts = [sum(t < upgrade_s for t in times_s), sum(t > upgrade_s for t in times_s), len(after["uploads"])]
+    print(*violations, f"increments in each phase: {counts}, violation_count {len(violations)}", sep="\n")
+    sys.exit(bool(violations) or not all(counts))
+
+
+if __name__ == "__main__":
+    main()
