@@ -24,6 +24,8 @@ from tests.faults.syscalls import can_inject_into_syscalls
 from tests.faults.waiting import wait_until
 
 FAULTS = {fault.name: fault for fault in (*REPLICA_FAULTS, *STORE_FAULTS, *AGGREGATOR_FAULTS, *OPERATOR_FAULTS)}
+LOAD_FAULT_NAMES = [name for name, fault in FAULTS.items() if Requirement.INTACT_LEDGER not in fault.requirements]
+"""The faults that keep the stores' state directories, for a run whose replicas the harness does not control."""
 START_TIMEOUT_S = 120.0
 WARM_UP_INCREMENT_COUNT = 100
 

@@ -28,9 +28,8 @@ from tests.faults import chain, events, sandbox
 from tests.faults.checkers import find_violations
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.cluster import REPOSITORY_DIRECTORY
-from tests.faults.fault import Requirement
 from tests.faults.history import group_by, load_history
-from tests.faults.run import FAULTS, RunOptions, inject_faults, start_stores
+from tests.faults.run import LOAD_FAULT_NAMES, RunOptions, inject_faults, start_stores
 from tests.faults.store_process import Load
 
 EXPORT_PROGRAM = """
@@ -124,9 +123,8 @@ def main(release_checkout: Path, store_count: int, seed: int, duration_s: float)
         before = export_history(release_checkout, old_history)
         stores = [events.StoreEnrolled(0, *row) for row in before["stores"]]
         load = Load(chain.load_coordinator_config(deployment).clock, must_survive_power_loss=True)
-        names = [name for name, fault in FAULTS.items() if Requirement.INTACT_LEDGER not in fault.requirements]
         with start_stores(deployment, stores, load, state, new_history) as system:
-            inject_faults(system, RunOptions(seed=seed + 1, duration_s=duration_s, fault_names=names))
+            inject_faults(system, RunOptions(seed=seed + 1, duration_s=duration_s, fault_names=LOAD_FAULT_NAMES))
         time.sleep(1)  # Uploads in flight commit or fail.
         after = export_history(REPOSITORY_DIRECTORY, new_history)
         violations = list(check_upgrade(before, after, AdminClient.open(deployment / ADMIN_FILE_NAME)))

@@ -16,10 +16,9 @@ import click
 from fedbandit.aggregator.deployment import create_aggregator_deployment
 from fedbandit.server.deployment import PORTS_PER_REPLICA
 from tests.faults import chain, events, schedule
-from tests.faults.fault import Requirement
 from tests.faults.history import History, load_history
 from tests.faults.report import build_report, publish_report
-from tests.faults.run import FAULTS, RunOptions, inject_faults, start_stores
+from tests.faults.run import LOAD_FAULT_NAMES, RunOptions, inject_faults, start_stores
 from tests.faults.store_process import Load
 
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
@@ -63,6 +62,16 @@ def create_deployment(
 @click.option("--stores", "store_count", default=48)
 @click.option("--seed", default=0, help="Determines the store and link faults.")
 @click.option("--duration", "duration_s", default=300.0)
+@click.option(
+    "--fault",
+    "fault_names",
+    type=click.Choice(LOAD_FAULT_NAMES),
+    metavar="NAME",
+    multiple=True,
+    default=LOAD_FAULT_NAMES,
+    show_default=False,
+    help="Only these.",
+)
 @click.option("--storm-at", "storm_times_s", type=float, multiple=True, help="Unix time. Replaces the steady load.")
 def run_load(
     deployment_directory, state_directory, history_directory, first_index, store_count, storm_times_s, **options
@@ -79,8 +88,7 @@ def run_load(
         for storm_s in sorted(storm_times_s):
             schedule.run_storm(system, storm_s)
         if not storm_times_s:
-            names = [name for name, fault in FAULTS.items() if Requirement.INTACT_LEDGER not in fault.requirements]
-            inject_faults(system, RunOptions(fault_names=names, **options))
+            inject_faults(system, RunOptions(**options))
 
 
 @main.command("check")
