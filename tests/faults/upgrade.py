@@ -34,6 +34,7 @@ from tests.faults.store_process import Load
 
 EXPORT_PROGRAM = """
 import json, pathlib, sys
+from tests.faults.events import OfferChanged
 from tests.faults.history import load_history
 history = load_history(pathlib.Path(sys.argv[1]))
 json.dump({
@@ -43,6 +44,7 @@ json.dump({
         for r in history.releases.values()
     ],
     "decisions": [[p.header.store_id, d.view_version or [0, 0]] for p in history.processes for d in p.decisions],
+    "changes": [[c.time_s, c.start_s, c.offer_id, c.value, c.is_confirmed] for c in history.get_events(OfferChanged)],
     "errors": [error.error for process in history.processes for error in process.errors],
 }, sys.stdout)
 """
@@ -128,7 +130,10 @@ def main(release_checkout: Path, store_count: int, seed: int, duration_s: float)
         time.sleep(1)  # Uploads in flight commit or fail.
         after = export_history(REPOSITORY_DIRECTORY, new_history)
         violations = list(check_upgrade(before, after, AdminClient.open(deployment / ADMIN_FILE_NAME)))
-    violations += [v for v in find_violations(load_history(new_history)) if v.checker not in WHOLE_HISTORY_CHECKERS]
+    history = load_history(new_history)
+    for row in before["changes"]:
+        history.add_harness_event(events.OfferChanged(*row))
+    violations += [each for each in find_violations(history) if each.checker not in WHOLE_HISTORY_CHECKERS]
     times_s = [time_s for _, time_s in before["uploads"] if time_s]
     counts = [sum(t < upgrade_s for t in times_s), sum(t > upgrade_s for t in times_s), len(after["uploads"])]
     print(*violations, f"increments in each phase: {counts}, violation_count {len(violations)}", sep="\n")

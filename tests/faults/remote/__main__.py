@@ -108,8 +108,12 @@ def check_histories(directories: list[Path], faults_path: Path | None, json_path
 
 
 def find_recovery_time_s(history: History, healed_s: float) -> float | None:
-    """Return when every replica had served a request that was sent after `healed_s`, if within the timeout."""
-    answers = [(e.sent.replica_url, e.sent.time_s, e.received_s) for e in history.exchanges if e.version]
+    """Return when every replica had served a request that was sent after `healed_s`, if within the timeout.
+
+    A store's own requests do not count, because its transport may hedge them to another replica.
+    """
+    exchanges = (exchange for exchange in history.exchanges if not exchange.header.lineage)
+    answers = [(e.sent.replica_url, e.sent.time_s, e.received_s) for e in exchanges if e.version]
     answers += [(event.replica_url, event.start_s, event.time_s) for event in history.get_events(events.BatchAnswered)]
     times_s = dict.fromkeys((url for url, _, _ in answers), math.inf)
     times_s |= dict.fromkeys((exchange.sent.replica_url for exchange in history.exchanges), math.inf)
