@@ -35,7 +35,7 @@ RATES = dict(
 )
 STORE_IDS = ("default", "uploading", "agent")
 BATCH_COUNT = 200
-PACED_DECISIONS_PER_S = 1_000
+CHECKOUTS_PER_S = 1_000
 SHARED_COUNT_PER_UPLOAD = 200
 SYNC_TIMEOUT_S = 60.0
 
@@ -127,11 +127,11 @@ def measure_mean_us(run_checkout: Checkout, duration_s: float) -> float:
 
 
 def measure_latency_us(run_checkout: Checkout, duration_s: float) -> dict[str, float]:
-    """Paced, so that the background thread runs between checkouts and can hold the lock when one arrives."""
+    """Rate-limited, so that the background thread runs between checkouts and can hold the lock at an arrival."""
     call_times_s, response_times_s = [], []
-    for _ in range(int(duration_s * PACED_DECISIONS_PER_S)):
-        arrival_s = time.perf_counter() + 1 / PACED_DECISIONS_PER_S
-        time.sleep(1 / PACED_DECISIONS_PER_S)
+    for _ in range(int(duration_s * CHECKOUTS_PER_S)):
+        arrival_s = time.perf_counter() + 1 / CHECKOUTS_PER_S
+        time.sleep(1 / CHECKOUTS_PER_S)
         start_s = time.perf_counter()
         run_checkout()
         end_s = time.perf_counter()
@@ -244,7 +244,7 @@ def main(duration_s: float, repeat_count: int, json_path: Path | None) -> None:
             for name, values in times_us.items()
         ],
     )
-    click.echo(f"\nLatency in us at {PACED_DECISIONS_PER_S} checkouts/s, with {upload_count} uploads in the first row:")
+    click.echo(f"\nLatency in us at {CHECKOUTS_PER_S} checkouts/s, with {upload_count} uploads in the first row:")
     print_table(
         ["scenario", *latencies["uploading"]],
         [[name, *(f"{each:.0f}" for each in values.values())] for name, values in latencies.items()],

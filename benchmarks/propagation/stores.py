@@ -103,7 +103,7 @@ class WatchLoad:
                 failure_s = None
             schedule.record_view(len(body) + len(reply_body), now_s)
             if hold and known == previous:
-                schedule.record_hold_without_news(hold, sent_s)
+                schedule.record_unchanged_view(hold, sent_s)
             schedule.schedule_download(sent_s + reply.held_s, draw_interval_s(self.interval_s, random_source))
 
 

@@ -193,7 +193,6 @@ class FixedPlanner:
     """Shares "apple" at every checkout, and seals `decision_count` mature decisions as soon as it may."""
 
     cost = INCREMENT_COST
-    accepts_keyless = True
 
     def __init__(self, decision_count=4):
         self.decision_count = decision_count

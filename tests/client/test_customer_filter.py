@@ -101,15 +101,6 @@ def test_keyless_checkouts_share_one_account(tmp_path):
     assert (status.shared_decision_count, status.keyless_shared_decision_count) == (12, 1)
 
 
-def test_planner_can_refuse_keyless_checkouts(coordinator, tmp_path):
-    class KeyedPlanner(FixedPlanner):
-        accepts_keyless = False
-
-    store = Store(coordinator, tmp_path, create_planner=KeyedPlanner)
-    release_round(store, None)
-    assert (list_sums(store), store.status.remaining_cost) == ([0], BUDGET)
-
-
 @pytest.mark.parametrize("has_restarts", [False, True])
 def test_daily_keyless_visitor_is_in_an_increment_once(tmp_path, has_restarts):
     class WaitingPlanner(WholeBudgetPlanner):

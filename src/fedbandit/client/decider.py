@@ -319,7 +319,7 @@ class Decider:
         self._keyless_count += customer_key is None
         if customer_key is not None and cost <= accountant.budget_left:
             key_hash = accountant.keys.hash_key(customer_key)
-        elif customer_key is not None or not planner.accepts_keyless:
+        elif customer_key is not None:
             return None
         if accountant.get_budget_left(key_hash) < cost or not self._shared.can_add_decision(key_hash, now_s):
             return None

@@ -17,7 +17,7 @@ DOWNLOAD_BURST_BYTES = 50_000
 EXCHANGE_OVERHEAD_BYTES = 550
 """The HTTP, TLS, TCP and IP headers of one request and its reply."""
 LAUNCH_INTERVAL_S = 300.0
-"""A view that suggests a shorter interval expects news, so estimates are sent after half of it in any case."""
+"""A view that suggests a shorter interval expects an update, so estimates are always sent after half of it."""
 MIN_HOLD_LIMIT_REAL_S = 10.0
 HOLD_LIMIT_GROWTH = 1.02
 
@@ -68,7 +68,7 @@ class DownloadSchedule:
         self._bucket_full_s = min(max(self._bucket_full_s, now_s), empty_s) + cost_s
         self._pause_end_s = -math.inf
 
-    def record_hold_without_news(self, hold: Hold, sent_s: float) -> None:
+    def record_unchanged_view(self, hold: Hold, sent_s: float) -> None:
         """A replica that is full answers at once, and the store then asks again only when the hold would have ended."""
         self._pause_end_s = sent_s + hold.timeout_s * self._clock.scale
         self._hold_limit_real_s = min(MAX_HOLD_S, self._hold_limit_real_s * HOLD_LIMIT_GROWTH)

@@ -1,7 +1,7 @@
 """Hedged requests without I/O: when a request that makes no progress is sent again on another connection.
 
-A lost packet, a lost reply and a silent replica look alike at first, and so does a slow one. Earlier attempts therefore
-stay open, and the first reply wins. Every request is idempotent. Times are in real seconds.
+A lost packet, a lost reply, an unresponsive replica and a slow one are indistinguishable at first. Earlier attempts
+therefore stay open, and the first reply is used. Every request is idempotent. Times are in real seconds.
 See Dean and Barroso, "The Tail at Scale", and journal/hedged-requests.md.
 """
 

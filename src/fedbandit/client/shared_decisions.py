@@ -14,11 +14,9 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from fedbandit.client.records import Records, Table
-from fedbandit.protocol.clock import HOUR_S
+from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S
 
 MAX_SHARED_DECISION_COUNT = 100_000
-MAX_KEYLESS_SPAN_S = 12 * HOUR_S
-"""Of the keyless decisions in one increment, so that it holds at most one checkout of a daily visitor."""
 
 
 class SharedDecision(msgspec.Struct, array_like=True, gc=False):
@@ -53,7 +51,10 @@ class SharedDecisions:
     maturity_s: float
     """The elapsed time at which the last outcome window closes."""
     keyless_end_s: float
-    """The elapsed time from which the increment takes no keyless decision. Infinite before the first."""
+    """The elapsed time from which the increment takes no keyless decision. Infinite before the first.
+
+    With it, an increment holds at most one checkout of a daily visitor.
+    """
 
     def __init__(self, saved: Records, *, is_unreleased: bool) -> None:
         """Without `is_unreleased`, another copy of `saved` may have released its decisions, so they are deleted."""

@@ -148,7 +148,7 @@ class Synchronizer:
         self._observe_ledger(reply.view.version, reply.ledger)
         self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + len(body))
         if hold is not None and self.view is view and previous is not None and view.known == previous.known:
-            self.schedule.record_hold_without_news(hold, request.sent_s)
+            self.schedule.record_unchanged_view(hold, request.sent_s)
 
     def _handle_grant(self, release: Release, grant: messages.Grant, now_s: float) -> None:
         release.check_answer(grant)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 MAX_EVIDENCE_ROW_COUNT = 400_000
 EVICTED_SHARE = 1 / 16
-"""Evicting scans the whole table, so it makes room for many increments at once."""
+"""Evicting scans the whole table, so it frees rows for many increments at once."""
 EQUAL_ROW_COUNT = 16
 """Up to this many rows per store, the oldest go first. Otherwise a chain with few rows per store would keep stale small
 increments and evict fresh larger ones."""

@@ -28,7 +28,7 @@ DELAY_WINDOW_SHARE = 0.12  # The median delay over the outcome window.
 DELAY_TAIL_DENSITY = 0.04  # The prior density of much shorter delays, over its maximum.
 VARIANCE_PRIOR_SD = 1.5  # Of the logarithm of each variance that the chain estimates.
 
-# How far a store doubts a view.
+# The uncertainty that a store adds to a view.
 LEVEL_VARIANCE_FLOOR = 0.03  # Added to the variance of the store's level.
 CONTRAST_SD = 0.1  # Of the factor by which a store's offers differ more or less than the view's.
 STORE_DRIFT_SHARE = 0.15  # The drift between stores, over the chain's.
@@ -62,7 +62,7 @@ STORE = StoreConstants()
 # The chain's fit.
 CELL_VARIANCE = 0.003  # What the model misses in one offer's hour.
 LEVEL_NOISE = 3e-4  # What it misses in one epoch's common level.
-MIN_SIGNAL_SHARE = 0.1  # A row tells how stores differ if its squared mean exceeds this share of its noise variance.
+MIN_SIGNAL_SHARE = 0.1  # A row enters the structure's fit if its squared mean exceeds this share of its noise variance.
 RESIDUAL_LIMIT = 3.5  # In standard deviations. It bounds one row's influence.
 REFIT_GROWTH = 0.12  # The new rows that make the slow parts' refit due, as a share of the earlier ones.
 REFIT_INTERVAL_S = 3 * 3600.0  # The same in time.
@@ -100,5 +100,5 @@ WAIT_SPREAD = 2.0  # Waits vary between stores by up to this factor.
 PLAN_OVERRUN = 3.0  # A plan is cut off after this multiple of its expected duration.
 COUNT_COST_SHARE = 0.06  # The part of an increment's cost that noises the counts.
 MIN_UNSPENT_SHARE = 0.1  # Below this share of checkouts with an unspent key, a store's next increment is its last.
-FINAL_PLAN_STRETCH = 30.0  # A last increment's duration over the usual one.
+FINAL_DURATION_FACTOR = 30.0  # A last increment's duration over the usual one.
 FINAL_LAUNCH_SHARE = 0.04  # The share of the last increments that is spent while the campaign's age grows by e.

@@ -35,7 +35,7 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
 
 
 def format_value(value: float) -> str:
-    """An amount per checkout is usually a fraction of the smallest coin."""
+    """An amount per checkout is usually a fraction of the currency's minor unit."""
     return f"{value:,.0f}" if value >= 100 else f"{value:.2f}" if value >= 1 else f"{value:.4f}"
 
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.demand.value import Need, compute_chain_weight, compute_need, describe_market
+from fedbandit.learning.demand.value import Need, compute_chain_weight, compute_need, summarize_revenue
 from fedbandit.learning.estimation import reporting
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
@@ -74,12 +74,12 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     supply, offers, now_s = _describe_supply(fit, rows, chain), fit.offers, chain.now_s
     log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), np.arange(len(offers.values)))
     segment_counts = chain.segment_store_counts + 1e-3
-    market = describe_market(fit, log_rate, supply.is_active, supply.checkouts_per_s * segment_counts)
+    summary = summarize_revenue(fit, log_rate, supply.is_active, supply.checkouts_per_s * segment_counts)
     rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=segment_counts), 1.0)
     age_bins = delay.get_delay_bins(np.maximum(supply.wait_s, 1 / rate / supply.checkouts_per_s))
     seen_share = fit.eligible_shares * fit.reported_shares[np.arange(len(rate)), age_bins]
     # A poor offer's run need only be long enough to show a rise.
-    test_rate = np.sqrt(rate * np.maximum(rate, market.best_revenue.mean() / offers.values))
+    test_rate = np.sqrt(rate * np.maximum(rate, summary.best_revenue.mean() / offers.values))
     noise_variance = noise_variance_factor * float(compute_noise_variance(float(split_cost(chain.budget_limit)[1])))
     probe_runs, survey_runs = _design_runs(fit, supply, seen_share * rate, seen_share * test_rate, noise_variance)
 
@@ -90,7 +90,7 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     spread = float(np.median(fit.structure.spread)) + constants.STORE_VARIANCE / 2
     self_learning_s = constants.SELF_LEARNING_COUNT / (spread * supply.checkouts_per_s * (seen_share * rate).mean())
     per_decision = probe_runs.information / probe_runs.length
-    need = compute_need(fit, market, per_decision, supply.remaining_s, self_learning_s, response_s, offer_age_s)
+    need = compute_need(fit, summary, per_decision, supply.remaining_s, self_learning_s, response_s, offer_age_s)
     need = Need._make(compute_chain_weight(chain.store_count) * supply.is_active * each for each in need)
 
     survey_s = min(constants.SURVEY_RUN_COUNT, max(supply.is_active.sum(), 1)) / survey_runs.runs_per_s
@@ -182,7 +182,7 @@ def _create_demand(
         constants.LAUNCH_SHARE * age_share + slot_s / DEFAULT_UPLOAD_INTERVAL_S, constants.MAX_PANEL_PROBABILITY
     )
 
-    final_plan_s = min(constants.FINAL_PLAN_STRETCH * runs.plan_duration_s, MAX_KEYLESS_SPAN_S / 2)
+    final_plan_s = min(constants.FINAL_DURATION_FACTOR * runs.plan_duration_s, MAX_KEYLESS_SPAN_S / 2)
     final_share = slot_runs / np.clip(final_plan_s / runs.run_s, 1, run_count) / (1.01 - supply.keyless_spent_share)
     affordable_share = slot_s / max(supply.budget_s, slot_s) + constants.FINAL_LAUNCH_SHARE * age_share
     return Demand(

@@ -18,7 +18,7 @@ from fedbandit.protocol.clock import DAY_S
 _LOGISTIC_SCALE = 0.55  # At which a logistic distribution has the variance 1.
 
 
-class Market(NamedTuple):
+class RevenueSummary(NamedTuple):
     """By segment: the checkouts per second, and a typical store's best revenue. By segment and offer: the rest."""
 
     checkouts_per_s: FloatArray
@@ -45,7 +45,9 @@ def compute_chain_weight(store_count: int) -> float:
     return 1 / (1 + (constants.SMALL_CHAIN_SIZE / store_count) ** 3)
 
 
-def describe_market(fit: Fit, log_rate: FloatArray, is_active: FloatArray, checkouts_per_s: FloatArray) -> Market:
+def summarize_revenue(
+    fit: Fit, log_rate: FloatArray, is_active: FloatArray, checkouts_per_s: FloatArray
+) -> RevenueSummary:
     """Find the revenue that exactly one offer is expected to exceed in a store, and each offer's density there."""
     log_revenue = log_rate + np.log(fit.offers.values)
     variance = fit.structure.spread + fit.paths.offer_variance + fit.paths.segment_variance
@@ -60,12 +62,12 @@ def describe_market(fit: Fit, log_rate: FloatArray, is_active: FloatArray, check
         threshold = np.maximum(threshold + np.clip(step, -0.3, 0.3), best_mean - 0.3)
     known_share = float(np.median(fit.structure.spread / variance))
     best_revenue = np.exp(best_mean + known_share * np.maximum(threshold - best_mean, 0.0) / 2)
-    return Market(checkouts_per_s[:, None], best_revenue, np.exp(log_revenue), density)
+    return RevenueSummary(checkouts_per_s[:, None], best_revenue, np.exp(log_revenue), density)
 
 
 def compute_need(
     fit: Fit,
-    market: Market,
+    summary: RevenueSummary,
     information_per_decision: FloatArray,
     remaining_s: FloatArray,
     self_learning_s: float,
@@ -74,11 +76,11 @@ def compute_need(
 ) -> Need:
     """After a time t with an offer, a store relies on the chain's precision by (1 + t / `self_learning_s`) ** -2."""
     paths, dynamics = fit.paths, fit.paths.dynamics
-    shares = market.checkouts_per_s / market.checkouts_per_s.sum()
-    regret = np.maximum(market.best_revenue - market.revenue, 0) + constants.MIN_COST_SHARE * market.best_revenue
+    shares = summary.checkouts_per_s / summary.checkouts_per_s.sum()
+    regret = np.maximum(summary.best_revenue - summary.revenue, 0) + constants.MIN_COST_SHARE * summary.best_revenue
     cost = (shares * regret).sum(axis=0) / information_per_decision
-    revenue_rate = market.checkouts_per_s * market.best_revenue / cost
-    loss_rate = revenue_rate * market.margin_density
+    revenue_rate = summary.checkouts_per_s * summary.best_revenue / cost
+    loss_rate = revenue_rate * summary.margin_density
 
     def compute_value(loss_rate: FloatArray, lifetime_s: FloatArray | float) -> FloatArray:
         """Return the square of the information at which a unit more, which lasts `lifetime_s`, just pays."""
@@ -97,7 +99,7 @@ def compute_need(
         by_segment = compute_deficit(loss_rate, paths.segment_variance, dynamics.segment_drift_per_day).sum(axis=0)
         deficit = np.maximum(deficit, np.minimum(by_segment, constants.INFORMATION_GROWTH / paths.offer_variance))
     # An offer far below the best must jump further to matter.
-    gap = np.maximum(np.log(market.best_revenue / market.revenue), 0.0)
+    gap = np.maximum(np.log(summary.best_revenue / summary.revenue), 0.0)
     jump_loss_rate = (revenue_rate / (1 + gap**2 / (2 * constants.STORE.jump_variance)) ** 2).sum(axis=0)
     return Need(
         deficit,

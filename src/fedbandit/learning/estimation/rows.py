@@ -58,7 +58,7 @@ def select_offers(catalogue: Catalogue, now_s: float) -> Offers:
         key=lambda offer: offer.number,
     )
     values = np.array([offer.value for offer in offers])
-    prior_rates = np.array([getattr(offer, "prior_rate", None) for offer in offers], float)
+    prior_rates = np.array([offer.prior_rate for offer in offers], float)
     starts_s = np.array([max(offer.start_s, catalogue.campaign_start_s) for offer in offers])
     return Offers(
         np.array([offer.number for offer in offers], np.int64),
@@ -81,7 +81,8 @@ def prepare_table(
 ) -> PreparedTable:
     """Keep the trusted rows of `offers`, so that no other row can affect the fit or its cost.
 
-    If `table` only appends to the previous one, the work is limited to the slots of the new rows.
+    If `table` only appends to the previous one, the work is limited to the slots of the new rows. A change inside
+    earlier rows, such as a store's new segment, is not detected, so `previous` must then be None.
     """
     if previous is None or not _is_extension(table, offers, previous):
         return PreparedTable(table, offers, _select_rows(table, offers, chain))

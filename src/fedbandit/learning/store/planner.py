@@ -107,7 +107,6 @@ class StorePlanner:
 
     cost = 0
     """Of the present or next plan, in nanoepsilon. The store offers only checkouts whose account can pay it."""
-    accepts_keyless = True
 
     def __init__(
         self, random_source: np.random.Generator, min_download_interval_s: float = 0.0, store_id: str = ""

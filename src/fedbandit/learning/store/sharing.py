@@ -23,6 +23,7 @@ MAX_PLAN_DECISION_COUNT = 50_000
 MAX_VIEW_AGE_S = 2 * HOUR_S
 MAX_SEAL_DELAY_S = 120.0
 MAX_KEYLESS_SPAN_S = 12 * HOUR_S
+"""Of the keyless decisions in one increment. The privacy guarantee for daily visitors depends on it."""
 RATE_MEMORY_S = HOUR_S
 MIN_DEADLINE_S = 30.0
 MIN_OBSERVED_CHECKOUT_COUNT = 5
@@ -127,7 +128,7 @@ class SharingPolicy:
         is_open = (demand.weight > 0) & (measured[:, : measured_count.max(), None] != offer_numbers).all(axis=1)
         order = np.argsort(np.where(is_open, draws / np.maximum(demand.weight, 1e-9), np.inf))[:, :MAX_RUN_COUNT]
         lengths = np.ceil(demand.run_length[order]).astype(np.int64)
-        final_duration_s = min(constants.FINAL_PLAN_STRETCH * demand.plan_duration_s, MAX_KEYLESS_SPAN_S)
+        final_duration_s = min(constants.FINAL_DURATION_FACTOR * demand.plan_duration_s, MAX_KEYLESS_SPAN_S)
         duration_s = np.where(is_final, final_duration_s, demand.plan_duration_s)
         capacity = np.minimum(rates * duration_s, MAX_PLAN_DECISION_COUNT)
         position = np.arange(order.shape[1])

@@ -7,7 +7,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IntArray
-from fedbandit.learning.demand.value import compute_need, describe_market
+from fedbandit.learning.demand.value import compute_need, summarize_revenue
 from fedbandit.simulation.learners.centralized.fit import RawFit
 
 ROUND_COUNT = 2
@@ -48,7 +48,7 @@ def plan_probes(raw_fit: RawFit, supply: Supply, now_s: float) -> ProbePlan:
     fit, store_counts = raw_fit.combine_paths(), raw_fit.store_counts
     ones, store_rate = np.ones(len(supply.age_s)), supply.checkouts_per_s / store_counts.sum()
     log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), np.arange(len(ones)))
-    market = describe_market(fit, log_rate, ones, store_rate * store_counts)
+    summary = summarize_revenue(fit, log_rate, ones, store_rate * store_counts)
     rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=store_counts), 1.0)
     information = rate / np.maximum(1 - rate, constants.STORE.min_dispersion)
     self_learning_s = constants.SELF_LEARNING_COUNT / float(store_rate * rate.mean() * np.median(fit.structure.spread))
@@ -61,7 +61,7 @@ def plan_probes(raw_fit: RawFit, supply: Supply, now_s: float) -> ProbePlan:
             later = replace(fit, paths=replace(paths, offer_variance=variance / (1 + variance * deficit)))
             need = compute_need(
                 later,
-                market,
+                summary,
                 per_decision,
                 supply.remaining_s,
                 self_learning_s,
