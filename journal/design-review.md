@@ -142,6 +142,50 @@ Not changed:
 - No test in `tests/learning` guards `structure_requirement.SPREAD_SETTLED_EXPONENT`.
 - The client's engine applies `min_download_interval_s` although the planner does too, because a caller can supply a planner.
 
+## Fifth review: the changes after commit ce64bd3
+
+Those changes replaced the learner and the budget's accounting. Another model that wrote none of them read the client's
+engine, decider, accountant and uploader, the sharing policy, the demand, the coordinator's uploads and estimator process,
+and the simulator's two main learners. It covered the posterior, the fits of paths and structure, the transport and the
+dashboard only with `vulture`, a search for repeated blocks and a list of new words. Neither search found a dead function
+or repeated logic.
+
+| Finding | Change |
+|---|---|
+| **Bug.** A running estimator kept a moved store's rows in its old segment, because `rows._is_extension` compares only the last row. That lasted until an eviction, or a change of offers or leader | Each change by the operator discards the prepared rows. The new test failed before |
+| `StorePlanner.accepts_keyless` was always true outside its own test | Removed, with that test |
+| Two definitions of `MAX_KEYLESS_SPAN_S`; a `getattr` fallback for a field that always exists | One; removed |
+| Nothing enforced the layers inside `learning/` | An import contract |
+| `Market`, `FINAL_PLAN_STRETCH`, `record_hold_without_news`, `PACED_DECISIONS_PER_S`; "doubts", "alike" | `RevenueSummary`, `FINAL_DURATION_FACTOR`, `record_unchanged_view`, `CHECKOUTS_PER_S`; reworded |
+
+Two tests were relaxed by the authors of the code that they check.
+
+**`test_federated`, from 0.7 to 0.85 of `local-only`: it hides a regression.** Regret on launch-day with 400 stores:
+
+| Seed | 5 (the test's) | 6 | 7 | 8 |
+|---|---|---|---|---|
+| `federated` in 0.1.0, and its ratio to `local-only` | 157, 0.52 | 149, 0.39 | 175, 0.52 | 155, 0.47 |
+| `federated` now | 203, 0.72 | 223, 0.54 | 224, 0.65 | 201, 0.55 |
+| Now, with `build_priors` given 12,000 stores | 169 | 186 | 219 | 224 |
+
+Regret is 28 to 49% higher. The two simulators differ (journal/learner.md), so not all of that need be the learner's. The
+small chain's wider tails explain at most a part. The new limit would also pass a further loss of 18% on the test's seed.
+
+**`test_centralized`, from 600 to 2,000 stores: it hides a small bias.** The planted loading is 0.3, and the test accepts 0.21.
+The estimate is 0.210 and 0.209 at 600 stores, 0.247 to 0.265 at 2,000 (three seeds), and 0.266 at 6,000 (one seed). Its direction
+is right at each size, with a correlation above 0.99. Shrinkage explains the small chain's loss, but about 11% remains at
+6,000 stores, so sampling noise is probably not the only cause. The effect on regret was not measured.
+
+Not changed:
+
+- `centralized` calls `build_priors` with the default of 12,000 stores, whatever the chain's size. That favours it: with the true
+  size, its regret at 100 and 400 stores was 14 to 43% higher in five of six runs, and equal in one.
+- Only the planners of the tests and of one benchmark read `SharingStatus.is_mature` and `keyless_end_s`. The product's planner
+  ignores the second, so by the code, a keyless plan that a restart interrupts takes no more decisions, yet waits for its deadline.
+- The estimator always returns `SINGLE_STORE_RULE`, but the rule still passes through the log and the state, by segment.
+- `spoiled` is in the admin API and the metrics. `experiments/ablations.py` names `suspicion_rate` in a string.
+- Beside the 79 constants in `learning/constants.py`, the formulas of `demand/` hold many unnamed numbers.
+
 ## Left by the first review
 
 - Four modules open an HTTPS connection and four open SQLite. They look alike, but differ in pooling, locking and what
