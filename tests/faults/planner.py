@@ -74,9 +74,10 @@ class ProductPlanner(StorePlanner):
         plan_id: PlanIdFile,
         may_plan: Callable[[], bool],
         download_interval_s: float,
+        wait_s: float,
     ) -> None:
         super().__init__(*arguments)
-        self._customers = customers
+        self._customers, self._wait_s = customers, wait_s
         self._plan_id, self._may_plan, self._download_interval_s = plan_id, may_plan, download_interval_s
 
     def set_model(self, model, catalogue) -> None:
@@ -86,7 +87,7 @@ class ProductPlanner(StorePlanner):
         if self._customers.has_keys:
             marker_numbers = [offer.number for offer in catalogue.offers if offer.offer_id in MARKER_OFFER_IDS]
             weights, run_lengths = ones * np.isin(numbers, marker_numbers), ones
-        demand = Demand(1.0, 1.0, 0, MAX_PLAN_OFFER_COUNT, 600.0, weights, run_lengths, 20 * ones)
+        demand = Demand(1.0, 1.0, 0, MAX_PLAN_OFFER_COUNT, 600.0, weights, run_lengths, self._wait_s * ones)
         super().set_model(SegmentModel(numbers, None, (demand,), self._download_interval_s), catalogue)
 
     def select_shared_offer(self) -> str | None:

@@ -28,6 +28,8 @@ from tests.faults.recording import Recorder, list_reported_decision_ids
 STORE_NICENESS = 10
 """Real stores do not compete with the replicas for cores."""
 MAX_REPEATED_OUTCOME_COUNT = 200
+SEAL_WAIT_S = 0.1
+"""In real seconds: the typical time from the end of a plan of the product's planner to its seal."""
 HELD_INTERVAL_S = 4.0
 """Two stores of three download this rarely, so that replicas hold their requests. The third polls."""
 
@@ -129,7 +131,8 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
     if runs_product_planner(assignment.slot_index):
         plan_id = PlanIdFile(assignment.state_directory, create_plan_id, load.must_survive_power_loss)
         options = {"plan_id": plan_id, "may_plan": may_plan, "download_interval_s": download_interval_s * clock.scale}
-        planner_class = staticmethod(functools.partial(ProductPlanner, customers=recorder.customers, **options))
+        options |= {"customers": recorder.customers, "wait_s": SEAL_WAIT_S * clock.scale}
+        planner_class = staticmethod(functools.partial(ProductPlanner, **options))
         planner, client_class = None, type("ProductClient", (client_class,), {"planner_class": planner_class})
     return client_class(
         config, assignment.state_directory, clock=clock, transport=transport, sampler=draw_noise, planner=planner
