@@ -2,6 +2,7 @@
 
 import abc
 import contextlib
+import functools
 import http.client
 import random
 import ssl
@@ -10,6 +11,8 @@ import time
 from pathlib import Path
 from typing import Self
 from urllib.parse import urlsplit
+
+from msgspec.structs import replace
 
 from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorLink, BatchReply, BatchRequest
@@ -88,8 +91,16 @@ class BatchProbes(Probes):
     batch_count = 0
 
     def request_batch(self, replica_url: str, request: BatchRequest) -> BatchReply | None:
+        with self._open_transport(replica_url) as transport:
+            return self._post_request(transport, replica_url, request)
+
+    def _open_transport(self, replica_url: str):
+        """Name one replica, because a hedge would hide that it is down."""
+        return contextlib.closing(HttpsTransport(replace(self._config, replica_urls=(replica_url,))))
+
+    def _post_request(self, transport: HttpsTransport, replica_url: str, request: BatchRequest) -> BatchReply | None:
         start_s, body = time.time(), encode_message(request)
-        with contextlib.suppress(TransportError), contextlib.closing(HttpsTransport(self._config)) as transport:
+        with contextlib.suppress(TransportError):
             status, reply = transport.post(replica_url, BATCH_PATH, body, PROBE_TIMEOUT_S, lambda: None)
             if status == 200:
                 self._writer.write(events.BatchAnswered(time.time(), start_s, replica_url, request.number, reply))
@@ -97,9 +108,10 @@ class BatchProbes(Probes):
         return None
 
     def _send_probe(self, replica_url: str) -> bool:
-        while (reply := self.request_batch(replica_url, BatchRequest(number := self.batch_count + 1))) and reply.memo:
-            self.batch_count = max(self.batch_count, number)
-        if reply and self.batch_count:
-            number = random.choice([self.batch_count, random.randint(1, self.batch_count)])
-            self.request_batch(replica_url, BatchRequest(number))
+        with self._open_transport(replica_url) as transport:  # A handshake for each batch would fall behind.
+            post_request = functools.partial(self._post_request, transport, replica_url)
+            while (reply := post_request(BatchRequest(number := self.batch_count + 1))) and reply.memo:
+                self.batch_count = max(self.batch_count, number)
+            if reply and self.batch_count:
+                post_request(BatchRequest(random.choice([self.batch_count, random.randint(1, self.batch_count)])))
         return reply is not None
