@@ -162,12 +162,9 @@ def _fit_tails(
     faulty_probability = 2 * constants.FAULTY_SHARE / (cell_counts.mean() * cell_counts[cells.stores])
     honest_core, core = core, core + faulty_probability * outlier
     tail = compute_tail_probability(np.log(outlier_ratio), sd**2)
-    log_likelihood = np.array(
-        [
-            cells.weight @ np.log1p(each * tail * (np.minimum(outlier / core, _MAX_LIKELIHOOD_RATIO) - 1))
-            for each in _TAIL_SHARES
-        ]
-    )
+    # The tail share pools all offers, so the outliers of all faulty stores add up in it.
+    ratio = np.minimum(outlier / (core + cell_counts.mean() * faulty_probability * outlier), _MAX_LIKELIHOOD_RATIO)
+    log_likelihood = np.array([cells.weight @ np.log1p(each * tail * (ratio - 1)) for each in _TAIL_SHARES])
     tail_share = float(normalize_log_weights(log_likelihood + _TAIL_SHARE_LOG_PRIOR) @ _TAIL_SHARES)
     core += tail_share * tail * (outlier - core)
     honest_share = honest_core / (honest_core + faulty_probability * outlier)
