@@ -64,7 +64,7 @@ The last gave 1.08 on 12 chains, most with niches or heavy tails. Both are withi
 
 - The miss: where stores are nearly identical, regret is small, and about 100 faulty rows lift the chain's tail share from
   0.001 to 0.09. The null at full strength for the tail share alone gave 1.19 ± 0.17, but 1.09 ± 0.07 on six honest
-  chains with tails. A niche of under 1% of the stores looks the same as faulty stores.
+  chains with tails. We shipped it, because the bound ranks above regret; the table above predates it. A niche of under 1% of the stores looks the same as faulty stores.
 - The search ran on launch-day only. Campaigns of weeks, faulty stores in one segment, and stores that send one outlier
   among honest rows were not tried.
 - Pooled rows of secure aggregation are only clipped. While stores of the earlier release upload, rows without a slot

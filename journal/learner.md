@@ -43,6 +43,7 @@ journal/rotating-panel.md has the other way of gathering evidence, and ablations
 | The error of cycle loadings in the demand | No gain |
 | Extra store variance in small chains | No gain |
 | Pooling a store's misfit over its offers | No gain |
+| Chains of 300 and 2,000 stores search for tails as little as one of 12,000 | 1.05 ± 0.04 on 14 chains, and 1.54 of `local-only` on one with heavy tails |
 | Pooled cohorts at ε = 0.1 | journal/secure-aggregation.md |
 
 ## Wrong guesses
