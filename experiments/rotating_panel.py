@@ -47,10 +47,10 @@ class PanelSettings(NamedTuple):
     """
 
     share: float = 0.1
-    slot_exponent: int = 16
-    run_scale: float = 1.0
-    exploration: float = 1.5
-    repeat_weight: float = 0.0
+    slot_exponent: int = 20
+    run_scale: float = 0.5
+    exploration: float = 3.0
+    repeat_weight: float = 0.2
     demand_count: int = 0
 
 
