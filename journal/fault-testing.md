@@ -83,7 +83,7 @@ below, replaced it. `test_checkers.py` shows that each checker still fails on a 
 | 4,000 store processes and 3 replicas on one 32-core machine, at a load average near 900 | 1 | 2 storms, p99 9.5 and 25 s | 10,215 | 0 |
 
 The second row's three runs with restores had the code of bug 2 and did not hit it: among 50 kinds of fault, two restores
-rarely follow each other closely enough. `--fault` narrows a schedule for that reason. docs/promises.md has the final runs.
+rarely follow each other closely enough. `--fault` narrows a schedule for that reason. The final runs are at the end of this page.
 
 ## Second review
 
@@ -134,7 +134,7 @@ before any machine was started.
 
 A third model listed the promises from the requirements and the user docs, before it read docs/promises.md or a checker.
 The aggregation path and the client's outcome windows had been rewritten since the second review. It found no bug in the
-product, by reading or in the runs of docs/promises.md, and five gaps in the tests.
+product, by reading or in the runs published with 0.1.0, and five gaps in the tests.
 
 | Gap in the tests | What could pass | Change |
 |---|---|---|
@@ -197,7 +197,7 @@ for a thread that gets no CPU time.
 Both planted store bugs were at first caught only after a long search. The outage before the kill was often too short for two requests,
 and a round that ends the run restarts no store. The fault now waits 6 s and restarts the stores within its round.
 
-The runs found no bug in the product. Before the final ones in docs/promises.md, five runs (seeds 9901 and 9903 to 9906) had 426 faults
+The runs found no bug in the product. Before the ones published with 0.1.0, five runs (seeds 9901 and 9903 to 9906) had 426 faults
 and 40,827 increments, with 1, 3 and 5 replicas, both privacy modes and restores. The changes of this review had no second reader.
 
 ## Earlier published runs
@@ -209,3 +209,158 @@ and 40,827 increments, with 1, 3 and 5 replicas, both privacy modes and restores
 | `2dfccf8` | 7 on one machine, and both privacy modes on separate machines | 1,433 faults, 186,532 increments, no violation |
 | `4bf636b` | 4,000 `StoreClient` processes on eight machines, all uploading within a second | p99 1.0 s after an outage of the links, and 12.3 s at the instant at which every replica was started again |
 | `02b5dfb` to `be50603` | 7 on one machine (seeds 8301 to 8307), separate machines and storms | 922 faults, 98,605 increments, no violation; one distributed storm was stopped early |
+
+## Fifth review: checksums, fences, holds and the per-customer filter
+
+A fifth model, which had written none of the product or its tests, listed the promises and read every change to the checkers
+since `ce64bd3`. It found no wrong answer of the product, and one slow recovery (bug 9).
+
+The checksum is as strict as the integer totals were. `Segment.add_rows` updates both in one call, a snapshot stores the
+totals and recomputes the checksum, and the weights are 64-bit hashes. The demo and the upgrade check still compare
+integers. Neither form covers the evidence rows that the estimator reads. The treatment of holds in
+`check_replies_are_current` is stricter than before.
+
+| Gap in the tests | What could pass | Change |
+|---|---|---|
+| A renewing store could spend 2ε in any span of one period | Renewal almost twice as often as configured | Spans of n = 1 to 16 periods may hold (n + 1) ε |
+| No store process renewed a budget, and the product's planner never saw a key or a small budget | Any fault in their interplay with crashes and restores | Two of 11 stores renew, and must be acknowledged again at the end. One has keys and the product's planner |
+| `check_view_age` dated a view by the arrival of any answer | A late or held reply, or a grant, taken as a fresh view | It uses the request's time plus the hold, and ignores reservations |
+| A reported storage error excused lost outcomes | A store that always reports one | Only at stores whose disk the harness broke |
+| The remote check took a store's request as proof that its first replica answered | Hedging made each recovery 0.1 s, where the probes show up to 11 s | Only unhedged requests count |
+| The aggregator's probes hedged too | An aggregator replica that stays down | They name one replica |
+| Nothing upgraded a running system | | `tests.faults.upgrade` |
+
+`restart_second_replica` logs whether the fenced pair serves again, but no checker requires it, because other faults of
+the round may rightly prevent it. The runs on separate machines measure it. These changes had no second reader.
+
+Four reports in this review, with their causes:
+
+| Report | Cause | Action |
+|---|---|---|
+| `check_cohort_totals`, on separate machines | The probes opened a connection for each batch, read 7 a second over a 40 ms round trip, and were 135 s behind when the replicas were stopped. With the other 1,251 batches read from the same disks, the history passes | One connection |
+| `check_recovery`, in the same run | The new keyed store waited 20 campaign seconds after a 30 s plan. At `--clock-scale 1` it uploaded every 56 to 67 s, and needed two uploads in 120 s | The test planner's wait is in real seconds. The timeout is unchanged |
+| `check_offer_changes_are_durable`, in the first upgrade | The checker was not given the changes from before the upgrade | It is, and the same seed passes |
+| `check_decisions_never_wait`, once in a distributed storm of 4,000 | With 1,333 processes on 8 cores, the load's one-second sleep lasted 2.2 s. The next decision began before the reply arrived | None: the checker and the run stand |
+
+In that storm, 20 stores on another machine spent 1.5 to 4.4 s in one `select_offer`. The three that were examined had
+just received a reply and had no request in flight, and their other thread stalled too. The cause was not found. The machine's
+saturation is likely, and a long hold of the decider's lock is not excluded.
+
+Runs on the commits of the hour before `1b5d2d5`, with no other report:
+
+| Runs | Seeds | Faults | Acknowledged increments |
+|---|---|---|---|
+| One machine: 1, 3 and 5 replicas, both modes, up to 330 stores, and subsets of store, restore and fence faults | 21001-21008, 24001-24008, 25001-25006 | 1,514 | 297,966 |
+| Separate machines, both modes. One machine was destroyed; 60 and 85 s later each other one lost power, with a longest gap of 5.1 s | 22001-22004 | 408 | 52,885 |
+| 4,000 stores on three machines: a storm, and one in which every replica loses power after 1.3 s. Local p99 5.4 and 11.0 s, distributed 6.7 and 9.6 s | | | 19,761 |
+
+On `1b5d2d5`, seeds 26001 to 26008 and 28001 to 28008 ran on one machine, and 27001 to 27004 and 29001 to 29004 on separate
+machines. docs/promises.md has their figures.
+
+**Bug 9, recovery.** Seed 28004 restored a backup from the start of the run in its last round. `CohortDriver` replays each
+missing batch with its own TLS connection and its own commit, 32 ms each, and closes no cohort meanwhile. 1,720 batches took
+55 s. Cohorts of one make many more batches than 0.1.0 did. The stores were still resending at a steady rate at the timeout.
+
+## Runs published with release 0.1.0
+
+AMD EPYC virtual machines with Python 3.11 and etcd 3.4.23. No completed run had a violation. The runs on one machine have
+today's checkers. Those on separate machines are from the earlier commit `a9dc917`, and one of their
+[storms](#storms-of-real-clients) was stopped early. `python -m tests.faults.summarize REPORT.json...` adds up reports.
+
+| Runs | Faults | Acknowledged increments | Requests |
+|---|---|---|---|
+| On one machine | 373 | 59,860 | 206,213 |
+| Storms on one machine | | 6,094 | 32,466 |
+| On separate machines, without their storms | 209 | 10,185 | 35,036 |
+
+The counts of faults include changes of the catalogue, and the requests include the probes'.
+
+### On one machine
+
+`python -m tests.faults --seed N` with the options below. Each run shared 4 cores with a benchmark, and its disks were in
+memory. Commit `5bb53fa` differs from `93a15a4` in which clock readings set a store's campaign time and next download.
+
+| Options | Seed | Commit | Faults | Acknowledged increments |
+|---|---|---|---|---|
+| `--stores 33 --duration 270` | 9401 | `93a15a4` | 75 | 15,271 |
+| `--stores 33 --duration 270 --privacy distributed --clock-scale 1` | 9402 | `93a15a4` | 65 | 7,295 |
+| `--stores 33 --duration 270 --privacy distributed --restores` | 9403 | `93a15a4` | 72 | 11,737 |
+| `--stores 33 --duration 270 --replicas 5 --restores` | 9404 | `93a15a4` | 66 | 13,100 |
+| `--stores 22 --duration 170` | 9405 | `5bb53fa` | 51 | 6,429 |
+| `--stores 22 --duration 170 --privacy distributed` | 9406 | `5bb53fa` | 44 | 6,028 |
+
+Each of the 82 kinds of fault occurred, 93 of the 181 rounds began as all stores uploaded at once, and the slowest recovery took 13 s.
+
+The *gap* is the longest time in which no store of one privacy mode was acknowledged. *Recovery* runs from the end of the
+fault until every replica answers again, and includes starting its processes. Times are in seconds, as median (maximum),
+here from `--seed 8207 --max-simultaneous 1 --stores 12 --duration 480` on the earlier commit `2dfccf8`.
+
+| Fault | Rounds | Gap | Recovery |
+|---|---|---|---|
+| Any store or link fault, a replica's clock jump, a change of the catalogue | 52 | 0.2 (0.3) | 0.3 (0.4) |
+| SIGTERM to a replica | 2 | 0.2 (0.2) | 0.2 (0.2) |
+| A replica or a part of it killed | 7 | 0.6 (0.8) | 0.2 (1.7) |
+| A replica or a part of it paused, or its queue full | 10 | 0.5 (1.1) | 0.3 (1.4) |
+| An old, empty or corrupt disk, or an interrupted replacement | 8 | 0.6 (0.8) | 1.9 (4.3) |
+| A slow, failing or full disk | 6 | 0.9 (2.4) | 0.6 (1.0) |
+| A partition that leaves a majority | 7 | 0.7 (1.7) | 0.8 (1.5) |
+| All replicas apart | 2 | The whole fault | 1.4 (1.8) |
+| Two or all replicas killed | 3 | The whole fault | 3.3 (3.9) |
+| An old disk started with the lagging replica | 2 | The whole fault: the start is refused | 3.1 (3.2) |
+
+### On separate machines
+
+`python -m tests.faults.remote`, on commit `a9dc917`, for 5 minutes. Three machines of 2 cores ran the coordinators of
+two deployments, three of 1 core the aggregator, and a seventh the stores, with store and link faults throughout. 20 ms
+were added to each round trip. A power loss drops every write that was not synced, and lasts 2 to 5 s.
+
+| Deployment | Stores | Seeds, between the stores' power losses | Faults | Of these, on machines | Acknowledged increments |
+|---|---|---|---|---|---|
+| Local | 11 | 8311, 8313, 8315 | 116 | 8 | 5,769 |
+| Distributed, `--clock-scale 1` | 22 | 8312, 8314, 8316 | 93 | 13 | 4,416 |
+
+The last fault below occurred twice, and the others once. Times are the maximum in seconds.
+
+| Fault | Gap, local | Recovery, local | Gap, distributed | Recovery, distributed |
+|---|---|---|---|---|
+| Power loss of one replica of either party | 0.7 | 4.4 | 1.4 | 6.6 |
+| Power loss of all coordinator replicas | 9.9 | 8.0 | 14.1 | 11.1 |
+| Power loss of all aggregator replicas | | | 11.9 | 10.9 |
+| Power loss of every replica | 11.3 | 6.9 | 15.5 | 11.0 |
+| Power loss, and an empty disk after it, at either party | 0.2 | 12.2 | 1.1 | 13.1 |
+| A minority of each party cut off for 7 s | 0.7 | 1.1 | 1.4 | 1.2 |
+| The aggregator cut off from the coordinator for 7 or 8 s, one way or both | | | 7.2 | 0.4 |
+| One machine paused for 6 s | 0.7 | 6.1 | 1.3 | 6.1 |
+| Power loss of the stores' machine | 8.7 | 6.7 | 13.2 | 12.4 |
+
+### Storms of real clients
+
+Each store is a `StoreClient` process with a pending increment, and all links return at one instant. Times run from that
+instant to a store's first acknowledgement, with `--clock-scale 1`. Under distributed privacy, two thirds of the stores mask.
+
+| Stores | Storm | Local: p50, p99, maximum | Distributed: p50, p99, maximum |
+|---|---|---|---|
+| 4,000 | After an outage of the links | 2.5 s, 4.2 s, 4.6 s | 3.6 s, 5.7 s, 90 s |
+| 4,000 | The same, and every replica loses power about 2.5 s into it | 2.2 s, 13.8 s, 14.6 s | Not completed |
+| 1,000 | After an outage of the links | 1.7 s, 2.0 s, 2.1 s | 11.5 s, 12.3 s, 12.3 s |
+| 1,000 | After a restart of every coordinator replica | 1.5 s, 1.9 s, 2.0 s | 23.5 s, 24.2 s, 24.2 s |
+| 1,000 | Every replica of both parties is killed once a tenth of the stores are acknowledged | 1.6 s, 8.7 s, 9.4 s | 43.8 s, 57.8 s, 58.0 s |
+
+The 4,000 stores ran `python -m tests.faults.remote load --storm-at` on three machines of 7 cores, against the replicas
+above. The 1,000 ran `python -m tests.faults --storms` on 8 shared cores, on commit `93a15a4`. The stores compete for
+those cores; [performance.md](../docs/performance.md) measures the coordinator alone, with a load generator.
+
+A masked increment in a cohort that does not fill waits for the deadline, which grows
+with the age of the offers. That is the 90 s, and why the distributed figures at 1,000 stores grow from one storm to the next.
+
+**The storm that was not completed.** Two of the three machines were still waiting for that deadline when it began, so only
+1,155 stores took part. The load was stopped 103 s later, while 593 increments were unacknowledged. The sampled ones were waiting for their
+cohorts' deadlines. `check_recovery` therefore reports this history, and every other checker passes it.
+
+### Not covered
+
+- A storm of 4,000 real clients under distributed privacy, from a power loss to the last acknowledgement.
+- Power loss and separate machines on the current commit.
+- Restores, forced starts, wiped stores, five replicas and replicas' clock jumps ran only on one machine.
+- No run reached a replica's limit of 6,000 held uploads.
+- `check_replies_are_current` compares only the stores of one machine, because it needs one clock.
