@@ -21,6 +21,11 @@ def test_federated_beats_local_only_within_the_traffic_and_budget_limits():
     assert 0 <= result.statistics["unspent_customer_percent"] < 100
 
 
+def test_traffic_stays_limited_while_stores_wait_for_their_first_checkout():
+    closed = dataclasses.replace(WORKLOAD, traffic_profile=np.zeros_like(WORKLOAD.traffic_profile))
+    assert 0 < simulate(workload=closed).statistics["max_megabytes_per_store_day"] < 2
+
+
 def test_uploads_are_at_least_ten_minutes_apart():
     assert 1 < simulate(epsilon=100.0, end_s=1500.0).statistics["max_uploads_per_store"] <= 3
 

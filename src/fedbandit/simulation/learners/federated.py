@@ -6,8 +6,9 @@ estimator's run all lie in the past, and a store gets the resulting view with it
 
 import numpy as np
 
-from fedbandit.learning.arrays import IntArray
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.estimation.evidence import create_evidence_table
+from fedbandit.learning.store.downloads import DOWNLOAD_BURST, MAX_DOWNLOADS_PER_DAY
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, SharingPolicy, may_start_plan, split_cost
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.clock import DAY_S
@@ -56,6 +57,7 @@ class FederatedLearner(Learner):
         self._shared_count = 0
         self._upload_count = np.zeros(store_count, np.int64)
         self._daily_bytes = np.zeros((int(campaign.duration_s // DAY_S) + 1, store_count))
+        self._download_allowance = np.full_like(self._daily_bytes, DOWNLOAD_BURST + MAX_DOWNLOADS_PER_DAY)
 
     def run_step(self, step: Step) -> None:
         if step.start_s >= self._budget_end_s:
@@ -151,7 +153,10 @@ class FederatedLearner(Learner):
         models = coordinator.estimate.models
         interval_s = max(models[0].download_interval_s, self._settings.min_download_interval_s)
         due = np.flatnonzero((self._next_download_s <= now_s) & step.online)
-        download_count = max(1.0, (step.end_s - now_s) / interval_s)
+        # A client's token bucket limits its downloads, which matters while a chain waits for its first checkout.
+        allowance = self._download_allowance[int(now_s // DAY_S)]
+        download_count = np.minimum(max(1.0, (step.end_s - now_s) / interval_s), allowance[due])
+        allowance[due] -= download_count
         self._add_traffic(step, due, download_count * (REQUEST_BYTES + coordinator.view_bytes))
         self._next_download_s[due] = now_s + interval_s * self._rng.uniform(0.5, 1.0, len(due))
         stores = np.flatnonzero(np.bincount(np.append(due, acknowledged)))
@@ -221,7 +226,7 @@ class FederatedLearner(Learner):
             demands = self._views[number].get_demands(offers)
             self._policy.start_plans(members, demands, offers, self._has_keyless_budget[members], step.start_s)
 
-    def _add_traffic(self, step: Step, stores: IntArray, byte_count: float) -> None:
+    def _add_traffic(self, step: Step, stores: IntArray, byte_count: FloatArray | float) -> None:
         self._daily_bytes[int(step.start_s // DAY_S), stores] += byte_count
 
 
