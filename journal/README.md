@@ -6,7 +6,8 @@ One file per design decision, with what was tried and what failed. Figures are t
 ## Learner
 
 - [One model and a per-customer budget](learner.md)
-- [A rotating panel against probes](rotating-panel.md)
+- [Gathering evidence: value of information against a rotating panel](evidence-gathering.md)
+- [What each part of the learner gains by itself](ablations.md)
 - [The index and the decision path](index.md)
 - [Decision time](decision-time.md)
 - [The centralized learner and the engine](centralized.md)

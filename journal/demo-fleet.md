@@ -166,4 +166,4 @@ of the simulated `federated` learner, with the same stores, outage and download 
 increments, without a violation.
 
 This covers a campaign of only five minutes, nearly all of it launch, so the ratio is higher than that of the
-[whole day](../docs/regret.md). The full day has not been run with 12,000 processes.
+whole day. The full day has not been run with 12,000 processes.

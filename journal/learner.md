@@ -28,7 +28,7 @@ a mean, or 15% on one chain, are noise. Ratios are regret over the release's `fe
 | The chain's weight, which is half at 170 stores | Small chains from 1.41 to about 1.0 of `local-only` |
 | All of them | 0.745 on 36 middle-sized chains |
 
-journal/rotating-panel.md has the other way of gathering evidence, and ablations of the finished learner.
+journal/evidence-gathering.md has the other way of gathering evidence, and journal/ablations.md the gain of each part.
 
 ## What failed
 
