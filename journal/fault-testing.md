@@ -261,6 +261,10 @@ machines. docs/promises.md has their figures.
 missing batch with its own TLS connection and its own commit, 32 ms each, and closes no cohort meanwhile. 1,720 batches took
 55 s. Cohorts of one make many more batches than 0.1.0 did. The stores were still resending at a steady rate at the timeout.
 
+One attempt is not merged: read up to 500 rows of batches over one connection, and commit them in one round. With the same seed,
+masked uploads then waited about 35 s. That run passed, but an extra round of faults gave the stores 33 s more, so it proves nothing.
+The remaining 20 ms a batch is probably the aggregator's own round for each read. A fix needs concurrent requests, or one for a range.
+
 ## Runs published with release 0.1.0
 
 AMD EPYC virtual machines with Python 3.11 and etcd 3.4.23. No completed run had a violation. The runs on one machine have
