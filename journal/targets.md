@@ -11,8 +11,8 @@ The learner's rows are from `c17b903`, on chains 1000 to 1047; docs/regret.md ha
 | Over `centralized`: mean, worst | 1.2, 2 | 1.56, 5.47 | no |
 | `centralized` over the release's; worst over `local-only` | 1, 1.05 | 0.86, 0.67 | yes |
 | Standard seven over the release's | 0.95 | 1.37 | no |
-| 2-day delay over `centralized` | 1.4 | 1.01 | yes |
-| 2-day delay over `local-only` | 0.6 | 0.64 | no |
+| 2-day delay over `centralized` | 1.4 | 1.08 | yes |
+| 2-day delay over `local-only` | 0.6 | 0.65 | no |
 | Month six over `centralized`, one seed | 1.5 | 1.12 | yes |
 | Small chains over `local-only`, median | 1.05 | 0.91 | yes |
 | Secure aggregation at ε = 0.1, six chains | 0.8 | 1.11 | no |
@@ -31,7 +31,7 @@ The learner's rows are from `c17b903`, on chains 1000 to 1047; docs/regret.md ha
 | Slow leader, p50 | 1.5x | 1.01 to 1.08x | yes |
 | Every fsync slow | 400/s | 400 to 450/s | yes |
 | Power loss of all replicas | 5 s | 3.4 to 3.8 s in one site, 5.7 to 6.5 s over three | in one site |
-| Storm p99 | 1.0 s | 0.92 to 1.02 s, with more hedges than shipped | five of six runs |
+| Storm p99 | 1.0 s | 0.90 s in three runs | yes |
 | The same, and the leader loses power | 1.8 s | 1.33 and 1.37 s; 1.7 to 2.7 s with one small generator | unresolved |
 | A recall reaches 12,000; 120,000 stores | 2 s; 10 s | 0.45 s; 6.5 s | yes |
 | Idle traffic | 0.4 MB | 0.31 MB | yes |
