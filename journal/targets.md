@@ -46,3 +46,6 @@ We have not isolated the cause. Find it on chains below 1000 with 1043's effects
 The simulator charged a store for a download every 5 s while the chain waited for its first checkout, which gave up to 29 MB a
 day. It now counts within the client's token bucket: 1.4 to 1.5 MB on two chains. It still delivers views at that interval, which
 is nearer to held downloads than to polling.
+
+The hour-long run of 12,000 stores (docs/demo.md) had 1.009 times the simulator's regret, which meets the target of 10%, but 3.4 times
+that of `centralized`. It missed the backlog. The outage began at time 0, so those stores probably had no model to plan from.
