@@ -22,7 +22,7 @@ The learner's rows are from `c17b903`, on chains 1000 to 1047; docs/regret.md ha
 | One faulty store; 1% of them, on launch-day | +2%; +15% | +3% ± 3%; +4% ± 3% | unresolved; yes |
 | 1% of them on similar-stores | +15% | +19% ± 17% | unresolved |
 | Halving the simulator's step, 14 tuning chains | 2% | 1.5% ± 2.4% | within the noise |
-| 48 chains on 32 cores | 5 minutes | 77 CPU minutes, the longest 193 s | by CPU time; not timed on an idle machine |
+| 48 chains on 32 cores | 5 minutes | 3 min 46 s on 29 cores | yes |
 
 | Serving | Target | Measured | Met |
 |---|---|---|---|
