@@ -40,9 +40,7 @@ class JobRunner:
         if (names := [segment.name for segment in job.segments]) != self._segment_names:
             self._segment_names, self._fit = names, None
         if job.basis.change_count != self._change_count and self._fit is not None:
-            # The prepared rows depend on the stores' segments and exclusions. Without rows, no pass would move the fit
-            # to a new `prior_rate` or undo an excluded store.
-            self._fit = replace(self._fit, prepared=None) if len(rows) else None
+            self._fit = replace(self._fit, prepared=None)  # Those rows depend on the stores' segments and exclusions.
         self._change_count = job.basis.change_count
         new_keys = np.fromiter(map(compute_store_key, job.new_store_ids), np.uint64)
         self._store_keys = np.concatenate([self._store_keys, new_keys])

@@ -30,6 +30,8 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     offers = select_offers(chain.catalogue, chain.now_s)
     if not len(offers.numbers):
         return None
+    if not len(table):  # No pass would move a warm start to a new `prior_rate`, or undo an excluded store.
+        previous = None
     prepared = prepare_table(table, offers, chain, previous.prepared if previous else None)
     rows = prepared.rows
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
