@@ -57,7 +57,7 @@ class UploadingPlanner(StorePlanner):
 
     def advance(self, status: SharingStatus) -> Seal | None:
         self._open_count = SHARED_COUNT_PER_UPLOAD - sum(status.shared_counts.values())
-        if self._open_count > 0 or not status.is_mature or status.now_s < status.earliest_seal_s:
+        if self._open_count > 0 or status.now_s < status.earliest_seal_s:
             return None
         self._open_count = SHARED_COUNT_PER_UPLOAD
         return Seal(tuple(status.shared_counts), 20_000_000, 230_000_000)

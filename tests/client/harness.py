@@ -21,6 +21,7 @@ from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.operator_commands import apply_change
 from fedbandit.coordinator.store_api import PARSERS, answer_request
 from fedbandit.learning.store.planner import Discard, Seal, StorePlanner
+from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S
 from fedbandit.learning.view.demand import Demand
 from fedbandit.learning.view.model import SegmentModel, encode_model
 from fedbandit.learning.view.prior import create_default_prior
@@ -190,13 +191,15 @@ class FakeLink:
 
 
 class FixedPlanner:
-    """Shares "apple" at every checkout, and seals `decision_count` mature decisions as soon as it may."""
+    """Shares "apple" at every checkout, and seals `decision_count` decisions once their outcome windows have closed."""
 
     cost = INCREMENT_COST
+    max_idle_s = MAX_KEYLESS_SPAN_S
 
     def __init__(self, decision_count=4):
         self.decision_count = decision_count
         self.open_count = 0
+        self.wait_s = 0.0
 
     def select_shared_offer(self):
         self.open_count -= 1
@@ -204,16 +207,17 @@ class FixedPlanner:
 
     def advance(self, status):
         self.open_count = self.decision_count - sum(status.shared_counts.values())
+        idle_s = abs(status.now_s - status.last_decision_s)
         if status.budget_left < self.cost:
             self.open_count = 0
-        elif self.open_count <= 0 and status.is_mature and status.now_s >= status.earliest_seal_s:
+        elif self.open_count <= 0 and idle_s >= self.wait_s and status.now_s >= status.earliest_seal_s:
             return Seal(("apple",), 1000, self.cost - 1000)
-        elif self.open_count > 0 and status.now_s >= status.keyless_end_s:
+        elif 0 < self.open_count < self.decision_count and idle_s >= self.max_idle_s:
             return Discard()
         return None
 
     def set_model(self, model, catalogue):
-        pass
+        self.wait_s = next((offer.outcome_window_s for offer in catalogue.offers if offer.offer_id == "apple"), 0.0)
 
     def cancel_plan(self):
         self.open_count = 0

@@ -1,6 +1,5 @@
 """No customer is charged more than epsilon in a period, in any number of increments."""
 
-import dataclasses
 import itertools
 import math
 import random
@@ -104,8 +103,7 @@ def test_keyless_checkouts_share_one_account(tmp_path):
 @pytest.mark.parametrize("has_restarts", [False, True])
 def test_daily_keyless_visitor_is_in_an_increment_once(tmp_path, has_restarts):
     class WaitingPlanner(WholeBudgetPlanner):
-        def advance(self, status):
-            return super().advance(dataclasses.replace(status, keyless_end_s=math.inf))
+        max_idle_s = math.inf
 
     store = Store(Coordinator(ManualClock()), tmp_path, create_planner=WaitingPlanner)
     for _ in range(3):

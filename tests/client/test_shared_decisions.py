@@ -38,7 +38,7 @@ def test_ineligible_visit_consumes_the_key(store):
 
 
 def test_seal_enforces_one_contribution_per_key():
-    decisions = [SharedDecision(offer_id, 0, 0, 1, "id", True) for offer_id in ("apple", "bread", "apple")]
+    decisions = [SharedDecision(offer_id, 0, 1, "id", True) for offer_id in ("apple", "bread", "apple")]
     evidence = sum_evidence(decisions, ["apple", "bread"], can_pay=lambda key_hash: True)
     assert (evidence.decision_counts, evidence.counts, evidence.sums) == ((1, 0), [1, 0], [1, 0])
 

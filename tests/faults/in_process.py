@@ -259,6 +259,7 @@ class SimulatedStore:
             create_plan_id=lambda: next(simulation.ids),
             may_plan=lambda: True,
             download_interval_s=UPLOAD_INTERVAL_S,
+            wait_s=0.1,
         )
         self.client = self._recorder.client = Client(
             config,

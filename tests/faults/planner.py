@@ -7,6 +7,7 @@ counts show whose checkouts an increment holds.
 """
 
 import itertools
+import math
 import os
 import random
 from collections.abc import Callable, Sequence
@@ -16,6 +17,7 @@ from pathlib import Path
 import numpy as np
 
 from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S
 from fedbandit.learning.view.demand import Demand
 from fedbandit.learning.view.model import SegmentModel
 
@@ -122,11 +124,12 @@ class EagerPlanner(StorePlanner):
         create_plan_id: Callable[[], int],
         may_plan: Callable[[], bool],
         download_interval_s: float,
+        wait_s: float,
         must_survive_power_loss: bool = False,
     ) -> None:
         super().__init__(np.random.default_rng(0))
         self._offer_ids = offer_ids
-        self._customers = customers
+        self._customers, self._wait_s = customers, wait_s
         self._plan_id = PlanIdFile(state_directory, create_plan_id, must_survive_power_loss)
         self._random = random_source
         self._may_plan = may_plan
@@ -148,14 +151,15 @@ class EagerPlanner(StorePlanner):
 
     def advance(self, status: SharingStatus) -> Seal | None:
         """Order seals after the budget is spent too: the client must refuse them."""
-        if status.now_s >= status.keyless_end_s:
+        idle_s = abs(status.now_s - status.last_decision_s)
+        if MAX_KEYLESS_SPAN_S <= idle_s < math.inf:
             self._planned_offer_ids = []
         if self._planned_offer_ids:
             return None
         if not any(status.shared_counts.values()):
             self._is_plan_due = True
             return None
-        if not (status.is_mature and status.now_s >= status.earliest_seal_s):
+        if idle_s < self._wait_s or status.now_s < status.earliest_seal_s:
             return None
         count_cost = sum_cost = BASE_COST
         budget_left = status.budget_left if self._customers.has_keys else status.keyless_budget_left

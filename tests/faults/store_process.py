@@ -29,7 +29,7 @@ STORE_NICENESS = 10
 """Real stores do not compete with the replicas for cores."""
 MAX_REPEATED_OUTCOME_COUNT = 200
 SEAL_WAIT_S = 0.1
-"""In real seconds: the typical time from the end of a plan of the product's planner to its seal."""
+"""In real seconds: the typical time from the end of a plan to its seal."""
 HELD_INTERVAL_S = 4.0
 """Two stores of three download this rarely, so that replicas hold their requests. The third polls."""
 
@@ -125,6 +125,7 @@ def _open_client(assignment: StoreAssignment, control: np.void, recorder: Record
         create_plan_id=create_plan_id,
         may_plan=may_plan,
         download_interval_s=download_interval_s * load.clock.scale,
+        wait_s=SEAL_WAIT_S * load.clock.scale,
         must_survive_power_loss=load.must_survive_power_loss,
     )
     clock, client_class = create_shifted_clock(load.clock, control), create_client_class(load.planted_bug)

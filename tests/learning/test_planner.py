@@ -26,7 +26,7 @@ class PlannedStore:
         self.model = SegmentModel(np.arange(3), create_default_prior(ONES, np.nan * ONES, START_S), (demand,), 5.0)
         self.store_id, self.catalogue, self.now_s = store_id, create_catalogue(3), START_S
         self.shared, self.last_decision_s = [], -math.inf
-        self.status = SharingStatus(0, {}, True, BUDGET, 0.0, 0.0, BUDGET, checkout_count=1)
+        self.status = SharingStatus(0, {}, BUDGET, 0.0, 0.0, BUDGET, checkout_count=1)
         self.status = replace(self.status, keyless_count=int(is_keyless), unspent_count=int(not is_keyless))
         self.restart_planner(None)
 

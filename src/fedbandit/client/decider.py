@@ -206,9 +206,7 @@ class Decider:
             status = SharingStatus(
                 now_s=now_s + offset_s,
                 shared_counts=dict(self._shared.decision_counts),
-                is_mature=self._shared.maturity_s <= now_s,
                 last_decision_s=self._shared.last_decision_s,
-                keyless_end_s=self._shared.keyless_end_s + offset_s,
                 budget_left=self._accountant.budget_left if can_save else 0,
                 keyless_budget_left=self._accountant.keyless_budget_left if can_save else 0,
                 min_cost=self._accountant.min_cost,
@@ -327,7 +325,7 @@ class Decider:
         offer_id = planner.select_shared_offer()
         if offer_id is None or offer_id not in self._windows_s:
             return None
-        return SharedDecision(offer_id, campaign_s, now_s + self._windows_s[offer_id], key_hash, None)
+        return SharedDecision(offer_id, campaign_s, key_hash, None)
 
     def _apply_offers(self) -> None:
         campaign_s = self._timeline.get_campaign_s()

@@ -23,8 +23,6 @@ class SharedDecision(msgspec.Struct, array_like=True, gc=False):
     offer_id: str
     time_s: float
     """In campaign time."""
-    maturity_s: float
-    """The elapsed time at which the outcome window closes."""
     key_hash: int | None
     decision_id: str | None
     """None if the customer was ineligible, and was served privately."""
@@ -48,9 +46,7 @@ class Evidence(msgspec.Struct, frozen=True):
 class SharedDecisions:
     """Not thread-safe. `now_s` is elapsed time."""
 
-    maturity_s: float
-    """The elapsed time at which the last outcome window closes."""
-    keyless_end_s: float
+    _keyless_end_s: float
     """The elapsed time from which the increment takes no keyless decision. Infinite before the first.
 
     With it, an increment holds at most one checkout of a daily visitor.
@@ -74,7 +70,7 @@ class SharedDecisions:
         return self._decisions[-1].time_s if self._decisions else -math.inf
 
     def can_add_decision(self, key_hash: int | None, now_s: float) -> bool:
-        is_open = now_s < self.keyless_end_s if key_hash is None else key_hash not in self._key_hashes
+        is_open = now_s < self._keyless_end_s if key_hash is None else key_hash not in self._key_hashes
         return is_open and len(self._decisions) < MAX_SHARED_DECISION_COUNT
 
     def add_decision(self, decision: SharedDecision, now_s: float) -> None:
@@ -82,9 +78,8 @@ class SharedDecisions:
         self._decisions.append(decision)
         self._unsaved_indexes.add(index)
         self.decision_counts[decision.offer_id] += 1
-        self.maturity_s = max(self.maturity_s, decision.maturity_s)
         if decision.key_hash is None:
-            self.keyless_end_s = min(self.keyless_end_s, now_s + MAX_KEYLESS_SPAN_S)
+            self._keyless_end_s = min(self._keyless_end_s, now_s + MAX_KEYLESS_SPAN_S)
         else:
             self._key_hashes.add(decision.key_hash)
         if decision.decision_id is not None and decision.redeemed is None:
@@ -116,7 +111,7 @@ class SharedDecisions:
         self._unsaved_indexes: set[int] = set()
         self.awaiting_indexes: dict[str, int] = {}
         self.decision_counts: Counter[str] = Counter()
-        self.maturity_s, self.keyless_end_s = -math.inf, math.inf
+        self._keyless_end_s = math.inf
 
 
 def sum_evidence(

@@ -37,14 +37,12 @@ class SharingStatus:
     """Public facts about the store. None of them may depend on an outcome.
 
     Attributes:
-        shared_counts: The unreleased shared decisions by offer ID, immature ones included.
-        is_mature: Whether the outcome windows of all those decisions have closed.
+        shared_counts: The unreleased shared decisions by offer ID.
         budget_left: The highest cost that a key without charges can pay, in nanoepsilon. 0 once a limit is reached.
         earliest_seal_s: Infinite while an increment is pending.
         keyless_budget_left: The same for checkouts without a key.
         min_cost: The store refuses a `Seal` that costs less.
         last_decision_s: The time of the latest unreleased shared decision.
-        keyless_end_s: The time from which the increment takes no keyless decision. Infinite before the first.
         checkout_count: The checkouts since the previous status.
         keyless_count: Those that have no key and are not private.
         unspent_count: Those whose key could contribute.
@@ -52,14 +50,12 @@ class SharingStatus:
 
     now_s: float
     shared_counts: Mapping[str, int]
-    is_mature: bool
     budget_left: int
     earliest_seal_s: float
     view_age_s: float
     keyless_budget_left: int = 0
     min_cost: int = 2
     last_decision_s: float = -math.inf
-    keyless_end_s: float = math.inf
     checkout_count: int = 0
     keyless_count: int = 0
     unspent_count: int = 0
