@@ -56,7 +56,7 @@ def build_exchange(
     decision_counts = tuple(filter(None, plan.run_lengths[0].tolist()))
     offer_ids = {offer.number: offer.offer_id for offer in config.catalogue.offers}
     mask = load_mask(config.privacy)
-    noise_scale = STORE_NOISE_SHARE**0.5 if mask else 1.0  # A cohort with more noise than this counts as spoiled.
+    noise_scale = STORE_NOISE_SHARE**0.5 if mask else 1.0  # A cohort with more noise than this is out of range.
     increment = Increment(
         format_version=3,
         store_id=config.store_id,

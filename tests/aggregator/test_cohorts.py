@@ -176,7 +176,7 @@ def test_garbage_vector_leaves_only_its_cohort_out():
     for store_id, mask in (("a", mask_with_garbage), ("b", MASK), ("c", MASK)):
         upload_masked(coordinator, store_id, mask=mask, cost=10**9)
     merge_pending(coordinator, InMemoryAggregator())
-    assert coordinator.state.aggregation.spoiled_cohort_count == 1
+    assert coordinator.state.aggregation.out_of_range_cohort_count == 1
     assert (get_totals(coordinator), get_totals(coordinator, "rural")) == ({TEA: (2, 0, 0, 0)}, {TEA: (1, 12, 10, 3)})
     assert np.frombuffer(coordinator.state.evidence, EVIDENCE_ROW_DTYPE)["segment_index"].tolist() == [1]
 

@@ -162,7 +162,7 @@ class Cohort(LoggedCommand, frozen=True):
     rows: tuple[CohortRow, ...]
     values: bytes
     """The count and the sum of each row, with the coordinator's noise. They are still masked in a memo."""
-    is_spoiled: bool = False
+    is_out_of_range: bool = False
 
 
 class MergeCohorts(LoggedCommand, frozen=True, tag=7):

@@ -86,7 +86,7 @@ class Aggregation(msgspec.Struct):
     last_memo_id: bytes = b""
     """Identifies the draw of the coordinator's noise in batch `batch_count`."""
     received_count: int = 0
-    spoiled_cohort_count: int = 0
+    out_of_range_cohort_count: int = msgspec.field(default=0, name="spoiled_cohort_count")  # Its key in snapshots.
     cohort_rules: dict[str, CohortRule] = {}
 
 

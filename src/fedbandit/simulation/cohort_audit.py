@@ -61,8 +61,8 @@ def audit_cohorts(cohorts: list[Cohort], sealed: Mapping[bytes, Increment], key:
     """Check that no increment is in two cohorts, and that each sum is its members' plus two noise draws."""
     audit = CohortAudit()
     for cohort in cohorts:
-        if cohort.is_spoiled or not all(digest in sealed for digest in cohort.digests):
-            audit.violations.append(f"the cohort of {cohort.digests[0].hex()} is spoiled or has an unknown member")
+        if cohort.is_out_of_range or not all(digest in sealed for digest in cohort.digests):
+            audit.violations.append(f"the cohort of {cohort.digests[0].hex()} is out of range or has an unknown member")
             continue
         members = [unmask_increment(sealed[digest], key) for digest in cohort.digests]
         noise = _compute_noise(cohort, members)

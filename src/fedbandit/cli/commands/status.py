@@ -41,7 +41,11 @@ def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
         "Offers": f"{chain.active_offer_count:,} of {chain.offer_count:,} active",
         "Increments": f"{chain.merged_count:,} merged"
         + (f", {chain.pending_count:,} waiting for their cohort" if chain.pending_count else "")
-        + (f", {chain.spoiled_cohort_count:,} spoiled cohorts left out" if chain.spoiled_cohort_count else ""),
+        + (
+            f", {chain.out_of_range_cohort_count:,} out-of-range cohorts dropped"
+            if chain.out_of_range_cohort_count
+            else ""
+        ),
         "Estimates": f"{format_duration(chain.time_s - estimates_time_s)} old" if estimates_time_s else "none yet",
         "Stores": f"{stores.enrolled_count:,} enrolled, {stores.revoked_count:,} revoked, "
         f"{stores.excluded_count:,} excluded",

@@ -31,7 +31,9 @@ class Scrape(Collector):
             if value is not None:
                 yield GaugeMetricFamily(f"fedbandit_{name}", description, value)
         yield CounterMetricFamily("fedbandit_merged_increments", "Increments merged.", self.chain.merged_count)
-        yield CounterMetricFamily("fedbandit_spoiled_cohorts", "Cohorts left out.", self.chain.spoiled_cohort_count)
+        yield CounterMetricFamily(
+            "fedbandit_out_of_range_cohorts", "Cohorts whose sums were dropped.", self.chain.out_of_range_cohort_count
+        )
         yield CounterMetricFamily("fedbandit_commit_rounds", "Batches and quorum reads.", self.round_count)
         responses = CounterMetricFamily("fedbandit_responses", "Responses of this replica's core.", labels=["status"])
         for status, count in sorted({200: 0, 401: 0, 409: 0, 503: 0, **self.response_counts}.items()):

@@ -57,7 +57,7 @@ class ChainStatus(Body, frozen=True):
     """Masked increments that wait for their cohort."""
     pending_age_s: float
     """Of the oldest of them, or 0."""
-    spoiled_cohort_count: int
+    out_of_range_cohort_count: int
     offer_count: int
     active_offer_count: int
     segment_count: int

@@ -90,7 +90,7 @@ async def build_chain_status(state: CoordinatorState) -> ChainStatus:
         merged_count=state.merged_count,
         pending_count=len(state.aggregation.pending),
         pending_age_s=next((time_s - item.received_ms / 1000 for item in state.aggregation.pending.values()), 0.0),
-        spoiled_cohort_count=state.aggregation.spoiled_cohort_count,
+        out_of_range_cohort_count=state.aggregation.out_of_range_cohort_count,
         offer_count=len(state.catalogue.offers),
         active_offer_count=sum(offer.is_active(time_s) for offer in state.catalogue.limit_to_campaign().offers),
         segment_count=len(state.list_populated_segments()),

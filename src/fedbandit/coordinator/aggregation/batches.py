@@ -161,14 +161,14 @@ def _unmask_cohorts(cohorts: Sequence[Cohort], mask_sums: Sequence[bytes]) -> tu
         if len(mask_sum) != len(cohort.values):
             raise ValueError(f"a sum of masks has {len(mask_sum)} bytes; expected {len(cohort.values)}")
     values = subtract_values(b"".join(cohort.values for cohort in cohorts), b"".join(mask_sums))
-    spoiled_indexes, reader = _find_spoiled_cohorts(cohorts, values), io.BytesIO(values)
+    out_of_range_indexes, reader = _find_out_of_range_cohorts(cohorts, values), io.BytesIO(values)
     return tuple(
-        replace(cohort, values=reader.read(len(cohort.values)), is_spoiled=index in spoiled_indexes)
+        replace(cohort, values=reader.read(len(cohort.values)), is_out_of_range=index in out_of_range_indexes)
         for index, cohort in enumerate(cohorts)
     )
 
 
-def _find_spoiled_cohorts(cohorts: Sequence[Cohort], values: bytes) -> set[int]:
+def _find_out_of_range_cohorts(cohorts: Sequence[Cohort], values: bytes) -> set[int]:
     """Return the index of each cohort with a value that honest increments and noise cannot explain."""
     rows = [row for cohort in cohorts for row in cohort.rows]
     cohort_indexes = np.repeat(np.arange(len(cohorts)), [len(cohort.rows) for cohort in cohorts])

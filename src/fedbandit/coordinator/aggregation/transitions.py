@@ -43,11 +43,11 @@ def apply_cohort_command(state: CoordinatorState, command: CloseCohorts | MergeC
 def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
     """After a restore, the cohort may name a segment or an offer that the backup lacked."""
     segment, offer_numbers, evidence = state.ensure_segment(cohort.segment), state.offer_numbers, state.evidence
-    state.aggregation.spoiled_cohort_count += cohort.is_spoiled
+    state.aggregation.out_of_range_cohort_count += cohort.is_out_of_range
     owner_index, totals = _choose_owner(state, cohort), []
     for row, (noised_count, noised_sum) in zip(cohort.rows, unpack_values(cohort.values), strict=True):
         number = offer_numbers.setdefault(row.offer_id, len(offer_numbers))
-        if cohort.is_spoiled:
+        if cohort.is_out_of_range:
             totals.append((row.offer_id, row.increment_count, 0, 0, 0))
             continue
         totals.append((row.offer_id, row.increment_count, row.decision_count, noised_count, noised_sum))
