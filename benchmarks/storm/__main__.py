@@ -47,7 +47,8 @@ def main(target_names: list[str], repeat_count: int, kills_leader: bool, json_pa
             f"{name:14} p50 {figures['p50_s']:.3f} s  p99 {figures['p99_s']:.3f} s  max {figures['max_s']:.3f} s  "
             f"{figures['exchanges_per_core_s']:.0f} exchanges/core-s  goodput {figures['goodput_per_s']:.0f}/s  "
             f"generator lag {figures['generator_p99_start_lag_s']:.3f} s  retries {figures['error_counts']}  "
-            f"CPU µs {figures['exchange_cpu_us']}"
+            f"CPU µs {figures['exchange_cpu_us']}  "
+            f"generator CPU µs {1e6 * figures['generator_cpu_s'] / scenario.store_count:.0f}"
         )
     first_runs = runs[target_names[0]]
     numeric_keys = [key for key, value in first_runs[0].items() if type(value) in (int, float)]

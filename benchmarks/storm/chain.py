@@ -1,5 +1,9 @@
 """A deployment, and one exchange for each of its stores."""
 
+import functools
+import itertools
+import multiprocessing
+import os
 import random
 import time
 from dataclasses import dataclass
@@ -14,6 +18,7 @@ from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import compute_tag
 
 SEGMENT_COUNT = 8
+STORES_PER_PART = 500
 
 
 @dataclass(frozen=True)
@@ -34,13 +39,21 @@ def create_chain(
     stores = {f"store-{index:06}": f"segment-{index % SEGMENT_COUNT}" for index in range(store_count)}
     deployment = create_deployment(directory, options, stores, write_store_files=False)
     configs = list(deployment.store_configs.values())
-    catalogue, random_source = configs[0].catalogue, random.Random(0)
-    catalogue_tag = compute_tag(encode_message(catalogue))
+    catalogue, selected = configs[0].catalogue, configs[:exchange_count]
+    build_part = functools.partial(_build_exchanges, compute_tag(encode_message(catalogue)))
+    parts = [selected[start : start + STORES_PER_PART] for start in range(0, len(selected), STORES_PER_PART)]
+    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+        exchanges = list(itertools.chain.from_iterable(pool.imap(build_part, parts)))
     return Chain(
         deployment.replica_config_paths,
         deployment.admin_config,
         catalogue,
         {config.store_id: config.token for config in configs},
-        [build_exchange(config, catalogue_tag, time.time(), random_source) for config in configs[:exchange_count]],
+        exchanges,
         configs[0],
     )
+
+
+def _build_exchanges(catalogue_tag: bytes, configs: list[StoreConfig]) -> list[Exchange]:
+    random_source = random.Random(configs[0].store_id)
+    return [build_exchange(config, catalogue_tag, time.time(), random_source) for config in configs]

@@ -34,8 +34,11 @@ class Connection:
         self._loop = asyncio.get_running_loop()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._waiter: asyncio.Future[None] | None = None
+        self._has_reader = False
 
     def close(self) -> None:
+        self._remove_reader()
         self._socket.close()
 
     async def connect(
@@ -49,7 +52,12 @@ class Connection:
         try:
             self._socket.send(hello.record)
         except BlockingIOError:
-            await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer)
+            descriptor = self._socket.fileno()
+            self._loop.add_writer(descriptor, self._finish_wait)
+            try:
+                await self._wait_for_socket()
+            finally:
+                self._loop.remove_writer(descriptor)
             self._socket.send(hello.record)  # Raises the error of a failed connection attempt.
         on_connect()
         self._session = TlsSession(hello)
@@ -75,25 +83,28 @@ class Connection:
 
     async def _receive(self) -> bytes:
         """Return the next application data, which can be empty."""
-        await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader)
+        if not self._has_reader:  # It stays registered, which saves two system calls for each wait.
+            self._loop.add_reader(self._socket.fileno(), self._finish_wait)
+            self._has_reader = True
+        await self._wait_for_socket()
         if received := self._socket.recv(32 * 1024):
             return self._session.receive_bytes(received)
         raise ConnectionResetError("the server closed the connection")
 
-    async def _wait_for_socket(self, add_callback, remove_callback) -> None:
-        future = self._loop.create_future()
-
-        def finish_wait(is_ready: bool) -> None:
-            if not future.done():
-                future.set_result(is_ready)
-
-        descriptor = self._socket.fileno()
-        add_callback(descriptor, finish_wait, True)
-        timer = self.timeout_s and self._loop.call_later(self.timeout_s, finish_wait, False)
+    async def _wait_for_socket(self) -> None:
+        self._waiter = self._loop.create_future()
         try:
-            if not await future:
-                raise TimeoutError
+            await (self._waiter if self.timeout_s is None else asyncio.wait_for(self._waiter, self.timeout_s))
         finally:
-            if timer:
-                timer.cancel()
-            remove_callback(descriptor)
+            self._waiter = None
+
+    def _finish_wait(self) -> None:
+        if self._waiter is None:
+            self._remove_reader()
+        elif not self._waiter.done():
+            self._waiter.set_result(None)
+
+    def _remove_reader(self) -> None:
+        if self._has_reader:
+            self._loop.remove_reader(self._socket.fileno())
+            self._has_reader = False

@@ -1,20 +1,20 @@
-"""The client side of TLS 1.3 (RFC 8446), for the load generator only: it does not authenticate the server.
+"""The client side of TLS 1.3 (RFC 8446), for the load generator only: it neither authenticates nor keeps secrets.
 
 The server does the same work as for a store, because the ClientHello is that of the store's own TLS context. OpenSSL
 3.0 costs a client three times the server's CPU time, which made the generator the bottleneck.
 """
 
-import hashlib
 import hmac
 import ssl
+from hashlib import sha384
 
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-_HASH_NAME = "sha384"
+_BLOCK_BYTES = 128
 _ZEROS = bytes(48)
-_EMPTY_HASH = hashlib.new(_HASH_NAME).digest()
+_EMPTY_HASH = sha384().digest()
 _CIPHER_SUITE = b"\x13\x02"  # TLS_AES_256_GCM_SHA384
 _KEY_SHARE_HEADER = b"\x00\x17\x00\x41"  # secp256r1, 65 bytes
 _POINT_BYTES = 65
@@ -25,13 +25,19 @@ _CHANGE_CIPHER_SPEC_RECORD = b"\x14\x03\x03\x00\x01\x01"
 _FINISHED_HEADER = b"\x14\x00\x00\x30"
 
 
+def _compute_hmac(key: bytes, message: bytes) -> bytes:
+    """RFC 2104, for a key of at most one block. OpenSSL 3.0 takes three times as long, to look up the algorithm."""
+    key = key.ljust(_BLOCK_BYTES, b"\0")
+    return sha384(key.translate(hmac.trans_5C) + sha384(key.translate(hmac.trans_36) + message).digest()).digest()
+
+
 def _expand_label(secret: bytes, label: bytes, context: bytes = b"", length: int = len(_ZEROS)) -> bytes:
     info = b"\0%c%ctls13 %s%c%s\1" % (length, len(label) + 6, label, len(context), context)
-    return hmac.digest(secret, info, _HASH_NAME)[:length]
+    return _compute_hmac(secret, info)[:length]
 
 
 def _derive_next_secret(secret: bytes, key_material: bytes) -> bytes:
-    return hmac.digest(_expand_label(secret, b"derived", _EMPTY_HASH), key_material, _HASH_NAME)
+    return _compute_hmac(_expand_label(secret, b"derived", _EMPTY_HASH), key_material)
 
 
 def _find_point(hello: bytes) -> slice:
@@ -39,11 +45,14 @@ def _find_point(hello: bytes) -> slice:
     return slice(start, start + _POINT_BYTES)
 
 
-_EARLY_SECRET = hmac.digest(_ZEROS, _ZEROS, _HASH_NAME)
+_EARLY_SECRET = _compute_hmac(_ZEROS, _ZEROS)
 
 
 class ClientHello:
-    """The first record that `context` sends, with a key share that all connections of one process use."""
+    """The first record that `context` sends, with the key share of the private key 1.
+
+    The shared secret is then the x coordinate of the server's share. The server's multiplication takes constant time.
+    """
 
     def __init__(self, context: ssl.SSLContext, host: str) -> None:
         output = ssl.MemoryBIO()
@@ -51,8 +60,7 @@ class ClientHello:
             context.wrap_bio(ssl.MemoryBIO(), output, server_hostname=host).do_handshake()
         except ssl.SSLWantReadError:
             record = bytearray(output.read())
-        self.private_key = ec.generate_private_key(ec.SECP256R1())
-        public_key = self.private_key.public_key()
+        public_key = ec.derive_private_key(1, ec.SECP256R1()).public_key()
         record[_find_point(record)] = public_key.public_bytes(Encoding.X962, PublicFormat.UncompressedPoint)
         self.record = bytes(record)
 
@@ -84,7 +92,6 @@ class TlsSession:
 
     def __init__(self, hello: ClientHello) -> None:
         self.finished_records = b""
-        self._hello = hello
         self._transcript = hello.record[_RECORD_HEADER_BYTES:]
         self._unparsed = b""
 
@@ -122,14 +129,14 @@ class TlsSession:
         cipher_suite = server_hello[39 + server_hello[38] :][:2]  # After the random bytes and the session ID.
         if cipher_suite != _CIPHER_SUITE:
             raise NotImplementedError(f"the server chose cipher suite {cipher_suite.hex()}, not {_CIPHER_SUITE.hex()}")
-        point = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), server_hello[_find_point(server_hello)])
-        self._secret = _derive_next_secret(_EARLY_SECRET, self._hello.private_key.exchange(ec.ECDH(), point))
+        shared_secret = server_hello[_find_point(server_hello)][1 : 1 + _POINT_BYTES // 2]
+        self._secret = _derive_next_secret(_EARLY_SECRET, shared_secret)
         self._transcript += server_hello
         self._change_ciphers(b"hs traffic")
 
     def _start_application_keys(self) -> None:
         finished_key = _expand_label(self._writer.secret, b"finished")
-        finished = _FINISHED_HEADER + hmac.digest(finished_key, self._hash_transcript(), _HASH_NAME)
+        finished = _FINISHED_HEADER + _compute_hmac(finished_key, self._hash_transcript())
         self.finished_records = _CHANGE_CIPHER_SPEC_RECORD + self._writer.encrypt_record(_HANDSHAKE, finished)
         self._secret = _derive_next_secret(self._secret, _ZEROS)
         self._change_ciphers(b"ap traffic")
@@ -140,4 +147,4 @@ class TlsSession:
         self._reader = _RecordCipher(_expand_label(self._secret, b"s " + label, transcript_hash))
 
     def _hash_transcript(self) -> bytes:
-        return hashlib.new(_HASH_NAME, self._transcript).digest()
+        return sha384(self._transcript).digest()
