@@ -1,16 +1,19 @@
 """The coordinator's and the aggregator's real logic, joined without I/O."""
 
 import asyncio
+import random
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.aggregator.machine import FORMAT_VERSION, AggregatorMachine, Credentials
 from fedbandit.aggregator.service import Aggregator
+from fedbandit.client.failover import Failover
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
+from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.commands import CloseCohorts
 from fedbandit.privacy.masking import create_mask
-from fedbandit.protocol.aggregation import BatchReply
+from fedbandit.protocol.aggregation import RANGE_PATH, BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.replication.log import Snapshot
 from fedbandit.replication.state_machine import ReplicatedState, encode_genesis
@@ -44,6 +47,34 @@ class InMemoryAggregator:
 
     def ask(self, request):
         return decode_message(asyncio.run(Aggregator(self, self.sampler).answer_request(request)), BatchReply)
+
+
+class InMemoryDriver(CohortDriver):
+    """The leader's driver, with `coordinator` for its group commit and `aggregator` for its transport."""
+
+    def __init__(self, coordinator, aggregator, sampler=add_no_noise):
+        self._coordinator, self._aggregator, self._sampler, self._memo_key = coordinator, aggregator, sampler, MEMO_KEY
+        self._group_commit, self._machine = self, coordinator.machine
+        self._failover = Failover(["aggregator"], random.Random(0), clock_scale=1.0)
+        self._scanned_version, self._next_scan_s = None, 0.0
+        self.request_count = 0
+
+    async def commit(self, command):
+        self._coordinator.apply(command)
+
+    def run_steps(self, max_count=1_000):
+        """Run until no step is due."""
+        self._coordinator.advance_time()
+        for _ in range(max_count):
+            if not asyncio.run(self._run_step()):
+                break
+        return self
+
+    def _post_request(self, path, message):
+        self.request_count += 1
+        if path == RANGE_PATH:
+            return encode_message(Aggregator(self._aggregator, add_no_noise).read_range(message))
+        return encode_message(self._aggregator.ask(message))
 
 
 def close_batch(state, apply):

@@ -1,7 +1,10 @@
 """Exactly once, noised once."""
 
+import gc
 import itertools
 import shutil
+import sqlite3
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -11,13 +14,15 @@ from msgspec.structs import replace
 
 from fedbandit import StoreClient
 from fedbandit.client.audit import read_releases
-from fedbandit.client.uploader import ReleaseState
+from fedbandit.client.releases import Release, ReleaseState
 from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.codec import decode_message, encode_message
-from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, Grant, UploadReply, ViewReply
+from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, Grant, UploadReply, ViewReply
+from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.http import hash_token
 from tests.client.harness import (
+    BUDGET,
     INCREMENT_COST,
     STORE_ID,
     TOKEN,
@@ -26,6 +31,7 @@ from tests.client.harness import (
     SnapshotClient,
     Store,
     create_config,
+    fail_writes,
 )
 
 
@@ -193,13 +199,82 @@ def test_view_of_a_new_epoch_is_rejected_until_the_resends_finish(store, coordin
     backup = coordinator.create_backup()
     store.release_increment()
     coordinator.restore_backup(backup)
-    store.link.lost_reply_paths = {RESERVE_PATH}
+    store.link.lost_reply_paths = {RESEND_PATH}
     store.run_for(70)
     store.restart_after_crash()
     assert store.status.view_version.epoch == 1
     store.link.lost_reply_paths = set()
     store.run_for(10)
     assert (store.status.view_version.epoch, coordinator.account.merged_count) == (2, 1)
+
+
+def create_store_with_long_history(directory, increment_count):
+    coordinator = Coordinator(ManualClock(), period_limit=100 * BUDGET)
+    backup = coordinator.create_backup()
+    store = Store(coordinator, directory, config=create_config(privacy=PrivacyConfig(epsilon=100.0)))
+    for _ in range(increment_count):
+        store.release_increment()
+    return store, backup
+
+
+def count_releases_in_memory():
+    gc.collect()
+    return sum(type(each) is Release for each in gc.get_objects())
+
+
+def test_long_history_stays_on_disk_and_is_resent_in_few_requests(tmp_path):
+    initial_count, counts = count_releases_in_memory(), []
+    store, backup = create_store_with_long_history(tmp_path, 150)
+    assert count_releases_in_memory() == initial_count
+    store.restart_after_crash()
+    assert (count_releases_in_memory(), store.status.acknowledged_sequence) == (initial_count, 150)
+
+    store.coordinator.restore_backup(backup)
+    store.link.exchanges.clear()
+    store.link.rewrite_reply = lambda path, *reply: counts.append(count_releases_in_memory() - initial_count) or reply
+    store.run_for(62)
+    assert list_paths(store) == [RESEND_PATH] * 5
+    assert max(counts) <= 64
+    assert (store.status.view_version.epoch, store.status.last_error) == (2, None)
+    assert store.coordinator.account.lifetime_cost == store.status.lifetime_cost == 150 * INCREMENT_COST
+
+
+def test_second_restore_during_resends_loses_nothing(tmp_path):
+    store, backup = create_store_with_long_history(tmp_path, 70)
+    store.coordinator.restore_backup(backup)
+
+    def restore_again(path, *reply):
+        if path == RESEND_PATH and store.coordinator.machine.state.version.epoch == 2:
+            store.coordinator.restore_backup(backup)
+        return reply
+
+    store.link.rewrite_reply = restore_again
+    store.run_for(62)
+    assert (store.status.view_version.epoch, store.status.last_error) == (3, None)
+    assert store.coordinator.account.merged_count == 70
+
+
+def test_new_epoch_on_a_full_disk_keeps_the_resends(store, coordinator):
+    backup = coordinator.create_backup()
+    store.release_increment()
+    coordinator.restore_backup(backup)
+    with fail_writes():
+        store.serve_customers(1)
+        store.run_for(130)
+        assert "being sent again" in store.status.last_error
+    store.run_for(70)
+    assert (store.status.view_version.epoch, coordinator.account.merged_count) == (2, 1)
+
+
+def test_new_epoch_is_not_adopted_while_the_releases_are_unreadable(store, coordinator):
+    backup = coordinator.create_backup()
+    store.release_increment()
+    with closing(sqlite3.connect(store.directory / "store.sqlite3")) as connection, connection:
+        connection.execute("UPDATE releases SET checksum = checksum + 1")
+    coordinator.restore_backup(backup)
+    store.run_for(130)
+    assert store.status.view_version.epoch == 1
+    assert "row 1 of releases has a wrong checksum" in store.status.last_error
 
 
 def test_refused_resend_is_reported(store, coordinator):

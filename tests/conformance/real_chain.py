@@ -81,6 +81,9 @@ class NoDatabase:
     def load_records(self):
         return Records()
 
+    def read_rows(self, table, after_id, max_count):
+        return {}
+
     def commit_records(self, records, *, is_durable):
         pass
 

@@ -25,6 +25,7 @@ REPLY_TYPES = {
     messages.VIEW_PATH: messages.ViewReply,
     messages.RESERVE_PATH: messages.Grant,
     messages.UPLOAD_PATH: messages.UploadReply,
+    messages.RESEND_PATH: messages.ResendReply,
 }
 
 
@@ -76,6 +77,10 @@ class StoreApi:
     def upload(self, sealed):
         request = messages.UploadRequest(sealed.store_id, sealed.sealed_bytes, KnownSections())
         return self.call(messages.UPLOAD_PATH, request)
+
+    def resend(self, *sealed, granted_epoch=1):
+        increments = tuple(messages.ResentIncrement(item.sealed_bytes, 0, granted_epoch) for item in sealed)
+        return self.call(messages.RESEND_PATH, messages.ResendRequest(sealed[0].store_id, increments, KnownSections()))
 
     def exchange(self, sealed, **fields):
         reply = self.reserve(sealed, **fields)

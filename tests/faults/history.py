@@ -1,18 +1,21 @@
 """A recorded history, decoded and indexed for the checkers. It uses only the wire format of the product."""
 
 from collections import defaultdict
-from collections.abc import Iterable
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.messages import (
+    RESEND_PATH,
     RESERVE_PATH,
     UPLOAD_PATH,
     VIEW_PATH,
     Grant,
+    ResendReply,
+    ResendRequest,
     ReserveRequest,
     UploadReply,
     UploadRequest,
@@ -27,6 +30,7 @@ MESSAGE_TYPES = {
     VIEW_PATH: (ViewRequest, ViewReply),
     RESERVE_PATH: (ReserveRequest, Grant),
     UPLOAD_PATH: (UploadRequest, UploadReply),
+    RESEND_PATH: (ResendRequest, ResendReply),
 }
 
 
@@ -98,6 +102,8 @@ class History:
         for file in files:
             self._add_file(file)
         self.processes.sort(key=lambda process: process.header.time_s)
+        for process in self.processes:
+            process.exchanges = [part for exchange in process.exchanges for part in _split_resend(exchange)]
         self.exchanges = [exchange for process in self.processes for exchange in process.exchanges]
         self.exchanges.sort(key=lambda exchange: exchange.sent.time_s)
 
@@ -184,6 +190,34 @@ class History:
     @cached_property
     def clock_fault_store_ids(self) -> set[str]:
         return {event.store_id for event in self.get_events(events.StoreClockJumped)}
+
+
+def _split_resend(exchange: Exchange) -> Iterator[Exchange]:
+    """Yield a resend as the download, reservations and uploads that it stands for, so that every checker covers it.
+
+    They share `sent`. A refusal is about the first increment. One that a reply does not acknowledge gets no answer.
+    """
+    request, reply = exchange.request, exchange.reply
+    if not isinstance(request, ResendRequest):
+        yield exchange
+        return
+    acknowledgements, refusal = {}, reply if isinstance(reply, Refusal) else None
+    if isinstance(reply, ResendReply):
+        acknowledgements = {each.digest: each for each in reply.acknowledgements}
+        download = ViewRequest(request.store_id, request.known)
+        yield replace(exchange, request=download, reply=ViewReply(reply.view, reply.ledger))
+    for resent in request.increments:
+        increment, digest = decode_message(resent.sealed_bytes, Increment), compute_digest(resent.sealed_bytes)
+        terms = (increment.cost, resent.period_index, resent.granted_epoch, increment.keyless_count > 0)
+        grant = upload_reply = refusal
+        if acknowledgement := acknowledgements.get(digest):
+            grant = Grant(acknowledgement.sequence, digest, reply.view.version, reply.ledger)
+            upload_reply = UploadReply(acknowledgement, reply.view, reply.ledger)
+        reservation = ReserveRequest(request.store_id, increment.sequence, digest, *terms)
+        yield replace(exchange, request=reservation, reply=grant)
+        upload = UploadRequest(request.store_id, resent.sealed_bytes, request.known)
+        yield replace(exchange, request=upload, reply=upload_reply)
+        refusal = None
 
 
 def group_by(items, get_key) -> dict:

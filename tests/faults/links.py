@@ -14,7 +14,7 @@ import numpy as np
 
 from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.protocol.codec import decode_message
-from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, ViewReply
+from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, ViewReply
 from fedbandit.protocol.store_config import StoreConfig
 from tests.faults.controls import CrashStep, LinkFault
 from tests.faults.recording import Recorder
@@ -29,8 +29,16 @@ WAIT_INTERVAL_S = 0.2
 MAX_CRASH_DELAY_S = 0.003
 """About the duration of the transaction that follows a noise draw or an acknowledgement."""
 
-_STEP_BEFORE = {RESERVE_PATH: CrashStep.BEFORE_RESERVE, UPLOAD_PATH: CrashStep.BEFORE_UPLOAD}
-_STEP_AFTER = {RESERVE_PATH: CrashStep.AFTER_RESERVE, UPLOAD_PATH: CrashStep.AFTER_UPLOAD}
+_STEP_BEFORE = {
+    RESERVE_PATH: CrashStep.BEFORE_RESERVE,
+    UPLOAD_PATH: CrashStep.BEFORE_UPLOAD,
+    RESEND_PATH: CrashStep.BEFORE_UPLOAD,
+}
+_STEP_AFTER = {
+    RESERVE_PATH: CrashStep.AFTER_RESERVE,
+    UPLOAD_PATH: CrashStep.AFTER_UPLOAD,
+    RESEND_PATH: CrashStep.AFTER_UPLOAD,
+}
 
 
 class FaultyTransport:
@@ -59,7 +67,7 @@ class FaultyTransport:
             self._recorder.record_return(exchange_id, status)
         if status == 200:
             self.crash_at(_STEP_AFTER.get(path))
-            if path == UPLOAD_PATH:
+            if path in (UPLOAD_PATH, RESEND_PATH):
                 self.crash_soon_at(CrashStep.DURING_ACKNOWLEDGEMENT)
         return status, reply
 

@@ -139,7 +139,7 @@ def _answer_batches_again() -> None:
     answer_request = Aggregator.answer_request
 
     async def answer_with_new_noise(self, request) -> bytes:
-        if request.cohorts and request.number <= len(self._machine.batches):
+        if request.cohorts and request.number <= self._machine.batch_count:
             return self._sum_masks(request, self._open_envelopes(request))
         return await answer_request(self, request)
 

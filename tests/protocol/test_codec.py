@@ -9,11 +9,30 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message, load_toml
 from fedbandit.protocol.errors import ConfigurationError, ProtocolError
 from fedbandit.protocol.increment import Increment, pack_values
-from fedbandit.protocol.messages import ReserveRequest, UploadReply, UploadRequest, ViewReply, ViewRequest
+from fedbandit.protocol.messages import (
+    ResendReply,
+    ResendRequest,
+    ReserveRequest,
+    UploadReply,
+    UploadRequest,
+    ViewReply,
+    ViewRequest,
+)
 from fedbandit.protocol.refusals import Refusal
 from fedbandit.protocol.store_config import StoreConfig
 
-MESSAGE_TYPES = [Increment, Catalogue, ViewRequest, ViewReply, ReserveRequest, UploadRequest, UploadReply, Refusal]
+MESSAGE_TYPES = [
+    Increment,
+    Catalogue,
+    ViewRequest,
+    ViewReply,
+    ReserveRequest,
+    UploadRequest,
+    UploadReply,
+    ResendRequest,
+    ResendReply,
+    Refusal,
+]
 INT32 = st.integers(-(2**31), 2**31 - 1)
 STORE_TOML = """
 format_version = 2

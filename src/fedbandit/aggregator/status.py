@@ -30,4 +30,4 @@ def create_status_routes(config: ReplicaConfig) -> Routes[RouteContext]:
 
 async def _summarize_batches(aggregator: RouteContext, request: HttpRequest) -> Response:
     machine: AggregatorMachine = aggregator.group_commit.replicated.machine
-    return build_json_response(BatchSummary(len(machine.batches), len(machine.used_seed_hashes)))
+    return build_json_response(BatchSummary(machine.batch_count, machine.increment_count))

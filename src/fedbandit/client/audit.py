@@ -7,7 +7,7 @@ import msgspec
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.database import FILE_NAME, read_records
 from fedbandit.client.records import Records, Table
-from fedbandit.client.uploader import Release, ReleaseState
+from fedbandit.client.releases import Release, ReleaseState
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import StorageError

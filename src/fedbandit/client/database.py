@@ -4,13 +4,14 @@ Invariant: a commit is atomic, and a durable commit survives power loss together
 """
 
 import fcntl
+import math
 import os
 import sqlite3
 import threading
 import weakref
 import zlib
-from collections.abc import Iterable
-from contextlib import closing, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from fedbandit.client.records import Records, Table
@@ -55,16 +56,24 @@ class Database:
         self._was_locked_at_start = self._lock_descriptor is not None
 
     def load_records(self) -> Records:
+        """Return every table but `Table.RELEASES`, which only grows, and is read with `read_rows`."""
         if not os.path.lexists(self._path):
             return Records()
         with suppress(OSError):  # `read_records` reports the error.
             self._check_inode()
-        # The directory's lock excludes other writers. Reading without SQLite's locks and shared-memory file also works
-        # beside another reader, and on a full or read-only disk.
-        log_path = Path(f"{self._path}-wal")
-        has_log = os.path.exists(log_path) and log_path.stat().st_size > 0
-        options = "mode=ro&vfs=unix-none" if has_log else "immutable=1"
-        return read_records(self._path, Table, options, "PRAGMA locking_mode = EXCLUSIVE")
+        return read_records(self._path, set(Table) - {Table.RELEASES}, *self._get_unlocked_read_options())
+
+    def read_rows(self, table: Table, after_id: int, max_count: int) -> dict[int, bytes]:
+        """Return the first rows above `after_id`, or raise `StorageError`."""
+        with self._connection_lock, _convert_read_errors(self._path):
+            if self._connection is not None:  # Closing a second one would release its POSIX locks.
+                return _read_rows(self._connection, self._path, table, after_id, max_count)
+            if self._inode is None:
+                return {}
+            self._check_inode()
+            with _open_reader(self._path, *self._get_unlocked_read_options()) as connection:
+                has_table = table in _TABLES_BY_VERSION.get(_read_format_version(connection), ())
+                return _read_rows(connection, self._path, table, after_id, max_count) if has_table else {}
 
     def commit_records(self, records: Records, *, is_durable: bool) -> None:
         with self._connection_lock:
@@ -94,6 +103,13 @@ class Database:
             if self._lock_descriptor is not None:
                 fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)  # A child that is just starting shares the lock.
             self._close_lock_descriptor()
+
+    def _get_unlocked_read_options(self) -> tuple[str, str]:
+        # The directory's lock excludes other writers. Reading without SQLite's locks and shared-memory file also works
+        # beside another reader, and on a full or read-only disk.
+        log_path = Path(f"{self._path}-wal")
+        has_log = os.path.exists(log_path) and log_path.stat().st_size > 0
+        return "mode=ro&vfs=unix-none" if has_log else "immutable=1", "PRAGMA locking_mode = EXCLUSIVE"
 
     def _close_lock_descriptor(self) -> None:
         if self._lock_descriptor is not None:
@@ -176,29 +192,47 @@ def read_records(
 ) -> Records:
     """Return a consistent snapshot of `tables`, or raise `StorageError` if the file is missing or damaged."""
     records = Records()
-    try:
-        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{options}", uri=True)) as connection:
-            connection.execute(pragma)
-            connection.execute("BEGIN")
-            version = _read_format_version(connection)
-            if version not in _TABLES_BY_VERSION:
-                raise StorageError(f"{path} has format version {version}; 3 to {FORMAT_VERSION} are supported")
-            schema = {
-                sql for (sql,) in connection.execute("SELECT sql FROM sqlite_master WHERE name NOT LIKE 'sqlite%'")
-            }
-            if schema != set(map(_define_table, _TABLES_BY_VERSION[version])):
-                raise StorageError(f"{path} is damaged: its schema is not that of format version {version}")
-            (check_result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
-            if check_result != "ok":
-                raise StorageError(f"{path} is damaged: {check_result}")
-            for table in set(tables).intersection(_TABLES_BY_VERSION[version]):
-                for row_id, checksum, body in connection.execute(f"SELECT id, checksum, body FROM {table}"):
-                    if not isinstance(body, bytes) or _compute_checksum(row_id, body) != checksum:
-                        raise StorageError(f"{path} is damaged: row {row_id} of {table} has a wrong checksum")
-                    records.tables[table][row_id] = body
-    except (sqlite3.Error, UnicodeDecodeError) as error:
-        raise StorageError(f"cannot read {path}: {error}") from error
+    with _convert_read_errors(path), _open_reader(path, options, pragma) as connection:
+        version = _read_format_version(connection)
+        if version not in _TABLES_BY_VERSION:
+            raise StorageError(f"{path} has format version {version}; 3 to {FORMAT_VERSION} are supported")
+        schema = {sql for (sql,) in connection.execute("SELECT sql FROM sqlite_master WHERE name NOT LIKE 'sqlite%'")}
+        if schema != set(map(_define_table, _TABLES_BY_VERSION[version])):
+            raise StorageError(f"{path} is damaged: its schema is not that of format version {version}")
+        (check_result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
+        if check_result != "ok":
+            raise StorageError(f"{path} is damaged: {check_result}")
+        for table in set(tables).intersection(_TABLES_BY_VERSION[version]):
+            records.tables[table].update(_read_rows(connection, path, table))
     return records
+
+
+@contextmanager
+def _convert_read_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
+        raise StorageError(f"cannot read {path}: {error}") from error
+
+
+@contextmanager
+def _open_reader(path: Path, options: str, pragma: str) -> Iterator[sqlite3.Connection]:
+    with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{options}", uri=True)) as connection:
+        connection.execute(pragma)
+        connection.execute("BEGIN")
+        yield connection
+
+
+def _read_rows(
+    connection: sqlite3.Connection, path: Path, table: Table, after_id: float = -math.inf, max_count: int = -1
+) -> dict[int, bytes]:
+    """A negative `max_count` is no limit."""
+    query = f"SELECT id, checksum, body FROM {table} WHERE id > ? ORDER BY id LIMIT ?"
+    rows = connection.execute(query, (after_id, max_count)).fetchall()
+    for row_id, checksum, body in rows:
+        if not isinstance(body, bytes) or _compute_checksum(row_id, body) != checksum:
+            raise StorageError(f"{path} is damaged: row {row_id} of {table} has a wrong checksum")
+    return {row_id: body for row_id, _, body in rows}
 
 
 def _define_table(table: Table) -> str:

@@ -29,6 +29,7 @@ from fedbandit.client.exchanger import Exchanger, Result
 from fedbandit.client.failover import Failover
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
 from fedbandit.client.records import Records, Section
+from fedbandit.client.releases import ReleaseTable
 from fedbandit.client.results import ReachedLimit, StoreStatus
 from fedbandit.client.sealing import build_increment, load_mask
 from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
@@ -102,7 +103,8 @@ class Engine:
         self._timeline = Timeline(clock, saved)
         self._next_persist_s = self._next_checkpoint_s = self._timeline.get_elapsed_s()
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
-        self._uploader = dependencies.uploader_class(config, self._accountant, saved, self._unsaved)
+        releases = ReleaseTable(self._database, self._unsaved)
+        self._uploader = dependencies.uploader_class(config, self._accountant, releases, saved, self._unsaved)
         self._acknowledged_sequence = self._uploader.acknowledged_sequence
         """As of the view that decisions use."""
         is_original = dependencies.copy_detector.verify_marker(saved)

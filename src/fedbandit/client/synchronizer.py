@@ -15,13 +15,15 @@ from fedbandit.client.accountant import Accountant
 from fedbandit.client.download_schedule import DownloadSchedule
 from fedbandit.client.failover import Failover
 from fedbandit.client.records import Records
+from fedbandit.client.releases import Release, ReleaseState
 from fedbandit.client.timeline import Timeline
-from fedbandit.client.uploader import Release, ReleaseState, Uploader
+from fedbandit.client.uploader import Uploader
 from fedbandit.client.views import DecodedView, decode_view, save_view
 from fedbandit.protocol import messages
 from fedbandit.protocol.clock import HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
-from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.errors import ProtocolError, StorageError
+from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.version import VERSION
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
@@ -36,6 +38,11 @@ _FINAL_CODES = (
     RefusalCode.MALFORMED,
     RefusalCode.TOO_LARGE,
 )
+_PATHS = {
+    messages.ReserveRequest: messages.RESERVE_PATH,
+    messages.UploadRequest: messages.UPLOAD_PATH,
+    messages.ResendRequest: messages.RESEND_PATH,
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,7 +113,7 @@ class Synchronizer:
             path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known, VERSION, hold)
         else:
             message = self._uploader.build_request(release, known)
-            path = messages.RESERVE_PATH if isinstance(message, messages.ReserveRequest) else messages.UPLOAD_PATH
+            path = _PATHS[type(message)]
         failover, can_be_held = self._failover, self._is_masking and path == messages.UPLOAD_PATH
         hold_s = self._timeline.clock.to_real_s(messages.PENDING_HOLD_S) if can_be_held else 0.0
         body = encode_message(message)
@@ -121,9 +128,11 @@ class Synchronizer:
                 self._handle_view_reply(request, body, now_s)
             elif request.path == messages.RESERVE_PATH:
                 self._handle_grant(request.release, decode_message(body, messages.Grant), now_s)
+            elif request.path == messages.RESEND_PATH:
+                self._handle_resend_reply(request, decode_message(body, messages.ResendReply), now_s)
             else:
                 self._handle_upload_reply(request, request.release, decode_message(body, messages.UploadReply), now_s)
-        except ProtocolError as error:
+        except (ProtocolError, StorageError) as error:
             self.handle_failure(request, str(error), now_s)
         else:
             self._failover.record_success(self._measure_duration_s(request, now_s) - request.hold_s)
@@ -162,11 +171,28 @@ class Synchronizer:
         self, request: Request, release: Release, reply: messages.UploadReply, now_s: float
     ) -> None:
         release.check_answer(reply.acknowledgement)
-        if reply.view.version < reply.acknowledgement.merged_version or reply.ledger.merged_sequence < release.sequence:
-            raise ProtocolError(f"the view {reply.view.version} lacks the acknowledged sequence {release.sequence}")
+        _check_view_includes(reply.acknowledgement, reply.view, reply.ledger)
         view = decode_view(reply.view, self.view, request.sent_s)
         self._observe_ledger(reply.view.version, reply.ledger)
         self._uploader.accept_acknowledgement(release, reply.acknowledgement)
+        self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
+
+    def _handle_resend_reply(self, request: Request, reply: messages.ResendReply, now_s: float) -> None:
+        acknowledgements = {each.digest: each for each in reply.acknowledgements}
+        digests = {*acknowledgements, *reply.superseded_digests}
+        for acknowledgement in reply.acknowledgements:
+            _check_view_includes(acknowledgement, reply.view, reply.ledger)
+        view = decode_view(reply.view, self.view, request.sent_s)
+        releases = [each for each in self._uploader.resends[:MAX_INCREMENTS_PER_RESEND] if each.digest in digests]
+        if not releases:
+            raise ProtocolError("the reply is about none of the increments that were sent again")
+        self._observe_ledger(reply.view.version, reply.ledger)
+        for release in releases:
+            if release.digest in acknowledgements:
+                release.check_answer(acknowledgements[release.digest])
+                self._uploader.accept_acknowledgement(release, acknowledgements[release.digest])
+            else:  # The backup that the new epoch started from already had it.
+                self._uploader.settle_release(release)
         self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
 
     def _handle_refusal(self, request: Request, refusal: Refusal, now_s: float) -> None:
@@ -176,9 +202,7 @@ class Synchronizer:
             self.handle_failure(request, reason, now_s, retry_after_s)
             return
         self._observe_ledger(refusal.version, refusal.ledger)
-        if refusal.code is RefusalCode.SUPERSEDED and release.state is ReleaseState.ACKNOWLEDGED:
-            self._uploader.settle_release(release)  # The backup that the new epoch started from already had it.
-        elif refusal.code in _FINAL_CODES:
+        if refusal.code in _FINAL_CODES:
             self._refuse_release(release, reason, now_s)
         elif refusal.code is RefusalCode.PENDING:
             self._failover.reset_backoff()
@@ -217,11 +241,16 @@ class Synchronizer:
         self.schedule.record_view(byte_count, now_s)
         self._timeline.set_coordinator_time(view.time_s, now_s)
         self.view, self.is_online, self.last_error = decoded_view, True, None
-        if (lost_count := self._uploader.count_acknowledgements() - ledger.merged_count) > 0:
+        if (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:
             self.last_error = f"the coordinator lacks {lost_count} acknowledged increments, and refused them again"
 
     def _report_error(self, request: Request, reason: str) -> None:
         self.last_error = f"POST {request.replica_url.rstrip('/')}{request.path}: {reason[:MAX_ERROR_LENGTH]}"
+
+
+def _check_view_includes(acknowledgement: messages.Acknowledgement, view: View, ledger: messages.Ledger) -> None:
+    if view.version < acknowledgement.merged_version or ledger.merged_sequence < acknowledgement.sequence:
+        raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {acknowledgement.sequence}")
 
 
 def _decode_refusal(status: int, body: bytes) -> Refusal:

@@ -1,62 +1,38 @@
 """The upload protocol without I/O: seal, reserve, upload, acknowledge, and send again in a new epoch.
 
 Invariants:
-- Sealed bytes never change, and are never deleted.
-- They enter a request only after this process has received a grant for their digest.
+- Sealed bytes never change, and are never deleted. Only those that are about to be sent are in memory.
+- They enter a request only after this process has received a grant for their digest, or an epoch has acknowledged them.
 - Every grant that the ledger shows and this store did not request is charged to all customers.
 - At most one increment is pending, and it stays pending until it is acknowledged or finally refused.
 """
 
-import enum
+import itertools
 import math
 from collections.abc import Collection
 
 import msgspec
 
 from fedbandit.client.accountant import Accountant
-from fedbandit.client.records import Records, Section, Table
+from fedbandit.client.records import Records, Section
+from fedbandit.client.releases import Release, ReleaseState, ReleaseTable
 from fedbandit.protocol.codec import encode_message
-from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.increment import Increment, compute_digest
-from fedbandit.protocol.messages import Acknowledgement, Grant, Ledger, ReserveRequest, UploadRequest
+from fedbandit.protocol.increment import Increment
+from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND
+from fedbandit.protocol.messages import (
+    Acknowledgement,
+    Ledger,
+    ResendRequest,
+    ResentIncrement,
+    ReserveRequest,
+    UploadRequest,
+)
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import KnownSections, ViewVersion
 
+MAX_RESEND_BYTES = 16_000
+"""Unless one increment is larger. A slow link must carry a request within its timeout."""
 _NO_VERSION = ViewVersion(0, 0)
-
-
-class ReleaseState(enum.StrEnum):
-    SEALED = "sealed"
-    GRANTED = "granted"
-    ACKNOWLEDGED = "acknowledged"
-    REFUSED = "refused"
-
-
-class Release(msgspec.Struct, array_like=True):
-    """A sealed increment and its progress."""
-
-    sequence: int
-    sealed_bytes: bytes
-    cost: int
-    period_index: int
-    sealed_at_s: float
-    """In campaign time."""
-    state: ReleaseState = ReleaseState.SEALED
-    granted_epoch: int = 0
-    """The epoch of the first grant, or 0 if the bytes have not left the store."""
-    settled_epoch: int = 0
-    """The latest epoch that is known to include the increment."""
-    acknowledgement: Acknowledgement | None = None
-    refusal: str | None = None
-    has_keyless: bool = True
-
-    @property
-    def digest(self) -> bytes:
-        return compute_digest(self.sealed_bytes)
-
-    def check_answer(self, answer: Grant | Acknowledgement) -> None:
-        if (answer.sequence, answer.digest) != (self.sequence, self.digest):
-            raise ProtocolError(f"the reply is about other bytes than those of sequence {self.sequence}")
 
 
 class _Progress(msgspec.Struct, array_like=True):
@@ -72,27 +48,37 @@ class _Progress(msgspec.Struct, array_like=True):
     """The highest grant in `explained_cost`."""
     is_copy: bool = False
     """True from the start of a copied state directory until the first reply."""
+    settled_sequence: int = 0
+    """The current epoch began with every increment up to this one."""
 
 
 class Uploader:
-    def __init__(self, config: StoreConfig, accountant: Accountant, saved: Records, unsaved: Records) -> None:
+    def __init__(
+        self, config: StoreConfig, accountant: Accountant, releases: ReleaseTable, saved: Records, unsaved: Records
+    ) -> None:
         self._config = config
         self._accountant = accountant
+        self._releases = releases
         self._unsaved = unsaved
         self._progress = saved.decode_section(Section.UPLOADER, _Progress) or _Progress()
         if self._progress.explained_cost < 0:
             self._progress.explained_cost = accountant.lifetime_cost
             self._progress.explained_sequence = self._progress.last_sequence
-        self.releases = {release.sequence: release for release in saved.decode_rows(Table.RELEASES, Release)}
         self.pending: Release | None = None
-        self.acknowledged_sequence = 0
-        for release in self.releases.values():
+        self.acknowledgement_count = 0
+        """Of the releases that any epoch acknowledged."""
+        self._highest_acknowledgement: Acknowledgement | None = None
+        for release in releases.iterate_releases(0):
+            self.acknowledgement_count += release.acknowledgement is not None
             if release.state is ReleaseState.ACKNOWLEDGED:
-                self.acknowledged_sequence = release.sequence
+                self._highest_acknowledgement = release.acknowledgement
             elif release.state is not ReleaseState.REFUSED:
                 self.pending = release
-        self.resends = self._find_resends()
+        self.resends = self._read_resends(self._progress.settled_sequence, self.epoch)
+        """The first of the acknowledged releases that the current epoch may lack. Empty only if there is none."""
         self._granted: Release | None = None
+        self._own_digest = b""
+        """The latest grant that the ledger showed for this copy of the store."""
 
     @property
     def epoch(self) -> int:
@@ -103,10 +89,14 @@ class Uploader:
         return self._progress.version
 
     @property
+    def acknowledged_sequence(self) -> int:
+        acknowledgement = self._highest_acknowledgement
+        return 0 if acknowledgement is None else acknowledgement.sequence
+
+    @property
     def confirmed_sequence(self) -> int:
         """The highest sequence number if the current epoch acknowledged it, otherwise 0."""
-        release = self.releases.get(self.acknowledged_sequence)
-        acknowledgement = None if release is None else release.acknowledgement
+        acknowledgement = self._highest_acknowledgement
         is_current = acknowledgement is not None and acknowledgement.merged_version.epoch == self.epoch
         return self.acknowledged_sequence if is_current else 0
 
@@ -124,14 +114,10 @@ class Uploader:
         """The release that the next request is about."""
         return self.resends[0] if self.resends else self.pending
 
-    def count_acknowledgements(self) -> int:
-        """Count the releases that any epoch acknowledged."""
-        return sum(release.acknowledgement is not None for release in self.releases.values())
-
     def seal_increment(self, increment: Increment, key_hashes: Collection[int | None], campaign_s: float) -> None:
         """Charge and record `increment`. The caller commits durably before it calls `build_request`."""
         self._accountant.charge_increment(increment.cost, key_hashes)
-        self.pending = self.releases[increment.sequence] = Release(
+        self.pending = Release(
             increment.sequence,
             encode_message(increment),
             increment.cost,
@@ -142,8 +128,10 @@ class Uploader:
         self._progress.last_sequence = increment.sequence
         self._save_release(self.pending)
 
-    def build_request(self, release: Release, known: KnownSections) -> ReserveRequest | UploadRequest:
+    def build_request(self, release: Release, known: KnownSections) -> ReserveRequest | UploadRequest | ResendRequest:
         store_id = self._config.store_id
+        if release is not self.pending:
+            return ResendRequest(store_id, self._list_next_resends(), known)
         if release is self._granted:
             return UploadRequest(store_id, release.sealed_bytes, known)
         granted_epoch = release.granted_epoch if release.granted_epoch < self.epoch else 0
@@ -163,20 +151,25 @@ class Uploader:
         self._save_progress()
 
     def observe_ledger(self, version: ViewVersion, ledger: Ledger) -> bool:
-        """Adopt `version` and `ledger`. Return True if another copy may have released the shared decisions."""
+        """Adopt `version` and `ledger`. Return True if another copy may have released the shared decisions.
+
+        Call it before any release is finished. If it raises `StorageError`, nothing is adopted.
+        """
         progress = self._progress
-        self._accountant.adopt_ledger(ledger)
         is_new_epoch, is_restored = version.epoch > self.epoch, version.epoch > max(self.epoch, 1)
+        own = self._find_newly_granted_release(ledger)
+        if is_new_epoch:
+            has_gap = ledger.merged_count != ledger.merged_sequence
+            settled_sequence = 0 if has_gap else ledger.merged_sequence
+            self.resends = self._read_resends(settled_sequence, version.epoch)
+            progress.settled_sequence, self._granted = settled_sequence, None
+        elif self.resends:
+            self.resends = self._read_resends(self.resends[0].sequence - 1, version.epoch)
+        self._accountant.adopt_ledger(ledger)
         if progress.is_copy and is_restored:  # The ledger may have lost the other copy's grants.
             self._accountant.charge_foreign_grants(None)
         progress.version, progress.is_copy = version, False
-        if is_new_epoch:
-            self._granted = None
-            self.resends = self._find_resends()
-            if ledger.merged_count == ledger.merged_sequence:  # No gap: the ledger has every sequence up to it.
-                for release in [each for each in self.resends if each.sequence <= ledger.merged_sequence]:
-                    self.settle_release(release)
-        has_foreign_grant = self._charge_foreign_grants(ledger)
+        has_foreign_grant = self._charge_foreign_grants(ledger, own)
         self._save_progress()
         return has_foreign_grant or is_restored
 
@@ -193,8 +186,10 @@ class Uploader:
     def accept_acknowledgement(self, release: Release, acknowledgement: Acknowledgement) -> None:
         if release is self.pending and self.resends:
             return  # The reply's view lacks earlier increments. The upload is repeated after them.
+        self.acknowledgement_count += release.acknowledgement is None
         release.state, release.acknowledgement = ReleaseState.ACKNOWLEDGED, acknowledgement
-        self.acknowledged_sequence = max(self.acknowledged_sequence, release.sequence)
+        if release.sequence >= self.acknowledged_sequence:
+            self._highest_acknowledgement = acknowledgement
         self.settle_release(release)
 
     def refuse_release(self, release: Release, reason: str, elapsed_s: float) -> None:
@@ -207,13 +202,23 @@ class Uploader:
         release.settled_epoch = self.epoch
         self._finish_release(release)
 
-    def _charge_foreign_grants(self, ledger: Ledger) -> bool:
+    def _find_newly_granted_release(self, ledger: Ledger) -> Release | None:
+        """Return this copy's release of the ledger's highest grant, unless the previous ledger showed it too."""
+        if ledger.granted_digest in (b"", self._own_digest, self._progress.adopted_digest):
+            return None
+        release = self.pending
+        if release is None or release.sequence != ledger.granted_sequence:
+            release = self._releases.find_release(ledger.granted_sequence)
+        return release if release is not None and release.digest == ledger.granted_digest else None
+
+    def _charge_foreign_grants(self, ledger: Ledger, own: Release | None) -> bool:
         """Return True if `ledger` shows a grant to another copy of this store that no earlier one showed."""
-        progress, own = self._progress, self.releases.get(ledger.granted_sequence)
-        is_own = own is not None and own.digest == ledger.granted_digest
+        progress = self._progress
+        if own is not None:
+            self._own_digest = own.digest
         is_new = ledger.granted_sequence > progress.explained_sequence
-        is_foreign = not is_own and ledger.granted_digest not in (b"", progress.adopted_digest)
-        if own is not None and is_own and is_new:
+        is_foreign = ledger.granted_digest not in (b"", self._own_digest, progress.adopted_digest)
+        if own is not None and is_new:
             progress.explained_cost += own.cost
         foreign_cost = ledger.lifetime_cost - progress.explained_cost
         if foreign_cost > 0:
@@ -231,19 +236,29 @@ class Uploader:
     def _finish_release(self, release: Release) -> None:
         if release is self.pending:
             self.pending = None
-        self.resends = [each for each in self.resends if each is not release]
+        self.resends = [each for each in self.resends if each.sequence != release.sequence]
         self._granted = None
         self._save_release(release)
 
-    def _find_resends(self) -> list[Release]:
-        return [
+    def _read_resends(self, after_sequence: int, epoch: int) -> list[Release]:
+        """Read those that the current reply can settle, and those of the next request."""
+        resends = (
             release
-            for release in self.releases.values()
-            if release.state is ReleaseState.ACKNOWLEDGED and release.settled_epoch < self.epoch
-        ]
+            for release in self._releases.iterate_releases(after_sequence)
+            if release.state is ReleaseState.ACKNOWLEDGED and release.settled_epoch < epoch
+        )
+        return list(itertools.islice(resends, 2 * MAX_INCREMENTS_PER_RESEND))
+
+    def _list_next_resends(self) -> tuple[ResentIncrement, ...]:
+        releases = self.resends[:MAX_INCREMENTS_PER_RESEND]
+        byte_counts = itertools.accumulate(len(release.sealed_bytes) for release in releases)
+        count = max(1, sum(byte_count <= MAX_RESEND_BYTES for byte_count in byte_counts))
+        return tuple(
+            ResentIncrement(each.sealed_bytes, each.period_index, each.granted_epoch) for each in releases[:count]
+        )
 
     def _save_release(self, release: Release) -> None:
-        self._unsaved.put_row(Table.RELEASES, release.sequence, release)
+        self._releases.save_release(release)
         self._save_progress()
 
     def _save_progress(self) -> None:

@@ -33,7 +33,7 @@ class RetainedGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cost: int
     merged_version: ViewVersion | None = None
     is_rejected: bool = False
-    """Whether the aggregator could not open the increment's envelope."""
+    """Whether the aggregator refused the increment's envelope."""
     has_keyless: bool = True
 
 

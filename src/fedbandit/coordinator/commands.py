@@ -8,7 +8,7 @@ import msgspec
 
 from fedbandit.coordinator.changes import Change
 from fedbandit.learning.demand.cohorts import CohortRule
-from fedbandit.protocol.view import extract_released_model
+from fedbandit.protocol.view import TotalsRow, extract_released_model
 
 DEFAULT_COHORT_RULE = CohortRule(size=32, deadline_s=5.0)
 """For a segment without estimates."""
@@ -50,6 +50,8 @@ class Merge(LoggedCommand, frozen=True, tag=2):
     """None in log format 2, whose decisions all count as keyless."""
     wait_ms: int = 0
     slot_id: int = 0
+    was_acknowledged: bool = False
+    """By an earlier epoch, according to the store."""
 
     @property
     def keyless_share(self) -> float:
@@ -59,6 +61,12 @@ class Merge(LoggedCommand, frozen=True, tag=2):
     def mean_wait_ms(self) -> int:
         """From the middle of the decisions' time span to the seal. It is 0 before increment format 3."""
         return 0 if self.keyless_count is None else self.wait_ms + (self.evidence_end_ms - self.evidence_start_ms) // 2
+
+
+class Resend(LoggedCommand, frozen=True, tag=11):
+    """Each pair is about one increment."""
+
+    commands: tuple[tuple[Reserve, Merge], ...]
 
 
 class Tick(LoggedCommand, frozen=True, tag=3):
@@ -170,10 +178,18 @@ class MergeCohorts(LoggedCommand, frozen=True, tag=7):
     cohorts: tuple[Cohort, ...]
     memo_id: bytes
     previous_memo_id: bytes
+    checkpoint: dict[str, list[TotalsRow]] | None = None
+    """`Aggregation.totals` before this batch."""
+
+
+class FinishReplay(LoggedCommand, frozen=True, tag=12):
+    """The aggregator did not have this batch at some time during the current epoch."""
+
+    batch_number: int
 
 
 class DropIncrements(LoggedCommand, frozen=True, tag=8):
-    """The aggregator refused the batch, because it has used these increments earlier or cannot open them."""
+    """The aggregator refused the batch, because these increments are used, do not open or have expired."""
 
     batch_number: int
     used_digests: tuple[bytes, ...]
@@ -191,4 +207,6 @@ Command = (
     | DropIncrements
     | PublishReleasedEstimates
     | RecordEstimates
+    | Resend
+    | FinishReplay
 )

@@ -18,12 +18,13 @@ from fedbandit.coordinator.commands import (
     PublishEstimates,
     PublishReleasedEstimates,
     RecordEstimates,
+    Resend,
     Reserve,
     Tick,
 )
 from fedbandit.coordinator.operator_commands import apply_operator_command
 from fedbandit.coordinator.state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
-from fedbandit.coordinator.uploads import apply_merge, apply_reserve
+from fedbandit.coordinator.uploads import apply_merge, apply_resend, apply_reserve
 from fedbandit.protocol.view import ViewVersion
 
 _decode_commands = msgspec.msgpack.Decoder(list[Command]).decode
@@ -48,6 +49,8 @@ class CoordinatorMachine:
                 apply_reserve(state, command)
             elif isinstance(command, Merge):
                 apply_merge(state, command)
+            elif isinstance(command, Resend):
+                apply_resend(state, command)
             elif isinstance(command, Tick):
                 _apply_tick(state, command)
             elif isinstance(command, PublishEstimates):

@@ -37,6 +37,18 @@ class Section:
 EMPTY_ESTIMATES = Section.from_bytes(b"")
 
 
+def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> None:
+    for offer_id, increment_count, decision_count, noised_count, noised_sum in rows:
+        _, increments, decisions, count, total = totals.get(offer_id, ("", 0, 0, 0, 0))
+        totals[offer_id] = (
+            offer_id,
+            increments + increment_count,
+            decisions + decision_count,
+            count + noised_count,
+            total + noised_sum,
+        )
+
+
 @dataclass(slots=True)
 class Segment:
     index: int
@@ -48,16 +60,7 @@ class Segment:
     """A segment without stores keeps only its totals."""
 
     def add_rows(self, rows: Sequence[TotalsRow]) -> None:
-        totals = self.totals
-        for offer_id, increment_count, decision_count, noised_count, noised_sum in rows:
-            _, increments, decisions, count, total = totals.get(offer_id, ("", 0, 0, 0, 0))
-            totals[offer_id] = (
-                offer_id,
-                increments + increment_count,
-                decisions + decision_count,
-                count + noised_count,
-                total + noised_sum,
-            )
+        add_to_totals(self.totals, rows)
         self.checksum = self.checksum.add(compute_checksum(rows))
 
 
@@ -88,6 +91,13 @@ class Aggregation(msgspec.Struct):
     received_count: int = 0
     out_of_range_cohort_count: int = msgspec.field(default=0, name="spoiled_cohort_count")  # Its key in snapshots.
     cohort_rules: dict[str, CohortRule] = {}
+    totals: dict[str, dict[str, TotalsRow]] | None = None
+    """The part of each segment's totals from the first checkpoint's batch and all later ones. None before it."""
+    row_count_since_checkpoint: int = 0
+    merged_epoch: int = 0
+    """The last epoch that added to `totals`."""
+    replayed_epoch: int = 0
+    """The last epoch that has merged every batch of the earlier ones."""
 
 
 class CoordinatorState(msgspec.Struct, kw_only=True):
@@ -138,6 +148,11 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     @property
     def time_ms(self) -> int:
         return self.logged_time.time_ms
+
+    @property
+    def is_replaying_batches(self) -> bool:
+        """Whether the aggregator may hold batches that an earlier epoch merged, and this one has not."""
+        return self.aggregation.replayed_epoch < self.version.epoch
 
     def get_store_catalogue(self, account: Account, is_released_format: bool = False) -> Section:
         """Release 0.1.0 refuses a catalogue with a field that it does not know."""

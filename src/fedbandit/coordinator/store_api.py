@@ -1,15 +1,23 @@
 """The store API without I/O: parses a request into a command, and answers it from the state."""
 
 import functools
+import itertools
 from typing import Any
 
 import msgspec
 
 from fedbandit.coordinator.accounts import Account, RetainedGrant
-from fedbandit.coordinator.commands import Merge, Reserve
+from fedbandit.coordinator.commands import Merge, Resend, Reserve
 from fedbandit.coordinator.logged_time import to_milliseconds
 from fedbandit.coordinator.state import EMPTY_ESTIMATES, CoordinatorState, Section
-from fedbandit.coordinator.uploads import UNAUTHENTICATED, authenticate_store, check_merge, check_reserve
+from fedbandit.coordinator.uploads import (
+    UNAUTHENTICATED,
+    CheckResult,
+    authenticate_store,
+    check_merge,
+    check_resend,
+    check_reserve,
+)
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -31,7 +39,7 @@ _RELEASED_EMPTY_ESTIMATES = encode_message((0, _RELEASED_EMPTY_TOTALS, b""))
 class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     store_id: str
     token_hash: bytes
-    command: Reserve | Merge | None
+    command: Reserve | Merge | Resend | None
     """None for a download."""
     known: KnownSections | None
     """None for a reservation, whose reply has no view."""
@@ -67,14 +75,40 @@ def parse_reserve_request(token_hash: bytes, body: bytes) -> StoreRequest:
 
 def parse_upload_request(token_hash: bytes, body: bytes) -> StoreRequest:
     request = decode_message(body, messages.UploadRequest)
-    increment = decode_message(request.sealed_bytes, Increment)
-    if increment.store_id != request.store_id:
-        raise ProtocolError(f"the increment's store_id {increment.store_id!r} differs from {request.store_id!r}")
-    command = Merge(
-        request.store_id,
+    command = _parse_increment(request.store_id, token_hash, request.sealed_bytes, was_acknowledged=False)
+    return StoreRequest(request.store_id, token_hash, command, request.known)
+
+
+def parse_resend_request(token_hash: bytes, body: bytes) -> StoreRequest:
+    request = decode_message(body, messages.ResendRequest)
+    store_id, commands = request.store_id, []
+    for resent in request.increments:
+        merge = _parse_increment(store_id, token_hash, resent.sealed_bytes, was_acknowledged=True)
+        reserve = Reserve(
+            store_id,
+            token_hash,
+            merge.sequence,
+            merge.digest,
+            merge.count_cost + merge.sum_cost,
+            resent.period_index,
+            resent.granted_epoch,
+            merge.keyless_count != 0,
+        )
+        commands.append((reserve, merge))
+    if any(earlier.sequence >= later.sequence for (earlier, _), (later, _) in itertools.pairwise(commands)):
+        raise ProtocolError("the sequence numbers of the increments are not ascending")
+    return StoreRequest(store_id, token_hash, Resend(tuple(commands)), request.known)
+
+
+def _parse_increment(store_id: str, token_hash: bytes, sealed_bytes: bytes, *, was_acknowledged: bool) -> Merge:
+    increment = decode_message(sealed_bytes, Increment)
+    if increment.store_id != store_id:
+        raise ProtocolError(f"the increment's store_id {increment.store_id!r} differs from {store_id!r}")
+    return Merge(
+        store_id,
         token_hash,
         increment.sequence,
-        compute_digest(request.sealed_bytes),
+        compute_digest(sealed_bytes),
         increment.count_cost,
         increment.sum_cost,
         to_milliseconds(increment.evidence_start_s),
@@ -87,8 +121,8 @@ def parse_upload_request(token_hash: bytes, body: bytes) -> StoreRequest:
         increment.keyless_count,
         to_milliseconds(increment.wait_s),
         increment.slot_id,
+        was_acknowledged,
     )
-    return StoreRequest(request.store_id, token_hash, command, request.known)
 
 
 def _parse_outdated_request(parse_request: RequestParser, token_hash: bytes, body: bytes) -> StoreRequest:
@@ -105,15 +139,21 @@ PARSERS |= {
     messages.OUTDATED_PATH_PREFIX + path.rpartition("/")[2]: functools.partial(_parse_outdated_request, parse_request)
     for path, parse_request in PARSERS.items()
 }
+PARSERS[messages.RESEND_PATH] = parse_resend_request
 
 
-def check_request(state: CoordinatorState, request: StoreRequest) -> Account | RetainedGrant | Refusal | None:
-    """Check the request's command, as in `uploads`. For an authenticated download, return None."""
+def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult | None:
+    """Check the request's command, as in `uploads`. Return None for a download or a resend that gets a reply."""
     command = request.command
     if isinstance(command, Reserve):
         return check_reserve(state, command)
     if isinstance(command, Merge):
         return check_merge(state, command)
+    if isinstance(command, Resend):
+        results = check_resend(state, command)
+        if account := next((each for each in results if isinstance(each, Account)), None):
+            return account
+        return None if any(isinstance(each, RetainedGrant) or _is_superseded(each) for each in results) else results[0]
     return None if authenticate_store(state, request.store_id, request.token_hash) else UNAUTHENTICATED
 
 
@@ -139,7 +179,13 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
     account = state.accounts[request.store_id]
     ledger = state.build_ledger(account)
     reply: messages.Message
-    if result is None:
+    if isinstance(request.command, Resend):
+        results = check_resend(state, request.command)
+        acknowledgements = tuple(_build_acknowledgement(each) for each in results if isinstance(each, RetainedGrant))
+        digests = [merge.digest for _, merge in request.command.commands]
+        superseded_digests = tuple(itertools.compress(digests, map(_is_superseded, results)))
+        reply = messages.ResendReply(acknowledgements, superseded_digests, _build_view(state, account, request), ledger)
+    elif result is None:
         view = _build_view(state, account, request)
         if request.is_outdated and view.catalogue is None:
             return encode_refusal(UPGRADE_REQUIRED)
@@ -147,10 +193,17 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
     elif request.known is None:
         reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
     else:
-        assert result.merged_version is not None
-        acknowledgement = messages.Acknowledgement(result.sequence, result.digest, result.merged_version)
-        reply = messages.UploadReply(acknowledgement, _build_view(state, account, request), ledger)
+        reply = messages.UploadReply(_build_acknowledgement(result), _build_view(state, account, request), ledger)
     return Response(200, encode_message(reply))
+
+
+def _is_superseded(result: CheckResult) -> bool:
+    return isinstance(result, Refusal) and result.code is RefusalCode.SUPERSEDED
+
+
+def _build_acknowledgement(grant: RetainedGrant) -> messages.Acknowledgement:
+    assert grant.merged_version is not None
+    return messages.Acknowledgement(grant.sequence, grant.digest, grant.merged_version)
 
 
 def _get_model(state: CoordinatorState, account: Account) -> Section:

@@ -1,4 +1,4 @@
-"""Reserve and merge: the two commands that a store can cause.
+"""Reserve and merge: the two commands that a store can cause. A resend is a sequence of both.
 
 Each has a pure check and a mutation. A check returns the retained grant if the command has already taken effect,
 a refusal if it cannot, and the store's account if it can.
@@ -7,7 +7,7 @@ a refusal if it cannot, and the store's account if it can.
 from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account, RetainedGrant
-from fedbandit.coordinator.commands import Merge, Reserve
+from fedbandit.coordinator.commands import Merge, Resend, Reserve
 from fedbandit.coordinator.evidence import INCREMENT_COLUMNS, OFFER_COLUMNS
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.protocol.increment import unpack_values
@@ -21,6 +21,7 @@ MAX_PENDING_PER_STORE = 2
 MAX_RETRY_MS = 600_000
 COHORT_MERGE_MS = 1_500
 """How long a closed cohort is expected to take."""
+REPLAY_RETRY_MS = 10_000
 HOUR_MS = 3_600_000
 SPENDING_HOUR_COUNT = 25
 
@@ -105,7 +106,7 @@ def check_merge(state: CoordinatorState, command: Merge) -> CheckResult:
     if command.keyless_count != 0 and not grant.has_keyless:
         message = "the increment holds keyless decisions, but its reservation did not charge the keyless account"
         return _build_refusal(state, account, RefusalCode.MALFORMED, message)
-    if command.envelope and (refusal := _check_masked_increment(state, account, grant)):
+    if command.envelope and (refusal := _check_masked_increment(state, account, grant, command)):
         return refusal
     if not all(map(state.offer_numbers.__contains__, command.offer_ids)):
         return _check_unlisted_offers(state, account, command)
@@ -130,8 +131,11 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
     end_ms = min(command.evidence_end_ms, state.logged_time.time_ms)
     evidence_ms = max((min(command.evidence_start_ms, end_ms) + end_ms) // 2, state.created_ms)
     if command.envelope:
-        state.aggregation.pending[command.digest] = PendingIncrement(command, state.time_ms, evidence_ms)
         state.aggregation.received_count += 1
+        if command.was_acknowledged:  # It is in a batch of an earlier epoch, and the replay has merged all of those.
+            record_merge(state, account, command.sequence)
+        else:
+            state.aggregation.pending[command.digest] = PendingIncrement(command, state.time_ms, evidence_ms)
         return
 
     segment, evidence = state.segments[account.segment], state.evidence
@@ -160,6 +164,23 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
     record_merge(state, account, command.sequence)
 
 
+def check_resend(state: CoordinatorState, command: Resend) -> list[CheckResult]:
+    """Return the result of each increment's next step."""
+    results = [check_reserve(state, reserve) for reserve, _ in command.commands]
+    return [
+        check_merge(state, merge) if isinstance(result, RetainedGrant) else result
+        for result, (_, merge) in zip(results, command.commands, strict=True)
+    ]
+
+
+def apply_resend(state: CoordinatorState, command: Resend) -> None:
+    """All grants come first, because each evicts merged grants, and with them their acknowledgements."""
+    for reserve, _ in command.commands:
+        apply_reserve(state, reserve)
+    for _, merge in command.commands:
+        apply_merge(state, merge)
+
+
 def record_merge(state: CoordinatorState, account: Account, sequence: int) -> None:
     """Make `sequence` acknowledgeable, now that the totals include it."""
     state.merged_count += 1
@@ -182,15 +203,24 @@ def _record_spending(state: CoordinatorState, cost: int) -> None:
         del spending[next(iter(spending))]
 
 
-def _check_masked_increment(state: CoordinatorState, account: Account, grant: RetainedGrant) -> Refusal | None:
-    if grant.is_rejected:
-        message = "the aggregator cannot open the increment's envelope; check aggregator_key in store.toml"
+def _check_masked_increment(
+    state: CoordinatorState, account: Account, grant: RetainedGrant, command: Merge
+) -> Refusal | None:
+    if grant.is_rejected and not command.was_acknowledged:
+        message = (
+            "the increment has expired at the aggregator, or aggregator_key in store.toml is not that aggregator's"
+        )
         return _build_refusal(state, account, RefusalCode.MALFORMED, message)
     if pending := state.aggregation.pending.get(grant.digest):
         # The cohort may fill early or the aggregator may be down, so the waits grow with the delay so far.
         remaining_ms = state.get_cohort_deadline_ms(pending) - state.time_ms
         wait_ms = min(2 * (state.time_ms - pending.received_ms), abs(remaining_ms), MAX_RETRY_MS) + COHORT_MERGE_MS
         return _build_refusal(state, account, RefusalCode.PENDING, "the increment waits for its cohort", wait_ms)
+    if command.was_acknowledged:
+        if not state.is_replaying_batches:
+            return None
+        message = "the coordinator is fetching the batches that its backup lacked"
+        return _build_refusal(state, account, RefusalCode.PENDING, message, REPLAY_RETRY_MS)
     if len(state.aggregation.pending) >= MAX_PENDING_PER_STORE * len(state.accounts):
         return _build_refusal(
             state, account, RefusalCode.TOO_EARLY, "too many increments wait for their cohorts", MAX_RETRY_MS

@@ -11,6 +11,7 @@ from fedbandit.protocol.messages import Message
 from fedbandit.protocol.store_config import HexKey, ReplicaUrl, Token
 
 BATCH_PATH = "/v2/cohorts"
+RANGE_PATH = "/v2/cohorts/range"
 MAX_BATCH_INCREMENT_COUNT = 2_000
 MAX_BATCH_ROW_COUNT = 20_000
 """A row is one offer of one increment."""
@@ -67,6 +68,8 @@ class BatchRequest(Message, frozen=True):
     cohorts: tuple[Annotated[tuple[CohortMember, ...], Meta(min_length=1)], ...] = ()
     memo: bytes = b""
     """Opaque to the aggregator, which stores it with the batch."""
+    is_checkpoint: bool = False
+    """Whether `memo` also holds the totals of the batches since the first checkpoint, which can then be deleted."""
 
     def __post_init__(self) -> None:
         members = self.list_members()
@@ -90,4 +93,17 @@ class BatchReply(Message, frozen=True):
     used_indexes: tuple[Count, ...] = ()
     """Indexes into `BatchRequest.list_members()` of the increments that are in an earlier batch."""
     invalid_indexes: tuple[Count, ...] = ()
-    """Likewise, of those whose envelope does not open or repeats another member's seed."""
+    """Likewise, of those whose envelope does not open, repeats another member's seed or has expired."""
+
+
+class RangeRequest(Message, frozen=True):
+    first_number: Annotated[int, Meta(ge=1)]
+
+
+class RangeReply(Message, frozen=True):
+    """Consecutive stored batches. There are none if the requested one does not exist yet."""
+
+    first_number: Count
+    """The requested number or, if that batch was deleted, the number of the oldest retained checkpoint."""
+    replies: tuple[bytes, ...]
+    """Each is an encoded `BatchReply`."""

@@ -4,10 +4,14 @@ Every request is a POST with the header `Authorization: Bearer TOKEN`. Status 20
 and every other status a `Refusal`.
 """
 
+from typing import Annotated
+
 import msgspec
+from msgspec import Meta
 
 from fedbandit.protocol.limits import (
     DEFAULT_MAX_INCREMENT_COUNT,
+    MAX_INCREMENTS_PER_RESEND,
     Cost,
     Count,
     Digest,
@@ -22,6 +26,7 @@ from fedbandit.protocol.view import KnownSections, View, ViewVersion
 VIEW_PATH = "/v3/view"
 RESERVE_PATH = "/v3/reserve"
 UPLOAD_PATH = "/v3/upload"
+RESEND_PATH = "/v3/resend"
 OUTDATED_PATH_PREFIX = "/v2/"
 """Stores of version 0.1 use it. Their messages lack the appended fields, and they cannot decode the model."""
 
@@ -121,4 +126,30 @@ class UploadReply(Message, frozen=True):
     acknowledgement: Acknowledgement
     view: View
     """Its version is at least `acknowledgement.merged_version`."""
+    ledger: Ledger
+
+
+class ResentIncrement(Message, frozen=True):
+    """The last two fields are those of a `ReserveRequest`."""
+
+    sealed_bytes: bytes
+    period_index: Count
+    granted_epoch: Count
+
+
+class ResendRequest(Message, frozen=True):
+    """Reserves and uploads increments that an earlier epoch acknowledged, in ascending order of sequence number."""
+
+    store_id: Identifier
+    increments: Annotated[tuple[ResentIncrement, ...], Meta(min_length=1, max_length=MAX_INCREMENTS_PER_RESEND)]
+    known: KnownSections
+
+
+class ResendReply(Message, frozen=True):
+    """Names the increments that the view includes. If there is none, the response is the first one's refusal."""
+
+    acknowledgements: tuple[Acknowledgement, ...]
+    superseded_digests: tuple[Digest, ...]
+    """Of those that were merged earlier, and whose grants are no longer retained."""
+    view: View
     ledger: Ledger

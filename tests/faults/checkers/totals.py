@@ -9,11 +9,14 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from fedbandit.protocol.increment import Increment
-from fedbandit.protocol.messages import Grant
+from fedbandit.protocol.messages import Grant, UploadReply
 from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, ViewVersion, compute_checksum
 from tests.faults import events
 from tests.faults.checkers.views import CompleteView, complete_views
 from tests.faults.history import History, Release, group_by
+
+MAX_UNGROUPED_COUNT = 24
+"""The search takes about 2 ** (n / 2) steps for n candidates."""
 
 
 def sum_increments(increments: Iterable[Increment]) -> Checksum:
@@ -89,16 +92,31 @@ def _replay_epoch(views, releases: list[Release], merges: list[Merge]) -> str | 
             merges.append(queue.popleft())
             expected = expected.add(sum_increments([merges[-1].release.increment]))
         if view.checksum != expected:
-            candidates = [sum_increments([release.increment]) for release in unacknowledged]
-            subset = _find_subset(candidates, subtract_checksum(view.checksum, expected))
-            if subset is None:
+            groups = _group_by_request(unacknowledged)
+            candidates = [sum_increments(release.increment for release in group) for group in groups]
+            subset = _find_subset(candidates, subtract_checksum(view.checksum, expected)) or ()
+            digests = [release.digest for index in subset for release in groups[index]]
+            if not digests or len(set(digests)) < len(digests):
                 return (
                     f"at {version} the view has {view.checksum}, the {len(merges)} merged increments have {expected}, "
                     f"and no subset of the {len(unacknowledged)} unacknowledged increments explains the difference"
                 )
-            merges.extend(Merge(unacknowledged.pop(index), version) for index in reversed(subset))
+            merges.extend(Merge(release, version) for release in unacknowledged if release.digest in digests)
+            unacknowledged = [release for release in unacknowledged if release.digest not in digests]
             expected = view.checksum
     return None
+
+
+def _group_by_request(releases: list[Release]) -> list[list[Release]]:
+    """Return the sets that can be merged alone. Among many, each resend counts as one, which allows fewer subsets."""
+    if len(releases) <= MAX_UNGROUPED_COUNT:
+        return [[release] for release in releases]
+    groups = defaultdict(list)
+    for release in releases:
+        for upload in release.uploads:
+            if not isinstance(upload.reply, UploadReply):
+                groups[id(upload.sent)].append(release)
+    return list({tuple(release.digest for release in group): group for group in groups.values()}.values())
 
 
 def _find_subset(checksums: list[Checksum], target: Checksum) -> tuple[int, ...] | None:

@@ -43,6 +43,7 @@ STORE_OPERATIONS = [
         (messages.VIEW_PATH, "Download a view", messages.ViewRequest, messages.ViewReply),
         (messages.RESERVE_PATH, "Reserve a sequence number and its cost", messages.ReserveRequest, messages.Grant),
         (messages.UPLOAD_PATH, "Upload a reserved increment", messages.UploadRequest, messages.UploadReply),
+        (messages.RESEND_PATH, "Send increments again in a new epoch", messages.ResendRequest, messages.ResendReply),
     ]
 ]
 PROBE_OPERATIONS = [

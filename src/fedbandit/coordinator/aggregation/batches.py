@@ -19,18 +19,24 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.commands import Cohort, CohortRow, DropIncrements, MergeCohorts
-from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
+from fedbandit.coordinator.evidence import MAX_EVIDENCE_ROW_COUNT
+from fedbandit.coordinator.state import Aggregation, CoordinatorState, PendingIncrement
 from fedbandit.learning.demand.cohorts import pool_cohort_rows
 from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.privacy.budget import compute_noise_bound
 from fedbandit.privacy.masking import CohortLayout, subtract_values
 from fedbandit.privacy.noise import Sampler
-from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms
+from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms, RangeReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.view import TotalsRow
 
 NONCE_BYTES = 12
 MAX_COHORT_DECISION_COUNT = 2**30
+CHECKPOINT_INTERVAL_ROW_COUNT = MAX_EVIDENCE_ROW_COUNT
+"""The aggregator retains one to two intervals, so a replay that starts at a checkpoint can fill the evidence table."""
+MAX_CHECKPOINT_ROW_COUNT = 50_000
+"""The reply repeats the memo, and must stay within `MAX_REPLY_BYTES`."""
 
 
 class _Memo(msgspec.Struct, frozen=True, array_like=True):
@@ -38,6 +44,7 @@ class _Memo(msgspec.Struct, frozen=True, array_like=True):
 
     previous_id: bytes
     cohorts: list[Cohort]
+    checkpoint: dict[str, list[TotalsRow]] | None = None
 
 
 @dataclass(frozen=True)
@@ -47,6 +54,7 @@ class ClosedBatch:
     number: int
     cohorts: Sequence[Sequence[tuple[Account, PendingIncrement]]] = ()
     previous_memo_id: bytes = b""
+    checkpoint: dict[str, list[TotalsRow]] | None = None
 
     @classmethod
     def from_state(cls, state: CoordinatorState) -> "ClosedBatch":
@@ -56,16 +64,27 @@ class ClosedBatch:
             aggregation.batch_count + 1,
             [[(state.accounts[pending.merge.store_id], pending) for pending in cohort] for cohort in cohorts],
             aggregation.last_memo_id,
+            _build_checkpoint(aggregation),
         )
+
+
+def _build_checkpoint(aggregation: Aggregation) -> dict[str, list[TotalsRow]] | None:
+    """Return None unless one is due."""
+    if aggregation.totals is None:
+        return {}
+    is_due = aggregation.row_count_since_checkpoint >= CHECKPOINT_INTERVAL_ROW_COUNT
+    if not is_due or sum(map(len, aggregation.totals.values())) > MAX_CHECKPOINT_ROW_COUNT:
+        return None
+    return {name: [*totals.values()] for name, totals in aggregation.totals.items()}
 
 
 def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler) -> BatchRequest:
     members = [tuple(_build_member(pending) for _, pending in cohort) for cohort in batch.cohorts]
     layout = CohortLayout([[member.terms for member in cohort] for cohort in members])
-    memo = _Memo(batch.previous_memo_id, _sum_cohorts(batch, layout, sampler))
+    memo = _Memo(batch.previous_memo_id, _sum_cohorts(batch, layout, sampler), batch.checkpoint)
     nonce = secrets.token_bytes(NONCE_BYTES)
     ciphertext = AESGCM(bytes.fromhex(memo_key)).encrypt(nonce, encode_message(memo), _build_memo_label(batch.number))
-    return BatchRequest(batch.number, tuple(members), nonce + ciphertext)
+    return BatchRequest(batch.number, tuple(members), nonce + ciphertext, batch.checkpoint is not None)
 
 
 def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> MergeCohorts | DropIncrements:
@@ -82,11 +101,21 @@ def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> Mer
         plaintext = AESGCM(bytes.fromhex(memo_key)).decrypt(nonce, ciphertext, _build_memo_label(batch.number))
         memo = decode_message(plaintext, _Memo)
         cohorts = _unmask_cohorts(memo.cohorts, reply.mask_sums)
-        return MergeCohorts(batch.number, cohorts, memo_id=nonce, previous_memo_id=memo.previous_id)
+        return MergeCohorts(batch.number, cohorts, nonce, memo.previous_id, memo.checkpoint)
     except InvalidTag:
         raise ProtocolError(f"the memo of batch {batch.number} was not encrypted with this memo_key") from None
     except (IndexError, ValueError) as error:
         raise ProtocolError(f"the aggregator's reply does not fit batch {batch.number}: {error}") from error
+
+
+def interpret_range(reply: RangeReply, memo_key: str) -> list[MergeCohorts]:
+    commands = []
+    for number, encoded in enumerate(reply.replies, reply.first_number):
+        command = interpret_reply(ClosedBatch(number), decode_message(encoded, BatchReply), memo_key)
+        if not isinstance(command, MergeCohorts):
+            raise ProtocolError(f"the aggregator's stored batch {number} has no sums")
+        commands.append(command)
+    return commands
 
 
 def _build_memo_label(batch_number: int) -> bytes:

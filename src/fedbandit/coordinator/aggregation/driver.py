@@ -8,18 +8,27 @@ import logging
 import random
 import threading
 import time
+from collections.abc import Sequence
 from http import HTTPStatus
 
 from fedbandit.client.failover import Failover
 from fedbandit.client.transport import HttpsTransport, TransportError
-from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
+from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_range, interpret_reply
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
-from fedbandit.coordinator.commands import CloseCohorts, DropIncrements, MergeCohorts
+from fedbandit.coordinator.commands import CloseCohorts, DropIncrements, FinishReplay, MergeCohorts
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.privacy.server_noise import ServerNoisePool
-from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply
+from fedbandit.protocol.aggregation import (
+    BATCH_PATH,
+    RANGE_PATH,
+    AggregatorConnection,
+    BatchReply,
+    RangeReply,
+    RangeRequest,
+)
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.messages import Message
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
@@ -44,8 +53,6 @@ class CohortDriver:
         self._is_stopped = threading.Event()
         self._scanned_version: ViewVersion | None = None
         self._next_scan_s = 0.0
-        self._has_all_batches = False
-        """After a restore, the aggregator holds batches that the backup lacked."""
 
     async def run(self) -> None:
         try:
@@ -65,20 +72,20 @@ class CohortDriver:
     async def _run_step(self) -> bool:
         """Take the next step, and return whether there was one."""
         state = self._machine.state
-        batch = ClosedBatch(state.aggregation.batch_count + 1)
-        if self._has_all_batches:
-            if not state.aggregation.closed_cohorts:
-                return await self._close_cohorts(batch.number)
-            batch = ClosedBatch.from_state(state)
-        command = await asyncio.to_thread(self._request_batch, batch)
-        if command == DropIncrements(batch.number, (), ()):
-            if batch.cohorts:
-                raise ProtocolError(f"the aggregator refused batch {batch.number} without naming an increment")
-            self._has_all_batches = True
+        batch_number, start_s = state.aggregation.batch_count + 1, time.monotonic()
+        commands: Sequence[MergeCohorts | DropIncrements | FinishReplay]
+        if state.is_replaying_batches:
+            commands = await asyncio.to_thread(self._read_batches, batch_number) or [FinishReplay(batch_number)]
+        elif state.aggregation.closed_cohorts:
+            commands = [await asyncio.to_thread(self._submit_batch, ClosedBatch.from_state(state))]
         else:
-            await self._group_commit.commit(command)
-            if isinstance(command, MergeCohorts) and self._machine.state.aggregation.batch_count < batch.number:
-                raise ProtocolError(f"the memo of batch {batch.number} does not follow the batch merged before it")
+            return await self._close_cohorts(batch_number)
+        duration_s = time.monotonic() - start_s
+        await asyncio.gather(*map(self._group_commit.commit, commands))  # In one round, and in order.
+        merged_number = self._machine.state.aggregation.batch_count
+        if isinstance(commands[-1], MergeCohorts) and merged_number < commands[-1].batch_number:
+            raise ProtocolError(f"the aggregator's next memo does not follow that of batch {merged_number}")
+        self._failover.record_success(duration_s)
         return True
 
     async def _close_cohorts(self, batch_number: int) -> bool:
@@ -93,20 +100,27 @@ class CohortDriver:
             self._next_scan_s = start_s + (time.monotonic() - start_s) / MAX_SCAN_DUTY_CYCLE
         return bool(cohorts)
 
-    def _request_batch(self, batch: ClosedBatch) -> MergeCohorts | DropIncrements:
-        request, failover = encode_message(build_request(batch, self._memo_key, self._sampler)), self._failover
-        start_s, timeout_s = time.monotonic(), max(MIN_TIMEOUT_S, failover.timeout_s)
+    def _read_batches(self, first_number: int) -> list[MergeCohorts]:
+        reply = decode_message(self._post_request(RANGE_PATH, RangeRequest(first_number)), RangeReply)
+        return interpret_range(reply, self._memo_key)
+
+    def _submit_batch(self, batch: ClosedBatch) -> MergeCohorts | DropIncrements:
+        body = self._post_request(BATCH_PATH, build_request(batch, self._memo_key, self._sampler))
+        command = interpret_reply(batch, decode_message(body, BatchReply), self._memo_key)
+        if command == DropIncrements(batch.number, (), ()):
+            raise ProtocolError(f"the aggregator refused batch {batch.number} without naming an increment")
+        return command
+
+    def _post_request(self, path: str, message: Message) -> bytes:
+        request, failover = encode_message(message), self._failover
+        timeout_s = max(MIN_TIMEOUT_S, failover.timeout_s)
         try:
-            status, body = self._transport.post(
-                failover.replica_url, BATCH_PATH, request, timeout_s, self._check_running
-            )
+            status, body = self._transport.post(failover.replica_url, path, request, timeout_s, self._check_running)
         finally:
             self._transport.close()
         if status != HTTPStatus.OK:
-            raise TransportError(f"status {status}: {body[:MAX_LOGGED_REPLY_BYTES]!r}")
-        command = interpret_reply(batch, decode_message(body, BatchReply), self._memo_key)
-        failover.record_success(time.monotonic() - start_s)
-        return command
+            raise TransportError(f"status {status} for {path}: {body[:MAX_LOGGED_REPLY_BYTES]!r}")
+        return body
 
     def _check_running(self) -> None:
         if self._is_stopped.is_set():

@@ -4,40 +4,73 @@ Invariant: batches are merged in the order of the aggregator's numbers, each onc
 when a merged batch contains it. So an increment that the aggregator reports as used is already in the totals.
 
 The aggregator also holds the memos of failed requests, each with its own noise. A memo names the one merged before it,
-so after a restore the aggregator can substitute at most one of them.
+and only an epoch's first can skip to a checkpoint. So after a restore, the aggregator can substitute at most one.
 """
 
 from msgspec.structs import replace
 
-from fedbandit.coordinator.commands import CloseCohorts, Cohort, DropIncrements, MergeCohorts
+from fedbandit.coordinator.commands import CloseCohorts, Cohort, DropIncrements, FinishReplay, MergeCohorts
 from fedbandit.coordinator.evidence import EVIDENCE_ROW
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state import CoordinatorState, add_to_totals
 from fedbandit.coordinator.uploads import record_merge
 from fedbandit.protocol.increment import unpack_values
+from fedbandit.protocol.view import TotalsRow
 
 
-def apply_cohort_command(state: CoordinatorState, command: CloseCohorts | MergeCohorts | DropIncrements) -> None:
+def apply_cohort_command(
+    state: CoordinatorState, command: CloseCohorts | MergeCohorts | DropIncrements | FinishReplay
+) -> None:
     aggregation = state.aggregation
-    if command.batch_number != aggregation.batch_count + 1:
+    if isinstance(command, MergeCohorts):
+        _merge_batch(state, command)
+    elif command.batch_number != aggregation.batch_count + 1:
         return
-    if isinstance(command, CloseCohorts):
+    elif isinstance(command, FinishReplay):
+        aggregation.replayed_epoch = state.version.epoch
+    elif isinstance(command, CloseCohorts):
         is_pending = all(digest in aggregation.pending for cohort in command.cohorts for digest in cohort)
         if is_pending and not aggregation.closed_cohorts:
             aggregation.closed_cohorts = command.cohorts
-        return
-    if isinstance(command, MergeCohorts) and command.previous_memo_id != aggregation.last_memo_id:
-        return
-    aggregation.closed_cohorts = ()  # Members that stay pending join a later cohort.
-    if isinstance(command, MergeCohorts):
-        aggregation.batch_count += 1
-        aggregation.last_memo_id = command.memo_id
-        for cohort in command.cohorts:
-            _add_cohort(state, cohort)
-            _acknowledge_increments(state, cohort.digests)
-        state.trim_evidence()
     else:
+        aggregation.closed_cohorts = ()  # Members that stay pending join a later cohort.
         _acknowledge_increments(state, command.used_digests)
         _reject_increments(state, command.invalid_digests)
+
+
+def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
+    aggregation, next_number = state.aggregation, state.aggregation.batch_count + 1
+    can_skip = state.is_replaying_batches and aggregation.merged_epoch < state.version.epoch
+    if command.checkpoint is not None and command.batch_number > next_number and can_skip:
+        _adopt_checkpoint(state, command.checkpoint)
+    elif (command.batch_number, command.previous_memo_id) != (next_number, aggregation.last_memo_id):
+        return
+    if command.checkpoint is not None:
+        aggregation.totals, aggregation.row_count_since_checkpoint = aggregation.totals or {}, 0
+    if aggregation.totals is not None:
+        aggregation.merged_epoch = state.version.epoch
+    aggregation.closed_cohorts = ()
+    aggregation.batch_count, aggregation.last_memo_id = command.batch_number, command.memo_id
+    for cohort in command.cohorts:
+        _add_cohort(state, cohort)
+        _acknowledge_increments(state, cohort.digests)
+    state.trim_evidence()
+
+
+def _adopt_checkpoint(state: CoordinatorState, checkpoint: dict[str, list[TotalsRow]]) -> None:
+    """Add the totals of the batches that the aggregator has deleted since the backup. They give no evidence rows."""
+    for name, totals in (state.aggregation.totals or {}).items():
+        state.segments[name].add_rows([(row[0], -row[1], -row[2], -row[3], -row[4]) for row in totals.values()])
+    state.aggregation.totals = {}
+    for name, rows in checkpoint.items():
+        for offer_id, *_ in rows:
+            state.offer_numbers.setdefault(offer_id, len(state.offer_numbers))
+        _add_masked_rows(state, name, rows)
+
+
+def _add_masked_rows(state: CoordinatorState, segment_name: str, rows: list[TotalsRow]) -> None:
+    state.ensure_segment(segment_name).add_rows(rows)
+    if state.aggregation.totals is not None:
+        add_to_totals(state.aggregation.totals.setdefault(segment_name, {}), rows)
 
 
 def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
@@ -71,7 +104,8 @@ def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
                 noised_count,
                 noised_sum,
             )
-    segment.add_rows(totals)
+    _add_masked_rows(state, cohort.segment, totals)
+    state.aggregation.row_count_since_checkpoint += sum(row.increment_count for row in cohort.rows)
 
 
 def _choose_owner(state: CoordinatorState, cohort: Cohort) -> int:

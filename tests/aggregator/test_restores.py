@@ -1,0 +1,176 @@
+"""The replay of batches after a restore, and the deletion of old batches."""
+
+import itertools
+from unittest import mock
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedbandit.coordinator import evidence
+from fedbandit.coordinator.aggregation import batches
+from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
+from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.increment import Increment
+from fedbandit.protocol.messages import ResendReply, UploadReply
+from fedbandit.protocol.refusals import RefusalCode, RefusedError
+from fedbandit.replication.state_machine import encode_genesis
+from tests.aggregator.harness import MASK, MEMO_KEY, InMemoryAggregator, InMemoryDriver, add_no_noise, close_batch
+from tests.aggregator.test_cohorts import TEA, add_noise, get_totals, upload_masked
+from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+
+LARGE_BUDGET = 10**12
+
+
+def set_checkpoint_interval(row_count):
+    return mock.patch.object(batches, "CHECKPOINT_INTERVAL_ROW_COUNT", row_count)
+
+
+def create_parties(sampler=add_no_noise):
+    return InMemoryCoordinator(upload_interval_s=0, budget=LARGE_BUDGET), InMemoryAggregator(sampler)
+
+
+def merge_increments(coordinator, aggregator, sequences, store_id="a"):
+    """Each gets a batch of its own."""
+    sealed = []
+    for sequence in sequences:
+        sealed.append(upload_masked(coordinator, store_id, sequence))
+        InMemoryDriver(coordinator, aggregator, aggregator.sampler).run_steps()
+    return sealed
+
+
+def test_replay_reads_many_batches_with_one_request_and_resends_need_none():
+    coordinator, aggregator = create_parties(add_noise)
+    backup = coordinator.create_backup()
+    sealed = merge_increments(coordinator, aggregator, range(1, 65))
+    expected = get_totals(coordinator)
+    coordinator.restore_backup(backup)
+    assert coordinator.resend(*sealed[:32]).code is RefusalCode.PENDING
+    assert InMemoryDriver(coordinator, aggregator).run_steps().request_count == 2
+    assert [len(coordinator.resend(*part).acknowledgements) for part in (sealed[:32], sealed[32:])] == [32, 32]
+    assert (get_totals(coordinator), coordinator.state.accounts["a"].lifetime_cost) == (expected, 6_400)
+
+
+def test_neither_state_grows_with_the_number_of_increments(monkeypatch):
+    monkeypatch.setattr(evidence, "MAX_EVIDENCE_ROW_COUNT", 20)
+    (coordinator, aggregator), sizes = create_parties(), []
+    with set_checkpoint_interval(20):
+        for first in range(1, 400, 100):
+            merge_increments(coordinator, aggregator, range(first, first + 100))
+            aggregator.restart()
+            sizes.append((len(encode_genesis(aggregator.replicated.machine)), len(coordinator.create_backup())))
+    assert all(last < 1.1 * first for first, last in zip(sizes[0], sizes[-1], strict=True))
+    assert (len(aggregator.replicated.machine.batches), aggregator.replicated.machine.increment_count) == (40, 400)
+
+
+@set_checkpoint_interval(2)
+def test_seed_of_a_deleted_batch_is_never_unmasked_again():
+    coordinator, aggregator = create_parties()
+    sealed = merge_increments(coordinator, aggregator, range(1, 4))
+    merge_increments(coordinator, aggregator, range(1, 8), "b")
+    aggregator.restart()
+    increments = [decode_message(item.sealed_bytes, Increment) for item in sealed]
+    members = tuple(CohortMember(MaskTerms.from_increment(each), each.envelope) for each in increments)
+    assert aggregator.ask(BatchRequest(11, (members,))) == BatchReply(used_indexes=(2,), invalid_indexes=(0, 1))
+    with pytest.raises(RefusedError, match="batch 1 was deleted"):
+        aggregator.ask(BatchRequest(1, (members,)))
+
+
+@pytest.mark.parametrize("has_released_batches", [False, True])
+@pytest.mark.parametrize("backup_index", [0, 1, 3, 6, 11])
+@set_checkpoint_interval(2)
+def test_backup_of_any_age_recovers_the_same_noised_totals(backup_index, has_released_batches):
+    """Each backup holds a pending increment. A coordinator of release 0.1.0 sends no checkpoint."""
+    (coordinator, aggregator), backups, sealed = create_parties(add_noise), [], []
+    for sequence in range(1, 13):
+        sealed.append(upload_masked(coordinator, "a", sequence, {"tea": (9, 2), "coffee": (sequence, 1)}))
+        coordinator.exchange(seal_increment("b", sequence))
+        backups.append(coordinator.create_backup())
+        is_released = has_released_batches and sequence < 4
+        with mock.patch.object(
+            batches, "_build_checkpoint", (lambda _: None) if is_released else batches._build_checkpoint
+        ):
+            InMemoryDriver(coordinator, aggregator, add_noise).run_steps()
+    expected = get_totals(coordinator)
+    coordinator.restore_backup(backups[backup_index])
+    InMemoryDriver(coordinator, aggregator, add_noise).run_steps()
+    reply = coordinator.resend(*sealed)
+    for sequence in range(backup_index + 2, 13):
+        coordinator.exchange(seal_increment("b", sequence))
+    assert len(reply.acknowledgements) + len(reply.superseded_digests) == reply.ledger.merged_count == 12
+    assert get_totals(coordinator) == expected
+
+
+@set_checkpoint_interval(1)
+def test_only_the_first_batch_of_an_epoch_can_skip_to_a_checkpoint():
+    """Otherwise each skip would let a dishonest aggregator substitute one more unused memo."""
+    (coordinator, aggregator), commands = create_parties(), []
+    backup = coordinator.create_backup()
+    for sequence in range(1, 6):
+        upload_masked(coordinator, "a", sequence)
+        coordinator.advance_time()
+        batch = close_batch(coordinator.state, coordinator.apply)
+        reply = aggregator.ask(build_request(batch, MEMO_KEY, add_no_noise))
+        commands.append(interpret_reply(ClosedBatch(sequence), reply, MEMO_KEY))
+        coordinator.apply(commands[-1])
+    coordinator.restore_backup(backup)
+    coordinator.apply(commands[2], commands[4])
+    assert (coordinator.state.aggregation.batch_count, get_totals(coordinator)[TEA][0]) == (3, 3)
+
+
+class MaskingStore:
+    """Sends what the client would: its resends first, and then its pending increment."""
+
+    def __init__(self, store_id):
+        self.store_id, self.acknowledged, self.pending, self.resends = store_id, [], None, []
+
+    def send_request(self, coordinator):
+        if self.resends:
+            if isinstance(reply := coordinator.resend(*self.resends), ResendReply):
+                sequences = {each.sequence for each in reply.acknowledgements}
+                is_done = len(sequences) + len(reply.superseded_digests) == len(self.resends)
+                self.resends = [] if is_done else [each for each in self.resends if each.sequence not in sequences]
+        elif self.pending and isinstance(coordinator.exchange(self.pending, granted_epoch=1), UploadReply):
+            self.acknowledged, self.pending = [*self.acknowledged, self.pending], None
+
+
+@given(
+    st.lists(st.sampled_from([*["a", "b", "merge"] * 3, "step", "backup", "restore"]), min_size=30, max_size=80),
+    st.randoms(),
+)
+def test_each_increment_counts_once_through_deletions_and_restores(steps, random_source):
+    with set_checkpoint_interval(1):
+        run_history(steps, random_source)
+
+
+def run_history(steps, random_source):
+    coordinator, aggregator = create_parties()
+    stores, backups, exponents = (
+        {name: MaskingStore(name) for name in "ab"},
+        [coordinator.create_backup()],
+        itertools.count(),
+    )
+    for step in steps:
+        if store := stores.get(step):
+            store.send_request(coordinator)
+            if not (store.pending or store.resends) and len(store.acknowledged) < 12:
+                values = {"tea": (2 ** next(exponents), 1)}
+                store.pending = seal_increment(step, len(store.acknowledged) + 1, values, mask=MASK, cost=1_000)
+                store.send_request(coordinator)
+        elif step == "backup":
+            backups.append(coordinator.create_backup())
+        elif step == "restore":
+            coordinator.restore_backup(random_source.choice(backups))
+            for store in stores.values():
+                store.resends = store.acknowledged
+        else:
+            InMemoryDriver(coordinator, aggregator).run_steps(1 if step == "step" else 1_000)
+            aggregator.restart()
+    for store in [*stores.values()] * 4:
+        InMemoryDriver(coordinator, aggregator).run_steps()
+        store.send_request(coordinator)
+    count = next(exponents)
+    assert sum(len(store.acknowledged) + len(store.resends) for store in stores.values()) == count
+    assert coordinator.state.merged_count == count
+    assert get_totals(coordinator).get(TEA, (0, 0, 0, 0)) == (count, 12 * count, 2**count - 1, count)

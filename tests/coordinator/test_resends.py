@@ -1,0 +1,56 @@
+"""Many increments in one request, after a restore."""
+
+import pytest
+
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.increment import compute_digest
+from fedbandit.protocol.refusals import RefusalCode
+from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+
+
+def restore_after_uploads(count, kept_count=0):
+    coordinator, backups = InMemoryCoordinator(budget=10_000), []
+    sealed = [seal_increment("a", sequence) for sequence in range(1, count + 1)]
+    for item in sealed:
+        backups.append(coordinator.create_backup())
+        coordinator.exchange(item)
+        coordinator.advance_time()
+    coordinator.restore_backup(backups[kept_count])
+    return coordinator, sealed
+
+
+def test_repeated_resend_gets_the_same_acknowledgements_and_charges_once():
+    coordinator, sealed = restore_after_uploads(32, kept_count=10)
+    reply = coordinator.resend(*sealed)
+    assert [each.sequence for each in reply.acknowledgements] == list(range(9, 33))
+    assert reply.superseded_digests == tuple(compute_digest(item.sealed_bytes) for item in sealed[:8])
+    assert (reply.ledger.merged_count, reply.ledger.lifetime_cost, reply.view.checksum.row_count) == (32, 3_200, 32)
+    assert coordinator.resend(*sealed) == reply
+
+
+def test_refusal_of_one_increment_delays_no_other():
+    coordinator, sealed = restore_after_uploads(3)
+    coordinator.exchange(seal_increment("a", 1))
+    assert [each.sequence for each in coordinator.resend(*sealed).acknowledgements] == [2, 3]
+    assert coordinator.resend(sealed[0]).code is RefusalCode.CONFLICT
+
+
+def test_resend_without_a_restore_obeys_the_upload_interval():
+    coordinator = InMemoryCoordinator()
+    sealed = [seal_increment("a", sequence) for sequence in (1, 2, 3)]
+    assert coordinator.resend(*sealed).ledger.merged_count == 1
+    assert coordinator.resend(*sealed[1:]).code is RefusalCode.TOO_EARLY
+
+
+@pytest.mark.parametrize(
+    ("members", "message"),
+    [
+        ([("a", 2), ("a", 1)], "not ascending"),
+        ([("a", 1), ("a", 1)], "not ascending"),
+        ([("a", 1), ("b", 2)], "store_id 'b' differs"),
+        ([("a", sequence) for sequence in range(1, 34)], "length <= 32"),
+    ],
+)
+def test_malformed_resend_is_refused(members, message):
+    with pytest.raises(ProtocolError, match=message):
+        InMemoryCoordinator().resend(*(seal_increment(*member) for member in members))
