@@ -49,6 +49,7 @@ class Service(RouteContext, Protocol):
 
 
 ServiceFactory = Callable[[ReplicaConfig, Log], Service]
+"""Runs in a thread, while the log starts."""
 
 
 def run_replica(config_path: Path, create_service: ServiceFactory) -> None:
@@ -68,14 +69,14 @@ async def _run_replica(config_path: Path, create_service: ServiceFactory) -> Non
         return load_replica_config(config_path).replication.members
 
     config = load_replica_config(config_path)
-    reduce_garbage_collection()
     main_task = asyncio.current_task()
     assert main_task is not None
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
     await wait_for_listener(config.listener)
     async with open_log(config.replication, load_members) as log, asyncio.TaskGroup() as tasks:
-        service = create_service(config, log)
+        service = await asyncio.to_thread(create_service, config, log)
+        reduce_garbage_collection()
         tasks.create_task(service.group_commit.run())
         tasks.create_task(service.run())
         settings = ingress.IngressSettings(config.listener, service.parsers_name, config.get_worker_count())

@@ -4,8 +4,9 @@ from pathlib import Path
 
 import click
 
-from fedbandit.coordinator.replica import create_coordinator
-from fedbandit.server.core import run_replica
+from fedbandit.replication.log import Log
+from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.core import Service, run_replica
 from fedbandit.server.json_logs import configure_json_logs
 
 
@@ -14,4 +15,11 @@ from fedbandit.server.json_logs import configure_json_logs
 def command(config_path: Path) -> None:
     """Run one replica of the coordinator, until SIGTERM or Ctrl-C."""
     configure_json_logs()
-    run_replica(config_path, create_coordinator)
+    run_replica(config_path, _create_service)
+
+
+def _create_service(config: ReplicaConfig, log: Log) -> Service:
+    """The import takes half of the start-up time, during which the supervisor can already contact its peers."""
+    from fedbandit.coordinator.replica import create_coordinator
+
+    return create_coordinator(config, log)

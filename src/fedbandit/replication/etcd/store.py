@@ -60,7 +60,8 @@ async def read_commit_position(client: EtcdClient) -> int:
 
 
 async def has_snapshot(client: EtcdClient) -> bool:
-    return await client.read(MANIFEST_KEY, keys_only=True) is not None
+    """A manifest is never deleted, so only its absence needs a quorum."""
+    return (await client.read_local(MANIFEST_KEY) or await client.read(MANIFEST_KEY, keys_only=True)) is not None
 
 
 async def save_snapshot(client: EtcdClient, snapshot: Snapshot) -> None:
@@ -82,7 +83,10 @@ async def save_snapshot(client: EtcdClient, snapshot: Snapshot) -> None:
 
 
 async def follow(client: EtcdClient, cursor: Cursor) -> AsyncGenerator[Snapshot | Entry]:
-    """Yield the items after `cursor` and advance it, until the member stops or its data proves damaged."""
+    """Yield the items after `cursor` and advance it, until the member stops or its data proves damaged.
+
+    The member must have applied the first snapshot.
+    """
     if cursor.position < 0:
         yield await _load_snapshot(client, cursor)
     while True:
@@ -102,7 +106,15 @@ async def write_barrier(client: EtcdClient, name: str) -> int:
 
 async def read_fingerprint(client: EtcdClient, name: str) -> tuple[int, ...]:
     """Summarize the database as of the last barrier of `name`. Members that applied the same writes agree on it."""
-    barrier = await client.read(BARRIER_PREFIX + name.encode())
+    return await _summarize_database(client, await client.read(BARRIER_PREFIX + name.encode()))
+
+
+async def read_local_fingerprint(client: EtcdClient, name: str) -> tuple[int, ...]:
+    """Like `read_fingerprint`, as of the last barrier that this member has applied."""
+    return await _summarize_database(client, await client.read_local(BARRIER_PREFIX + name.encode()))
+
+
+async def _summarize_database(client: EtcdClient, barrier: Any | None) -> tuple[int, ...]:
     if barrier is None:
         return ()
     pairs = [await client.read_local(key, barrier.mod_revision) for key in (ENTRY_KEY, MANIFEST_KEY)]
@@ -118,7 +130,7 @@ def _decode_entry(pair: Any, current_revision: int, cursor: Cursor) -> Entry:
 
 
 async def _load_snapshot(client: EtcdClient, cursor: Cursor) -> Snapshot:
-    pair = await client.read(MANIFEST_KEY)
+    pair = await client.read_local(MANIFEST_KEY)  # The member applies a manifest before the compaction that follows it.
     if pair is None:
         raise DamagedDataError("the snapshot manifest is missing")
     manifest = _decode_manifest(pair)

@@ -32,7 +32,7 @@ INITIAL_COLD_START_INTERVAL_S = 0.5
 INITIAL_ELECTION_WAIT_TIMEOUTS = 3
 INITIAL_STALL_TIMEOUT_S = 20.0
 MAX_DOUBLING_COUNT = 5
-MAX_FIRST_ADMISSION_DELAY_S = 2.0
+MAX_FIRST_ADMISSION_DELAY_S = 3.0
 NO_LEADER_REASON = "the local etcd member is starting, or is cut off from a majority of the replicas"
 
 
@@ -130,8 +130,9 @@ class Supervisor:
         client = local.client
         if (client and client.leader_id) or any(peer.voter_id for peer in peers):
             if self._cold_start_count:
-                # An admission moves the leadership. The majority needs about as long again until it serves.
-                self._next_admission_s = now_s + min(now_s - self._last_cold_start_s, MAX_FIRST_ADMISSION_DELAY_S)
+                # An admission moves the leadership. The majority needs about twice as long again until it serves.
+                delay_s = 2 * (now_s - self._last_cold_start_s)
+                self._next_admission_s = now_s + min(delay_s, MAX_FIRST_ADMISSION_DELAY_S)
             self._last_quorum_s, self._cold_start_count = now_s, 0
         leader_name = next((peer.name for peer in peers if peer.is_leader), None)
         if client is None or local.is_available or not (client.leader_id or leader_name):
@@ -243,7 +244,8 @@ class Supervisor:
             await store.save_snapshot(client, Snapshot(0, genesis_state))
         await store.write_barrier(client, name)
         self._last_progress_s = time.monotonic()
-        expected = messages.Fingerprint(await store.read_fingerprint(client, name))
+        # The member has applied its own barrier, so these reads need no round trip.
+        expected = messages.Fingerprint(await store.read_local_fingerprint(client, name))
         majority = start_rules.get_majority(sum(not member.isLearner for member in await client.list_members()))
         replies = await self._peers.collect_replies(
             messages.GetFingerprint(name), messages.Fingerprint, lambda items: items.count(expected) + 1 >= majority
