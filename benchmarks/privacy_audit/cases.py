@@ -72,6 +72,7 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "learner-time-unpadded": Case(partial(real_time.run_learner_trial, UnpaddedClient), 1_200),
         "window-time-unpadded": Case(partial(real_time.run_window_trial, UnpaddedClient), 1_200),
         "padding-time": Case(partial(real_time.run_padding_trial, StoreClient), 400),
+        "hold-time": Case(partial(real_time.run_hold_trial, StoreClient), 400),
         "block-time": Case(partial(real_time.run_block_trial, STORE_BLOCK_SIZE), 4_000),
         "planted-private-upload": create_case(ONE_CHECKOUT, planted_clients.PrivateUploadClient, 400),
         "planted-low-noise": create_case(ONE_CHECKOUT, planted_clients.LowNoiseClient, 4_000),
@@ -86,6 +87,7 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "planted-learner-time": Case(partial(real_time.run_learner_trial, EarlyExitClient), 1_200),
         "planted-window-time": Case(partial(real_time.run_window_trial, planted_clients.OutcomeLoopClient), 400),
         "planted-padding-time": Case(partial(real_time.run_padding_trial, planted_clients.RoundedPaddingClient), 400),
+        "planted-hold-time": Case(partial(real_time.run_hold_trial, UnpaddedClient), 400),
         "planted-block-time": Case(partial(real_time.run_block_trial, 1), 4_000),
     }
 

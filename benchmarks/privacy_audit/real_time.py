@@ -1,6 +1,8 @@
 """Runs the real client on the real clock, and observes when its requests arrive."""
 
+import os
 import random
+import select
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -13,6 +15,7 @@ from benchmarks.privacy_audit.bounds import Features
 from benchmarks.privacy_audit.planted_clients import UnsyncedDatabase
 from fedbandit import StoreClient
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT
+from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.privacy.noise import Draws, NoisePool, Sampler, draw_unit_noise
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import RESERVE_PATH
@@ -29,6 +32,7 @@ from tests.client.harness import (
     add_no_noise,
     create_config,
 )
+from tests.client.holding_link import HoldingLink
 from tests.waiting import wait_until
 
 SAMPLER_CLOCK_SCALE = 1_000.0
@@ -160,18 +164,23 @@ def run_learner_trial(client_class: type[StoreClient], redeemed: bool) -> Featur
     }
 
 
-def run_padding_trial(client_class: type[StoreClient], is_slow: bool) -> Features:
-    """The secret lengthens each commit by less than a millisecond, which the padding must hide."""
-
+def slow_down_commits(
+    client_class: type[StoreClient], is_slow: bool, on_commit: Callable[[], None] = lambda: None
+) -> type[StoreClient]:
     class SlowDatabase(UnsyncedDatabase):
         def commit_records(self, records, *, is_durable):
             start_s = time.monotonic()
+            on_commit()
             super().commit_records(records, is_durable=is_durable)
             while time.monotonic() < start_s + COMMIT_DURATIONS_S[is_slow]:
                 pass
 
-    clock = RealClock(LEARNER_CLOCK_SCALE, time.time())
-    slow_client_class = type("SlowClient", (client_class,), {"database_class": SlowDatabase})
+    return type("SlowClient", (client_class,), {"database_class": SlowDatabase})
+
+
+def run_padding_trial(client_class: type[StoreClient], is_slow: bool) -> Features:
+    """The secret lengthens each commit by less than a millisecond, which the padding must hide."""
+    clock, slow_client_class = RealClock(LEARNER_CLOCK_SCALE, time.time()), slow_down_commits(client_class, is_slow)
     coordinator = Coordinator(clock)
     coordinator.publish_prior([0.03] * len(OFFER_IDS), 5.0)
     with open_store(coordinator, slow_client_class, add_no_noise) as (_, link):
@@ -179,6 +188,58 @@ def run_padding_trial(client_class: type[StoreClient], is_slow: bool) -> Feature
         wait_until(lambda: len(link.exchanges) > first_index + 2 * GAP_COUNT)
     gaps_s = np.diff([clock.to_real_s(each.time_s) for each in link.exchanges[first_index:]])[: 2 * GAP_COUNT]
     return {"shortest gap": gaps_s.min(), "median gap": float(np.median(gaps_s))}
+
+
+class PipeLink(HoldingLink):
+    """A held request has a real descriptor. The coordinator would see its read, as TCP's window opens."""
+
+    def __init__(self, coordinator: Coordinator, read_descriptor: int) -> None:
+        super().__init__(coordinator)
+        self._read_descriptor = read_descriptor
+        self.is_holding = False
+        self.read_times_s: list[float] = []
+
+    def send_request(self, *arguments):
+        super().send_request(*arguments)
+        self.is_holding = True
+
+    def poll_reply(self, timeout_s, on_wait):
+        if not select.select([self._read_descriptor], [], [], 0)[0]:
+            return None
+        self.read_times_s.append(self.coordinator.clock.true_s)
+        os.read(self._read_descriptor, 1)
+        self.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+        return super().poll_reply(timeout_s, on_wait)
+
+    def get_descriptor(self):
+        return self._read_descriptor
+
+
+def run_hold_trial(client_class: type[StoreClient], is_slow: bool) -> Features:
+    """The coordinator ends a held download as a snapshot's commit starts. The secret lengthens that commit."""
+    clock, (read_descriptor, write_descriptor), reply_times_s = RealClock(), os.pipe(), []
+    link = PipeLink(Coordinator(clock), read_descriptor)
+
+    def end_hold():
+        if link.is_holding and not reply_times_s:
+            reply_times_s.append(clock.true_s)
+            os.write(write_descriptor, b"\0")
+
+    client_class = slow_down_commits(client_class, is_slow, end_hold)
+    options = {"clock": clock, "transport": link, "sampler": add_no_noise, "planner": FixedPlanner(0)}
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        client_class(create_config(min_download_interval_s=0.0), Path(directory), **options) as client,
+    ):
+        wait_until(lambda: link.is_holding)
+        client.select_offer()
+        wait_until(lambda: link.read_times_s and link.exchanges[-1].time_s > link.read_times_s[0])
+    os.close(read_descriptor)
+    os.close(write_descriptor)
+    return {
+        "time to the read": link.read_times_s[0] - reply_times_s[0],
+        "time to the next request": link.exchanges[-1].time_s - reply_times_s[0],
+    }
 
 
 def run_window_trial(client_class: type[StoreClient], is_short: bool) -> Features:

@@ -84,7 +84,7 @@ def test_reduced_noise_is_caught():
 
 def test_command_runs_with_real_noise_and_the_real_clock(tmp_path, pytestconfig):
     """Six held-out trials cannot give a positive bound, so the exit status does not depend on the noise."""
-    names = ("one-checkout", "sampler-time", "learner-time", "window-time-unpadded", "block-time")
+    names = ("one-checkout", "sampler-time", "learner-time", "window-time-unpadded", "hold-time", "block-time")
     options = [f"--case={name}" for name in names] + ["--trials=8", "--processes=2", f"--json={tmp_path / 'out.json'}"]
     subprocess.run([sys.executable, "-m", "benchmarks.privacy_audit", *options], check=True, cwd=pytestconfig.rootpath)
     assert tuple(json.loads((tmp_path / "out.json").read_text())) == names
