@@ -53,17 +53,17 @@ class Customers:
 
 
 class PlanIdFile:
+    """The planner runs under the decider's lock, where a read from a busy disk would stall decisions for seconds."""
+
     def __init__(self, state_directory: Path, create_plan_id: Callable[[], int], must_survive_power_loss: bool) -> None:
         self._path, self._create_plan_id = state_directory / "plan-id", create_plan_id
         self._open_flags = os.O_WRONLY | os.O_CREAT | (os.O_DSYNC if must_survive_power_loss else 0)
+        self.plan_id = int.from_bytes(self._path.read_bytes()) if self._path.exists() else 0
 
     def write_new_id(self) -> None:
-        descriptor = os.open(self._path, self._open_flags)
-        os.write(descriptor, self._create_plan_id().to_bytes(8))
+        descriptor, self.plan_id = os.open(self._path, self._open_flags), self._create_plan_id()
+        os.write(descriptor, self.plan_id.to_bytes(8))
         os.close(descriptor)
-
-    def read_id(self) -> int:
-        return int.from_bytes(self._path.read_bytes())
 
 
 class ProductPlanner(StorePlanner):
@@ -80,7 +80,7 @@ class ProductPlanner(StorePlanner):
     ) -> None:
         super().__init__(*arguments)
         self._customers, self._wait_s = customers, wait_s
-        self._plan_id, self._may_plan, self._download_interval_s = plan_id, may_plan, download_interval_s
+        self._plan_file, self._may_plan, self._download_interval_s = plan_id, may_plan, download_interval_s
 
     def set_model(self, model, catalogue) -> None:
         numbers = np.sort([offer.number for offer in catalogue.offers])
@@ -102,14 +102,14 @@ class ProductPlanner(StorePlanner):
     def advance(self, status: SharingStatus) -> Seal | Discard | None:
         budgets = {name: min(getattr(status, name), 2 * BASE_COST) for name in ("budget_left", "keyless_budget_left")}
         action = super().advance(replace(status, view_age_s=0.0, **budgets))
-        return replace(action, slot_id=self._plan_id.read_id()) if isinstance(action, Seal) else action
+        return replace(action, slot_id=self._plan_file.plan_id) if isinstance(action, Seal) else action
 
     def draw_download_delay_s(self, now_s: float) -> float:
         return self._download_interval_s
 
     def _start_plan(self, status: SharingStatus) -> None:
         if self._may_plan():
-            self._plan_id.write_new_id()
+            self._plan_file.write_new_id()
             super()._start_plan(status)
 
 
@@ -130,7 +130,7 @@ class EagerPlanner(StorePlanner):
         super().__init__(np.random.default_rng(0))
         self._offer_ids = offer_ids
         self._customers, self._wait_s = customers, wait_s
-        self._plan_id = PlanIdFile(state_directory, create_plan_id, must_survive_power_loss)
+        self._plan_file = PlanIdFile(state_directory, create_plan_id, must_survive_power_loss)
         self._random = random_source
         self._may_plan = may_plan
         self._download_interval_s = download_interval_s
@@ -167,7 +167,7 @@ class EagerPlanner(StorePlanner):
             count_cost = min(count_cost, budget_left - 1)
             sum_cost = budget_left - count_cost
         self._is_plan_due = True
-        return Seal(tuple(status.shared_counts), count_cost, sum_cost, self._plan_id.read_id())
+        return Seal(tuple(status.shared_counts), count_cost, sum_cost, self._plan_file.plan_id)
 
     def cancel_plan(self) -> None:
         self._planned_offer_ids, self._is_plan_due = [], True
@@ -179,7 +179,7 @@ class EagerPlanner(StorePlanner):
         return self._download_interval_s * self._random.uniform(0.5, 1.5)
 
     def _start_plan(self) -> None:
-        self._plan_id.write_new_id()
+        self._plan_file.write_new_id()
         offer_ids = self._random.sample(self._offer_ids, self._random.randint(1, MAX_PLAN_OFFER_COUNT))
         self._planned_offer_ids = offer_ids * self._random.randint(1, MAX_DECISIONS_PER_OFFER)
         if self._customers.has_keys:
