@@ -60,6 +60,16 @@ def renew_with_the_coordinator(monkeypatch):
     monkeypatch.setattr(Accountant, "renew_budget", renew_at_once)
 
 
+def renew_after_half_a_period(monkeypatch):
+    load_account = Accountant.__init__
+
+    def load_with_a_short_period(self, *arguments):
+        load_account(self, *arguments)
+        self._period_s *= 0.55
+
+    monkeypatch.setattr(Accountant, "__init__", load_with_a_short_period)
+
+
 def charge_the_old_account_as_keyless(monkeypatch):
     load_account = Accountant.__init__
 

@@ -73,6 +73,14 @@ def run_through_renewals(simulation, store):
         simulation.advance_time(PERIOD_DAYS * DAY_S / 4)
 
 
+def run_through_many_renewals(simulation, store):
+    """Each budget is spent at once, and the next is 0.75 periods later, so no span of one period holds three."""
+    for _ in range(8):
+        upload_increments(store, 5)
+        simulation.advance_time(0.75 * PERIOD_DAYS * DAY_S)
+        store.run_steps([Delivery.NORMAL] * 4)
+
+
 def upgrade_store(simulation, store):
     upload_increments(store, 2)
     simulation.record_event(events.StateCopied, store.enrolment.store_id)
@@ -94,6 +102,7 @@ CASES = [
     (restore_store_and_coordinator, filter_bugs.trust_every_copy, BUDGET_CHECKER),
     (run_clone, filter_bugs.charge_foreign_grants_as_keyless, BUDGET_CHECKER),
     (run_through_renewals, filter_bugs.renew_with_the_coordinator, BUDGET_CHECKER),
+    (run_through_many_renewals, filter_bugs.renew_after_half_a_period, BUDGET_CHECKER),
     (upgrade_store, filter_bugs.charge_the_old_account_as_keyless, BUDGET_CHECKER),
     (wait_a_day_within_a_plan, filter_bugs.lift_the_keyless_span, "check_keyless_decisions_are_declared"),
 ]
@@ -105,7 +114,7 @@ def find_failed_checkers(directory, run_scenario):
     store_id, epsilon = "store-keyed", EPSILON
     if run_scenario is wait_a_day_within_a_plan:
         store_id, epsilon = "store", chain.LARGE_BUDGET.epsilon
-    renew_every_days = PERIOD_DAYS if run_scenario is run_through_renewals else None
+    renew_every_days = PERIOD_DAYS if run_scenario in (run_through_renewals, run_through_many_renewals) else None
     enrolment = events.StoreEnrolled(0, store_id, "city", epsilon, chain.LARGE_BUDGET.epsilon, renew_every_days)
     with Simulation(directory, [enrolment]) as simulation:
         run_scenario(simulation, simulation.stores[0])
