@@ -7,17 +7,21 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator.admin.schema import OfferTotals
+from fedbandit.coordinator.state import Segment
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.increment import pack_values
-from fedbandit.protocol.messages import Grant, ReserveRequest, UploadReply, ViewReply
+from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND
+from fedbandit.protocol.messages import RESEND_PATH, Grant, ReserveRequest, UploadReply, ViewReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion, compute_checksum
 from tests.faults import chain, events
 from tests.faults.checkers import CHECKERS, find_violations
 from tests.faults.checkers.privacy import compute_cost_limit
+from tests.faults.checkers.totals import check_totals
 from tests.faults.history import History
 from tests.faults.in_process import Delivery, Simulation
 from tests.faults.planted_bugs import PLANTED_BUGS
+from tests.faults.remote.__main__ import find_recovery_time_s
 from tests.faults.upgrade import check_upgrade
 
 CORRUPTIONS = []
@@ -63,11 +67,10 @@ def replace_in_second_increment(history, field):
 
 
 @corrupt_for("check_totals")
-def change_one_sum_by_one(history):
+def move_one_unit_to_another_offer(history):
     upload = history.get_exchanges(UploadReply)[0]
-    offer_id = next(iter(history.releases.values())).increment.offer_ids[0]
-    checksum = upload.reply.view.checksum.add(compute_checksum([(offer_id, 0, 0, 0, 1)]))
-    replace_in_reply(upload, "view", checksum=checksum)
+    difference = compute_checksum([("offer-00", 0, 0, 0, 1), ("offer-01", 0, 0, 0, -1)])
+    replace_in_reply(upload, "view", checksum=upload.reply.view.checksum.add(difference))
 
 
 @corrupt_for("check_totals")
@@ -305,6 +308,13 @@ def lose_an_outcome_without_a_new_view(history):
     lose_an_outcome(history)
 
 
+@corrupt_for("check_outcomes_are_durable")
+def excuse_a_lost_outcome_by_a_storage_error_on_an_intact_disk(history):
+    for exchange in history.exchanges:
+        exchange.sent = replace(exchange.sent, has_storage_error=True)
+    lose_an_outcome_without_a_new_view(history)
+
+
 @corrupt_for("check_decision_ids_are_unique")
 def reuse_a_decision_id(history):
     decision_ids = history.processes[-1].decision_ids
@@ -339,6 +349,47 @@ def test_intact_history_passes(recorded_files):
     assert find_violations(History(recorded_files)) == []
 
 
+@pytest.mark.parametrize("difference", [(1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1), (0, 0, 1, -1)])
+def test_checksum_shows_a_difference_of_one_in_each_column(recorded_files, difference):
+    """The checker and the product share `compute_checksum`, so both would miss a column that it ignored."""
+    history = History(recorded_files)
+    upload = history.get_exchanges(UploadReply)[0]
+    checksum = upload.reply.view.checksum.add(compute_checksum([("offer-00", *difference)]))
+    replace_in_reply(upload, "view", checksum=checksum)
+    assert any(check_totals(history))
+
+
+def test_remote_recovery_counts_only_requests_that_cannot_be_hedged(recorded_files):
+    history = History(recorded_files)
+    healed_s = history.exchanges[0].sent.time_s - 1
+    assert find_recovery_time_s(history, healed_s) is None
+    history.exchanges[0].header = replace(history.exchanges[0].header, lineage="")
+    assert find_recovery_time_s(history, healed_s) == history.exchanges[0].received_s
+
+
+@pytest.mark.parametrize("merge_count", [0, 1, 2])
+@pytest.mark.parametrize("is_acknowledged", [True, False])
+def test_resend_must_merge_each_increment_once(tmp_path, monkeypatch, merge_count, is_acknowledged):
+    """The second of three epochs gets one resend, and adds its increments `merge_count` times."""
+    add_rows = Segment.add_rows
+    with Simulation(tmp_path, chain.create_stores(1)) as simulation:
+        store, backup = simulation.stores[0], simulation.back_up_coordinator()
+        store.run_steps([Delivery.NORMAL] * 200)
+        simulation.restore_coordinator(backup)
+        epoch = simulation.machine.state.version.epoch
+        with monkeypatch.context() as patch:
+            patch.setattr(Segment, "add_rows", lambda self, rows: add_rows(self, rows * merge_count))
+            store.run_steps([Delivery.LOST_REPLY] * 8, path=RESEND_PATH)
+        simulation.restore_coordinator(backup)
+        store.run_steps([Delivery.NORMAL] * 12)
+    history = simulation.build_history()
+    resent = [e for e in history.get_exchanges(UploadReply) if (e.sent.path, e.version.epoch) == (RESEND_PATH, epoch)]
+    assert len({upload.request.sealed_bytes for upload in resent}) == MAX_INCREMENTS_PER_RESEND
+    for upload in [] if is_acknowledged else resent:
+        upload.reply = None
+    assert any(check_totals(history)) == (merge_count == 2 or (merge_count == 0 and is_acknowledged))
+
+
 def test_unacknowledged_increments_may_be_merged(recorded_files):
     history = History(recorded_files)
     for release in list(history.releases.values())[10:15]:
@@ -365,4 +416,4 @@ def test_upgrade_check_requires_one_merge(recorded_files, merge_count, is_violat
         for offer_id, *values in release.increment.list_rows()
     ]
     admin = Mock(**{"get_totals.return_value.totals": rows})
-    assert any(check_upgrade(before, empty, admin)) == is_violation
+    assert any(check_upgrade(before, empty, admin, {})) == is_violation

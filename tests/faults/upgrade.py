@@ -2,8 +2,11 @@
 
 The release's own harness runs the stores until they are killed for their upgrade. Its history has another wire format,
 so a child process reduces it to uploads and decisions. The final totals are compared as integers.
+
+Under distributed privacy, the aggregator is upgraded first.
 """
 
+import bisect
 import contextlib
 import json
 import logging
@@ -18,20 +21,32 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import click
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.admin.client import AdminClient
 from fedbandit.coordinator.deployment import ADMIN_FILE_NAME
 from fedbandit.protocol.codec import decode_message
-from fedbandit.protocol.increment import Increment
+from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.server.deployment import find_replica_configs
+from fedbandit.simulation.cohort_audit import CohortAudit, audit_cohorts, read_cohorts
 from tests.faults import chain, events, sandbox
 from tests.faults.checkers import find_violations
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.cluster import REPOSITORY_DIRECTORY
 from tests.faults.history import group_by, load_history
 from tests.faults.run import LOAD_FAULT_NAMES, RunOptions, inject_faults, start_stores
+from tests.faults.schedule import RECOVERY_TIMEOUT_S
 from tests.faults.store_process import Load
+from tests.faults.waiting import wait_until
 
+LOAD_PROGRAM = """
+from fedbandit.protocol.errors import ProtocolError
+from tests.faults import operator_faults
+from tests.faults.remote.__main__ import main
+operator_faults.UnavailableError = (operator_faults.UnavailableError, ProtocolError)
+main()
+"""
+"""The release's operator cannot read an upgraded replica's status, so its later changes count as unconfirmed."""
 EXPORT_PROGRAM = """
 import json, pathlib, sys
 from tests.faults.events import OfferChanged
@@ -49,7 +64,13 @@ json.dump({
 }, sys.stdout)
 """
 """Runs in either version."""
-WHOLE_HISTORY_CHECKERS = ("check_totals", "check_view_age", "check_exhaustion_is_reported")
+WHOLE_HISTORY_CHECKERS = (
+    "check_totals",
+    "check_cohort_totals",
+    "check_cohorts_are_noised_sums",
+    "check_view_age",
+    "check_exhaustion_is_reported",
+)
 """These need every earlier exchange of a store, so they cannot check the history after the upgrade alone."""
 
 
@@ -59,10 +80,10 @@ def start_python(checkout: Path, *arguments, **options) -> subprocess.Popen:
 
 
 @contextlib.contextmanager
-def run_replicas(checkout: Path, deployment_directory: Path) -> Iterator[None]:
+def run_replicas(checkout: Path, deployment_directory: Path, *command: str) -> Iterator[None]:
     paths = find_replica_configs(deployment_directory)
     with (deployment_directory / "serve.log").open("ab") as log:
-        processes = [start_python(checkout, "-m", "fedbandit", "serve", path, stderr=log) for path in paths]
+        processes = [start_python(checkout, "-m", "fedbandit", *command, "serve", path, stderr=log) for path in paths]
     yield
     for process in processes:
         process.terminate()
@@ -74,14 +95,30 @@ def export_history(checkout: Path, directory: Path) -> dict:
     return json.loads(start_python(checkout, "-c", EXPORT_PROGRAM, directory, stdout=subprocess.PIPE).communicate()[0])
 
 
-def check_upgrade(before: dict, after: dict, admin: AdminClient) -> Iterator[str]:
+def decode_increments(*histories: dict) -> dict[str, Increment]:
+    payloads = (payload for history in histories for payload, _ in history["uploads"])
+    return {payload: decode_message(bytes.fromhex(payload), Increment) for payload in payloads}
+
+
+def audit_batches(deployment_directory: Path, increments: dict[str, Increment]) -> CohortAudit:
+    """Open every batch of both versions."""
+    connection = chain.load_coordinator_config(deployment_directory).aggregator
+    if connection is None:
+        return CohortAudit()
+    key = X25519PrivateKey.from_private_bytes((deployment_directory / chain.AGGREGATOR_KEY_FILE_NAME).read_bytes())
+    sealed = {compute_digest(bytes.fromhex(payload)): increment for payload, increment in increments.items()}
+    return audit_cohorts(list(read_cohorts(connection)), sealed, key)
+
+
+def check_upgrade(before: dict, after: dict, admin: AdminClient, unmasked: dict[bytes, Increment]) -> Iterator[str]:
+    """`unmasked` holds, by digest, what each increment in the aggregator's batches adds to the totals."""
     yield from before["errors"]
     for store_id, rows in group_by(before["decisions"] + after["decisions"], lambda row: row[0]).items():
         if rows != sorted(rows):
             yield f"the view version of {store_id} decreased"
     uploads = before["uploads"] + after["uploads"]
     acknowledged = {payload for payload, time_s in uploads if time_s}
-    increments = {payload: decode_message(bytes.fromhex(payload), Increment) for payload, _ in uploads}
+    increments = decode_increments(before, after)
     payloads_by_store = group_by(increments, lambda payload: increments[payload].store_id)
     expected = defaultdict(Counter)
     for store_id, segment, *epsilons in before["stores"]:
@@ -92,7 +129,11 @@ def check_upgrade(before: dict, after: dict, admin: AdminClient) -> Iterator[str
             yield f"{store_id} exceeded its budget"
         for payload in payloads:
             if payload in acknowledged or increments[payload].sequence <= merged_sequence:
-                for offer_id, *values in increments[payload].list_rows():
+                increment = increments[payload]
+                if increment.envelope and not (increment := unmasked.get(compute_digest(bytes.fromhex(payload)))):
+                    yield f"no batch holds the merged increment {increments[payload].sequence} of {store_id}"
+                    continue
+                for offer_id, *values in increment.list_rows():
                     expected[segment, offer_id].update(dict(enumerate(values)))
     for row in admin.get_totals().totals:
         values = [row.increment_count, row.decision_count, row.noised_count, row.noised_sum]
@@ -105,22 +146,43 @@ def check_upgrade(before: dict, after: dict, admin: AdminClient) -> Iterator[str
 @click.argument("release_checkout", type=click.Path(exists=True, resolve_path=True, path_type=Path))
 @click.option("--stores", "store_count", default=33)
 @click.option("--seed", default=0, help="Determines the store and link faults.")
-@click.option("--duration", "duration_s", default=30.0, help="Seconds of each of the three phases.")
-def main(release_checkout: Path, store_count: int, seed: int, duration_s: float) -> None:
+@click.option(
+    "--duration",
+    "duration_s",
+    default=30.0,
+    help="Seconds before, between and after the upgrades of coordinator and stores.",
+)
+@click.option("--privacy", "privacy_mode", type=click.Choice(["local", "distributed"]), default="local")
+def main(release_checkout: Path, store_count: int, seed: int, duration_s: float, privacy_mode: str) -> None:
     sandbox.enter_sandbox()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     directory = Path(tempfile.mkdtemp(prefix="fedbandit-upgrade-"))
     logging.info("files in %s", directory)
     deployment, state, old_history, new_history = (directory / name for name in ("chain", "state", "before", "after"))
-    harness = (release_checkout, "-m", "tests.faults.remote")
-    start_python(*harness, "init", deployment, "--stores", store_count, *["--host", "127.0.0.1"] * 3).wait()
-    with run_replicas(release_checkout, deployment):
-        options = ("--stores", store_count, "--seed", seed, "--duration", 10 * duration_s)
-        old_load = start_python(*harness, "load", deployment, state, old_history, *options, process_group=0)
+    harness = (release_checkout, "-c", LOAD_PROGRAM)
+    is_distributed = privacy_mode == "distributed"
+    hosts = [*["--host", "127.0.0.1"] * 3, *["--aggregator-host", "127.0.0.1"] * 3 * is_distributed]
+    start_python(*harness, "init", deployment, "--stores", store_count, *hosts).wait()
+
+    def run_aggregator(checkout: Path):
+        if not is_distributed:
+            return contextlib.nullcontext()
+        return run_replicas(checkout, Path(f"{deployment}-aggregator"), "aggregator")
+
+    with contextlib.ExitStack() as stack:
+        with run_replicas(release_checkout, deployment):
+            with run_aggregator(release_checkout):
+                options = ("--stores", store_count, "--seed", seed, "--duration", 10 * duration_s)
+                old_load = start_python(*harness, "load", deployment, state, old_history, *options, process_group=0)
+                time.sleep(duration_s / 2)
+            aggregator_upgrade_s = time.time()
+            stack.enter_context(run_aggregator(REPOSITORY_DIRECTORY))
+            time.sleep(duration_s / 2)
+        upgrade_s = time.time()
+        stack.enter_context(run_replicas(REPOSITORY_DIRECTORY, deployment))
         time.sleep(duration_s)
-    upgrade_s = time.time()
-    with run_replicas(REPOSITORY_DIRECTORY, deployment):
-        time.sleep(duration_s)
+        if old_load.poll() is not None:
+            raise click.ClickException(f"the release's load ended early, with exit code {old_load.returncode}")
         os.killpg(old_load.pid, signal.SIGKILL)
         before = export_history(release_checkout, old_history)
         stores = [events.StoreEnrolled(0, *row) for row in before["stores"]]
@@ -128,15 +190,23 @@ def main(release_checkout: Path, store_count: int, seed: int, duration_s: float)
         with start_stores(deployment, stores, load, state, new_history) as system:
             inject_faults(system, RunOptions(seed=seed + 1, duration_s=duration_s, fault_names=LOAD_FAULT_NAMES))
         time.sleep(1)  # Uploads in flight commit or fail.
+        admin = AdminClient.open(deployment / ADMIN_FILE_NAME)
+        wait_until(lambda: admin.get_status().pending_count == 0, RECOVERY_TIMEOUT_S)
         after = export_history(REPOSITORY_DIRECTORY, new_history)
-        violations = list(check_upgrade(before, after, AdminClient.open(deployment / ADMIN_FILE_NAME)))
+        increments = decode_increments(before, after)
+        audit = audit_batches(deployment, increments)
+        violations = [*audit.violations, *check_upgrade(before, after, admin, audit.contributions)]
     history = load_history(new_history)
     for row in before["changes"]:
         history.add_harness_event(events.OfferChanged(*row))
     violations += [each for each in find_violations(history) if each.checker not in WHOLE_HISTORY_CHECKERS]
-    times_s = [time_s for _, time_s in before["uploads"] if time_s]
-    counts = [sum(t < upgrade_s for t in times_s), sum(t > upgrade_s for t in times_s), len(after["uploads"])]
-    print(*violations, f"increments in each phase: {counts}, violation_count {len(violations)}", sep="\n")
+    payloads = {payload for payload, increment in increments.items() if bool(increment.envelope) == is_distributed}
+    times_s = [time_s for payload, time_s in before["uploads"] if time_s and payload in payloads]
+    phases = Counter(bisect.bisect([aggregator_upgrade_s, upgrade_s], time_s) for time_s in times_s)
+    counts = [*(phases[index] for index in range(3)), sum(payload in payloads for payload, _ in after["uploads"])]
+    print(
+        *violations, f"{privacy_mode} increments in each phase: {counts}, violation_count {len(violations)}", sep="\n"
+    )
     sys.exit(bool(violations) or not all(counts))
 
 
