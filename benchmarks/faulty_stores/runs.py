@@ -1,41 +1,66 @@
-"""One simulated campaign with faulty stores."""
+"""One simulated campaign with faulty stores.
 
-from typing import NamedTuple
+Runs with one seed use common random numbers: a fault changes no draw of a store whose plans it does not change.
+"""
+
+from pathlib import Path
+from typing import NamedTuple, cast
 
 import numpy as np
 
-from benchmarks.faulty_stores.uploads import Fault, FaultyStores
+from benchmarks.faulty_stores.uploads import FAULT_CHOICES, Fault, FaultyStores, choose_faulty_stores
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.estimation.evidence import EvidenceTable
+from fedbandit.learning.view.demand import draw_offer_numbers
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import MAX_ROW_COUNT, CoordinatorModel
 from fedbandit.simulation.engine import Settings, Step, run_learner
 from fedbandit.simulation.learners.federated import FederatedLearner
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.workload import Campaign
-
-SAMPLE_SIZE = 400
-"""Private decisions affect no other store, so only this many stores make them."""
+from fedbandit.simulation.workload import Campaign, load_workload
 
 
 class Run(NamedTuple):
+    """Private decisions affect no other store, so only about `sample_size` stores make them."""
+
     workload: str
     store_count: int
     seed: int
     faulty_count: int = 0
     fault: Fault = Fault()
     redemption_delay_s: float = 0.0
+    sample_size: int = 1500
+
+
+class _RowGenerator:
+    """Draws for each row from a hash of its store, its offer and the number of earlier draws for that pair."""
+
+    def __init__(self, coordinator: CoordinatorModel, offer_count: int) -> None:
+        self._keys = coordinator.store_keys
+        self._draw_counts = np.zeros((len(self._keys), offer_count), np.int64)
+        self.rows = coordinator.table
+
+    def geometric(self, probability: FloatArray) -> IntArray:
+        cells = stores, offers = self.rows["store_index"], self.rows["offer_number"]
+        self._draw_counts[cells] += 1
+        draws = draw_offer_numbers(self._keys[stores], -self._draw_counts[cells], offers)
+        return np.asarray(np.ceil(np.log(draws) / np.log1p(-probability)), np.int64)
 
 
 class _Coordinator(CoordinatorModel):
-    faulty_count = 0
+    def __init__(self, campaign: Campaign, settings: Settings, faulty_stores: IntArray) -> None:
+        super().__init__(campaign, settings, np.random.default_rng(settings.seed))
+        self._faulty_stores, self._row_generator = faulty_stores, _RowGenerator(self, campaign.offer_count)
+        self._rng = cast(np.random.Generator, self._row_generator)
 
     def merge_rows(self, rows: EvidenceTable, now_s: float) -> None:
-        super().merge_rows(rows[rows["store_index"] >= self.faulty_count], now_s)
+        self._row_generator.rows = rows = rows[~np.isin(rows["store_index"], self._faulty_stores)]
+        super().merge_rows(rows, now_s)
 
     def merge_faulty_rows(self, rows: EvidenceTable) -> None:
         """The real table evicts from the stores that hold the most rows, which are the faulty ones."""
         if len(self.table) + len(rows) > 0.8 * MAX_ROW_COUNT:
-            evicted = np.flatnonzero(self.table["store_index"] < self.faulty_count)[: MAX_ROW_COUNT // 2]
+            evicted = np.flatnonzero(np.isin(self.table["store_index"], self._faulty_stores))[: MAX_ROW_COUNT // 2]
             self.table = self._buffer = np.delete(self.table, evicted)
         self._append_rows(rows)
 
@@ -43,18 +68,27 @@ class _Coordinator(CoordinatorModel):
 class _Chain(FederatedLearner):
     coordinator: _Coordinator
 
-    def __init__(self, campaign: Campaign, settings: Settings, run: Run) -> None:
+    def __init__(self, campaign: Campaign, settings: Settings, run: Run, traffic: FloatArray) -> None:
         super().__init__(campaign, settings)
-        self.coordinator = coordinator = _Coordinator(campaign, settings, self._rng)
-        coordinator.faulty_count = run.faulty_count
-        keys = coordinator.store_keys[: run.faulty_count]
-        self._faulty_stores = FaultyStores(run.fault, keys, campaign.segment, coordinator.budget_limit, run.seed)
-        self._next_upload_s = 0.0
+        stores = choose_faulty_stores(run.fault.stores, campaign.segment, run.faulty_count)
+        self.coordinator = coordinator = _Coordinator(campaign, settings, stores)
+        self._faulty_stores = FaultyStores(
+            run.fault, stores, coordinator.store_keys, campaign.segment, coordinator.budget_limit, run.seed
+        )
+        self._has_faulty_stores, self._next_upload_s, self._step_count = bool(len(stores)), 0.0, 0
         self._shared_regret = np.zeros(campaign.store_count)
-        self._first_sampled = max(campaign.store_count - SAMPLE_SIZE, -(-campaign.store_count // 100))
+        # The regret is that of the stores which no fault can choose, so that all faults share one baseline.
+        self._is_measured = np.ones(campaign.store_count, bool)
+        for placement in FAULT_CHOICES["stores"]:
+            self._is_measured[choose_faulty_stores(placement, campaign.segment, -(-campaign.store_count // 100))] = (
+                False
+            )
+        probability = np.minimum(run.sample_size * traffic**0.5 / (traffic**0.5).mean() / len(traffic), 1.0)
+        is_sampled = np.random.default_rng([run.seed, 4]).random(len(traffic)) < probability
+        self._sample_weight = is_sampled * self._is_measured / probability
 
     def run_step(self, step: Step) -> None:
-        if self.coordinator.faulty_count and (estimate := self.coordinator.estimate):
+        if self._has_faulty_stores and (estimate := self.coordinator.estimate):
             self._faulty_stores.record_demands(estimate.request.demands, estimate.fit.offers.numbers, step.start_s)
             rates = step.customers.rates.mean(axis=0)
             revenues = rates * self._campaign.offer_value * step.active
@@ -65,19 +99,30 @@ class _Chain(FederatedLearner):
         self._regret = step.customers.regret
 
     def get_statistics(self) -> dict[str, float]:
-        private_regret = (self._regret - self._shared_regret)[self._first_sampled :].mean()
-        return {"regret": private_regret + self._shared_regret[self.coordinator.faulty_count :].mean()}
+        private_regret = np.average(self._regret - self._shared_regret, weights=self._sample_weight)
+        shared_regret = self._shared_regret[self._is_measured].mean()
+        return {"regret": private_regret + shared_regret, "shared_regret": shared_regret}
 
     def _make_shared_decisions(self, step: Step) -> None:
+        self._step_count += 1
+        self._rng = np.random.default_rng([self._settings.seed, 5, self._step_count])
         self._shared_regret -= step.customers.regret
         super()._make_shared_decisions(step)
         self._shared_regret += step.customers.regret
-        step.decision_count[: self._first_sampled] = 0
+        step.decision_count[self._sample_weight == 0] = 0
+
+
+def measure_statistics(run: Run) -> dict[str, float]:
+    if run.workload.endswith(".npz"):
+        workload = load_workload(Path(run.workload))
+    else:
+        workload = generate_workload(run.workload, run.store_count, run.seed)
+    settings = Settings(seed=run.seed, redemption_delay_s=run.redemption_delay_s)
+    return run_learner(
+        workload, lambda *arguments: _Chain(*arguments, run, workload.checkouts_per_day), settings
+    ).statistics
 
 
 def measure_regret(run: Run) -> float:
     """Return the mean regret of the honest stores."""
-    workload = generate_workload(run.workload, run.store_count, run.seed)
-    settings = Settings(seed=run.seed, redemption_delay_s=run.redemption_delay_s)
-    result = run_learner(workload, lambda *arguments: _Chain(*arguments, run), settings)
-    return result.statistics["regret"]
+    return measure_statistics(run)["regret"]

@@ -29,6 +29,7 @@ class Fault(NamedTuple):
     waits: str = "honest"
     traffic: str = "honest"
     schedule: str = "steady"
+    stores: str = "first"
 
 
 FAULT_CHOICES = {
@@ -44,6 +45,11 @@ FAULT_CHOICES = {
         "by-store-and-offer",
         "by-hour",
         "by-wait",
+        "niche",
+        "scattered-outliers",
+        "unstocked",
+        "store-types",
+        "jump",
     ),
     "counts": ("honest", "zero", "maximum", "inverted"),
     "decisions": ("honest", "one", "triple", "longest-run", "maximum"),
@@ -52,7 +58,15 @@ FAULT_CHOICES = {
     "waits": ("honest", "zero", "maximum", "random"),
     "traffic": ("honest", "minimum", "maximum"),
     "schedule": ("steady", "bursts"),
+    "stores": ("first", "small-segments"),
 }
+
+
+def choose_faulty_stores(placement: str, segments: IntArray, count: int) -> IntArray:
+    """Return the first stores, or every second store of the smallest segments."""
+    if placement == "first":
+        return np.arange(count)
+    return np.lexsort((segments, np.bincount(segments)[segments]))[: 2 * count : 2]
 
 
 def draw_fault(rng: np.random.Generator, parent: Fault | None = None) -> Fault:
@@ -68,13 +82,15 @@ class _Slot(NamedTuple):
 
 
 class FaultyStores:
-    """The stores with the first `len(store_keys)` indexes."""
-
-    def __init__(self, fault: Fault, store_keys: KeyArray, segments: IntArray, budget: int, seed: int) -> None:
-        self._fault, self._keys, self._segments, self._budget = fault, store_keys, segments, budget
+    def __init__(
+        self, fault: Fault, stores: IntArray, store_keys: KeyArray, segments: IntArray, budget: int, seed: int
+    ) -> None:
+        """`stores` holds the faulty stores' indexes into `store_keys` and `segments`."""
+        self._fault, self._budget = fault, budget
+        self._stores, self._keys, self._segments = stores, store_keys[stores], segments[stores]
         self._rng = np.random.default_rng([seed, 3])
         self._slots: dict[int, _Slot] = {}
-        self._open_draws: list[dict[int, float]] = [{} for _ in store_keys]
+        self._open_draws: list[dict[int, float]] = [{} for _ in stores]
         """By store and slot that it has not answered, its draw over the panel's probability."""
 
     def record_demands(self, demands: tuple[Demand, ...], offer_numbers: IntArray, now_s: float) -> None:
@@ -113,6 +129,7 @@ class FaultyStores:
         )
         self._set_public_fields(rows, now_s)
         self._set_values(rows, rates[offers], is_leading[offers])
+        rows["store_index"] = self._stores[stores]
         return rows
 
     def _choose_slots(self, now_s: float) -> list[tuple[int, int]]:
@@ -173,6 +190,8 @@ class FaultyStores:
 
     def _set_values(self, rows: EvidenceTable, rates: FloatArray, is_leading: np.ndarray) -> None:
         decisions, stores, maximum = rows["decision_count"], rows["store_index"], 2**31 - 1
+        # The last four are honest in most rows, so that a store's total misfit stays low.
+        honest, pattern = self._rng.binomial(decisions.astype(np.int64), rates), stores + rows["offer_number"]
         sums = {
             "zero": 0,
             "maximum": maximum,
@@ -180,9 +199,14 @@ class FaultyStores:
             "inverted-mildly": np.rint(np.where(is_leading, 0.3, 2.0) * rates * decisions),
             "high": np.rint(2 * rates * decisions + 4 * np.sqrt(rates * decisions + 2)),
             "by-store": stores % 2 * decisions,
-            "by-store-and-offer": (stores + rows["offer_number"]) % 2 * decisions,
+            "by-store-and-offer": pattern % 2 * decisions,
             "by-hour": (rows["time_s"] // (3 * HOUR_S) + is_leading) % 2 * decisions,
             "by-wait": np.where(rows["wait_s"] > HOUR_S, maximum, -maximum),
+            "niche": np.where(~is_leading & (rows["offer_number"] % 8 == 0), decisions, honest),
+            "scattered-outliers": np.where(self._rng.random(len(rows)) < 0.1, decisions, honest),
+            "unstocked": np.where(is_leading, 0, honest),
+            "store-types": np.rint(honest * np.where(pattern % 2, 1.8, 0.3)),
+            "jump": np.rint(honest * np.where(rows["time_s"] // (3 * HOUR_S) % 2, np.where(is_leading, 0, 3), 1)),
         }
         counts = {"honest": decisions, "zero": 0, "maximum": maximum, "inverted": np.where(is_leading, 1, -1) * maximum}
         rows["noised_sum"], rows["noised_count"] = sums[self._fault.sums], counts[self._fault.counts]

@@ -43,7 +43,7 @@ def honest_estimate(honest_table):
 
 
 def draw_faulty_evidence(fault, faulty_count):
-    stores = FaultyStores(fault, CHAIN.store_keys[:faulty_count], np.zeros(faulty_count, int), BUDGET, 0)
+    stores = FaultyStores(fault, np.arange(faulty_count), CHAIN.store_keys, np.zeros(STORE_COUNT, int), BUDGET, 0)
     tables = []
     for time_s in TIMES_S:
         stores.record_demands((DEMAND,), np.arange(OFFER_COUNT), time_s)
