@@ -15,6 +15,7 @@ from fedbandit.learning.estimation import cycles as cycle_fit
 from fedbandit.learning.estimation import reporting
 from fedbandit.learning.estimation.cycles import Cycles
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription
+from fedbandit.learning.estimation.misfit import Predictions, limit_misfit, limit_patterns
 from fedbandit.learning.estimation.paths import (
     Counts,
     Paths,
@@ -27,7 +28,7 @@ from fedbandit.learning.estimation.paths import (
 from fedbandit.learning.estimation.rows import Offers, PreparedTable, Rows
 from fedbandit.learning.estimation.smoother import Steps, linearize_counts
 from fedbandit.learning.estimation.structure import Cells, Structure, create_structure, fit_structure
-from fedbandit.learning.estimation.trust import limit_misfit, number_groups
+from fedbandit.learning.estimation.trust import number_groups
 from fedbandit.learning.view import delay
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
@@ -165,8 +166,17 @@ def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit) -> _WeightedRows:
     variance = sampling_variance + (spread + error_variance) * expected**2
     count_misfit = reporting.compute_count_misfit(rows, fit.eligible_shares)
     trust = limit_misfit(rows.stores, rows.trust, (rows.sums - expected) ** 2 / variance + count_misfit)
-    limit = constants.RESIDUAL_LIMIT * np.sqrt(variance)
-    observed = np.clip(rows.sums, expected - limit, expected + 1.3 * limit)
+    predictions = Predictions(
+        expected,
+        sampling_variance,
+        spread + (paths.offer_variance + paths.segment_variance)[rows.segments, offers],
+        (2 * (structure.zero_probability + structure.outlier_probability) + structure.tail_share)[offers],
+    )
+    honest_probability, observed = limit_patterns(
+        rows.stores, epochs, rows.trust, rows.sums, predictions, structure.level_variance + paths.level_variance
+    )
+    trust, limit = trust * honest_probability, constants.RESIDUAL_LIMIT * np.sqrt(variance)
+    observed = np.clip(observed, expected - limit, expected + 1.3 * limit)
 
     weight = trust * expected / (sampling_variance + spread * expected**2)
     stores, is_single = np.maximum(rows.stores, 0), rows.stores != COHORT_STORE_INDEX

@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
-from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
+from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.paths import OfferPrior
 from fedbandit.learning.estimation.trust import compute_trust
 from fedbandit.learning.view import delay
@@ -85,14 +85,20 @@ def prepare_table(
     earlier rows, such as a store's new segment, is not detected, so `previous` must then be None.
     """
     if previous is None or not _is_extension(table, offers, previous):
-        return PreparedTable(table, offers, _select_rows(table, offers, chain))
+        return PreparedTable(table, offers, _select_rows(table[_find_expected_rows(table)], offers, chain))
     slot_ids = np.unique(table["slot_id"][len(previous.table) :])
     if not len(slot_ids):
         return PreparedTable(table, offers, previous.rows)
-    changed = _select_rows(table[np.isin(table["slot_id"], slot_ids)], offers, chain)
+    changed = _select_rows(table[np.isin(table["slot_id"], slot_ids) & _find_expected_rows(table)], offers, chain)
     is_kept = ~np.isin(previous.rows.slot_ids, slot_ids)
     columns = (np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
     return PreparedTable(table, offers, Rows._make(columns))
+
+
+def _find_expected_rows(table: EvidenceTable) -> BoolArray:
+    """Stores of the earlier release get no demand, so their rows, which have no slot, end when the lottery begins."""
+    has_slot = table["slot_id"] != 0
+    return np.asarray(has_slot | (table["store_index"] == COHORT_STORE_INDEX) | ~np.logical_or.accumulate(has_slot))
 
 
 def _select_rows(table: EvidenceTable, offers: Offers, chain: ChainDescription) -> Rows:

@@ -7,9 +7,11 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.estimation.misfit import confirm_factors
 from fedbandit.learning.view.delay import normalize_log_weights
 from fedbandit.learning.view.prior import MAX_FACTOR_COUNT, compute_tail_probability
 
@@ -100,7 +102,7 @@ def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray)
     scores, couplings, pair_information = ((each.T @ each).astype(float) for each in tables)
     # The stores per pair of offers. While they are few, each one's own deviations look like a factor.
     sample_size = float((pair_information**2).sum() / (((tables[2] ** 2).sum(axis=1) ** 2).sum() + 1e-9))
-    loadings = _fit_loadings(scores + couplings, pair_information, sample_size)
+    loadings = _fit_loadings(scores + couplings, pair_information, sample_size, tables)
 
     level_variance = _fit_level_variance(cells.stores, precision, residual, previous.level_variance)
     loadings /= np.sqrt(1 + level_variance)
@@ -173,15 +175,31 @@ def _fit_tails(
         cells, zero / ((1 - outlier_part) * core + outlier_part * outlier), len(previous.spread)
     )
     zero_part = zero_probability[offers]
-    outlier_probability = _fit_tail_probability(
-        cells, outlier / ((1 - zero_part) * core + zero_part * zero), len(previous.spread)
-    )
+    likelihood_ratio = outlier / ((1 - zero_part) * core + zero_part * zero)
+    outlier_probability = _fit_tail_probability(cells, likelihood_ratio, len(previous.spread))
     outlier_part = outlier_probability[offers]
     core = core * (1 - zero_part) * (1 - outlier_part)
     structure = replace(
-        previous, zero_probability=zero_probability, outlier_probability=outlier_probability, tail_share=tail_share
+        previous,
+        zero_probability=zero_probability,
+        outlier_probability=_limit_niches(previous, cells, outlier_probability, likelihood_ratio),
+        tail_share=tail_share,
     )
     return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier)
+
+
+def _limit_niches(
+    previous: Structure, cells: Cells, probability: FloatArray, likelihood_ratio: FloatArray
+) -> FloatArray:
+    """Return `probability` for a few offers, and for the others only as far as it exceeds the faulty stores' share.
+
+    A small niche looks the same as faulty stores, and every store pays to test it. Stores that differ more explore more
+    anyway, so the same share of their regret pays for more tests. The admitted offers keep their rank.
+    """
+    likelihood_ratio = likelihood_ratio / (1 + constants.FAULTY_ROW_SHARE * likelihood_ratio)
+    confirmed = np.minimum(_fit_tail_probability(cells, likelihood_ratio, len(probability)), probability)
+    ranks = (-probability - 3 * previous.outlier_probability).argsort().argsort()
+    return np.where(ranks <= np.median(previous.spread) / constants.SPREAD_PER_NICHE, probability, confirmed)
 
 
 def _fit_tail_probability(cells: Cells, likelihood_ratio: FloatArray, offer_count: int) -> FloatArray:
@@ -205,7 +223,9 @@ def _fit_tail_probability(cells: Cells, likelihood_ratio: FloatArray, offer_coun
     )
 
 
-def _fit_loadings(gradient: FloatArray, pair_information: FloatArray, sample_size: float) -> FloatArray:
+def _fit_loadings(
+    gradient: FloatArray, pair_information: FloatArray, sample_size: float, tables: NDArray[np.float32]
+) -> FloatArray:
     """Keep the eigenvectors of the covariance that stand out from its sampling noise, and shrink them.
 
     After scaling, the noise is about a Wigner matrix, whose eigenvalues lie within twice the root of its dimension.
@@ -229,7 +249,9 @@ def _fit_loadings(gradient: FloatArray, pair_information: FloatArray, sample_siz
         loadings = (vectors[:, is_signal] * np.sqrt(np.maximum(strength - dimension / strength, 0))).T
     retention = 1 / (1 + weight.sum() / (strength[:, None] ** 2 * weight))
     retention /= np.average(retention, axis=1, weights=weight)[:, None]
-    return np.asarray(np.clip(loadings / scale * retention, -1.0, 1.0)[::-1])
+    pair_weights = np.maximum(pair_information, expected_information) ** -0.5
+    is_confirmed = confirm_factors(vectors.T[is_signal], eigenvalues[is_signal] / threshold, pair_weights, tables)
+    return np.asarray(np.clip(loadings / scale * retention, -1.0, 1.0)[is_confirmed][::-1])
 
 
 def _fit_level_variance(stores: IndexArray, precision: FloatArray, residual: FloatArray, variance: float) -> float:

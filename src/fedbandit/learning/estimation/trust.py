@@ -2,7 +2,7 @@
 
 Honest stores report where the lottery of `view.demand` sends them, so their draws crowd below the demand's probability.
 Other draws are uniform, and a minority cannot make them dense. A slot's panel then shows which times, waits, run
-lengths and costs the demand asked for, so no past demand is needed. Last, each store's total misfit is bounded.
+lengths and costs the demand asked for, so no past demand is needed.
 """
 
 import numpy as np
@@ -15,7 +15,7 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 _MIN_SURPRISE = 13.0
 """The logarithm of about the number of slot IDs in a month, among which faulty stores can choose."""
-_DECAY_POWER = 6
+DECAY_POWER = 6
 _WAIT_RESOLUTION_S = 1.0
 
 
@@ -43,19 +43,6 @@ def compute_trust(rows: EvidenceTable, offers: IndexArray, chain: ChainDescripti
     if len(assigned := np.flatnonzero(is_single & is_valid_slot & is_in_slot)):
         trust[assigned], times_s[assigned] = _weigh_assigned_rows(rows[assigned], offers[assigned], chain)
     return trust, times_s
-
-
-def limit_misfit(stores: IndexArray, trust: FloatArray, squared_residuals: FloatArray) -> FloatArray:
-    """Return `trust`, lowered in the stores whose standardized residuals add up to more than one outlier explains.
-
-    Clipping alone lets a few stores that are wrong in every row inflate each variance, and with it the clipping limit.
-    """
-    stores, limit = stores - COHORT_STORE_INDEX, constants.MAX_ROW_MISFIT
-    misfit = np.bincount(stores, trust * np.minimum(squared_residuals, limit))
-    allowed = constants.MISFIT_SLACK * np.bincount(stores, trust) + limit
-    weight = (allowed / np.maximum(misfit, allowed)) ** _DECAY_POWER
-    weight[0] = 1.0  # Pooled rows.
-    return np.asarray(trust * weight[stores])
 
 
 def _weigh_assigned_rows(
@@ -90,7 +77,7 @@ def _weigh_assigned_rows(
     trust = weight
     for _ in range(2):  # Rows that fail the first pass do not make their offer look frequent in the second.
         frequency = np.bincount(cells, trust)[cells] / serving_count
-        trust = weight * np.minimum(constants.OFFER_DRAW_SLACK * frequency / offer_draws, 1.0) ** _DECAY_POWER
+        trust = weight * np.minimum(constants.OFFER_DRAW_SLACK * frequency / offer_draws, 1.0) ** DECAY_POWER
     return trust, np.clip(rows["time_s"], *_find_honest_range(slots, rows["time_s"], votes, faulty_share))
 
 
@@ -109,12 +96,12 @@ def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_count: int)
     faulty_count = constants.FAULTY_SHARE * expected_count[starts + size - 1]
     # A Chernoff bound on the log probability that faulty stores alone have so many low draws.
     ratio = np.maximum(size / faulty_count, 1.0)
-    is_proven = (size * (np.log(ratio) - 1 + 1 / ratio) > _MIN_SURPRISE) | (size > _count_faulty_stores(store_count))
+    is_proven = (size * (np.log(ratio) - 1 + 1 / ratio) > _MIN_SURPRISE) | (size > count_faulty_stores(store_count))
     density = size / (expected_count[starts + size - 1] + 1)
     slot_weight = is_proven * np.clip(density / constants.MIN_PANEL_DENSITY - 1, 0.0, 1.0)
     weight = np.empty(len(slots))
     weight[order] = slot_weight[slots] * (rank <= size[slots])
-    faulty_count = np.minimum(faulty_count + 3 * np.sqrt(faulty_count) + 0.5, _count_faulty_stores(store_count))
+    faulty_count = np.minimum(faulty_count + 3 * np.sqrt(faulty_count) + 0.5, count_faulty_stores(store_count))
     return weight, np.minimum(faulty_count / size, 0.5)
 
 
@@ -140,15 +127,15 @@ def _compute_serving_shares(offer_numbers: IntArray, chain: ChainDescription) ->
     return np.array([count / chain.store_count or 1.0 for count in serving_counts])[indexes]
 
 
-def _count_faulty_stores(store_count: int) -> int:
-    return int(constants.FAULTY_SHARE * store_count)
+def count_faulty_stores(store_count: int) -> int:
+    return max(int(constants.FAULTY_SHARE * store_count), 1)
 
 
 def _weigh_unassigned_rows(rows: EvidenceTable, offers: IndexArray, store_count: int) -> FloatArray:
     """Stores of an earlier release know no lottery. Their rows count as far as many stores send them on one day."""
     days, hours = np.divmod(((rows["time_s"] - rows["time_s"].min()) // HOUR_S).astype(np.intp), 24)
     _, members = number_groups(days, rows["store_index"])
-    store_share = np.maximum(np.bincount(days[members]) - _count_faulty_stores(store_count), 0)[days] / store_count
+    store_share = np.maximum(np.bincount(days[members]) - count_faulty_stores(store_count), 0)[days] / store_count
     runs, _ = number_groups(days, rows["store_index"], offers)
     weight = 1 / np.bincount(runs)[runs]
     cells, _ = number_groups(days, hours, offers)
