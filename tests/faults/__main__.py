@@ -34,6 +34,7 @@ from tests.faults.run import FAULTS, RunOptions, run_locally
     help="Instead, all stores upload at once: after an outage, and after and during a restart of all replicas.",
 )
 @click.option("--clock-scale", default=RunOptions.clock_scale, help="At 1, a masked upload is held for its full time.")
+@click.option("--checkpoint-rows", "checkpoint_row_count", default=0, help="The aggregator deletes batches this often.")
 @click.option("--directory", "parent_directory", type=click.Path(exists=True), help="For files. Default: TMPDIR.")
 @click.option("--json", "json_path", type=click.Path(dir_okay=False, path_type=Path), help="Write the report here.")
 def main(parent_directory: str | None, json_path: Path | None, **options) -> None:

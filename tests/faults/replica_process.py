@@ -1,6 +1,6 @@
 """`fedbandit` with a wall clock that the harness can shift, and optionally a planted bug.
 
-Usage: python -m tests.faults.replica_process CLOCK_OFFSET_FILE PLANTED_BUG ARGUMENT...
+Usage: python -m tests.faults.replica_process CLOCK_OFFSET_FILE PLANTED_BUG CHECKPOINT_ROWS ARGUMENT...
 """
 
 import mmap
@@ -9,6 +9,7 @@ import sys
 import time
 
 from fedbandit.cli.main import main
+from fedbandit.coordinator.aggregation import batches
 from tests.faults.planted_bugs import plant_replica_bug
 
 CLOCK_OFFSET = struct.Struct("d")
@@ -24,4 +25,5 @@ def shift_wall_clock(offset_path: str) -> None:
 if __name__ == "__main__":
     shift_wall_clock(sys.argv.pop(1))
     plant_replica_bug(sys.argv.pop(1))
+    batches.CHECKPOINT_INTERVAL_ROW_COUNT = int(sys.argv.pop(1)) or batches.CHECKPOINT_INTERVAL_ROW_COUNT
     main()

@@ -45,6 +45,8 @@ class RunOptions:
     planted_bug: str | None = None
     is_storm_test: bool = False
     clock_scale: float = chain.DEFAULT_CLOCK_SCALE
+    checkpoint_row_count: int = 0
+    """0 for the product's interval, which no run reaches. A short one tests deletions, but shortens each replay."""
 
 
 def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dict[str, list[str]]]:
@@ -146,16 +148,16 @@ def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
         return network, chain.create_cluster_options(clock, options.replica_count, hosts, options.worker_count)
 
     with contextlib.ExitStack() as stack:
-        parts, aggregator, bug = {}, None, options.planted_bug or ""
+        parts, aggregator, settings = {}, None, [options.planted_bug or "", str(options.checkpoint_row_count)]
         if options.privacy_mode == "distributed":
             network, cluster_options = plan_cluster(1)
             aggregator = create_aggregator_deployment(directory / "aggregator", cluster_options)
-            cluster = Cluster(aggregator.replica_config_paths, network, [bug, "aggregator", "serve"])
+            cluster = Cluster(aggregator.replica_config_paths, network, [*settings, "aggregator", "serve"])
             parts["aggregator"] = stack.enter_context(cluster)
         network, cluster_options = plan_cluster(0)
         deployment_directory = directory / "deployment"
         deployment = chain.create_chain(deployment_directory, options.store_count, cluster_options, aggregator)
-        parts["cluster"] = stack.enter_context(Cluster(deployment.replica_config_paths, network, [bug, "serve"]))
+        parts["cluster"] = stack.enter_context(Cluster(deployment.replica_config_paths, network, [*settings, "serve"]))
         stores = chain.create_stores(options.store_count)
         load = (Load.for_storms if options.is_storm_test else Load)(clock, planted_bug=options.planted_bug)
         directories = (directory / "stores", directory / "history")
