@@ -194,12 +194,14 @@ class FixedPlanner:
     """Shares "apple" at every checkout, and seals `decision_count` decisions once their outcome windows have closed."""
 
     cost = INCREMENT_COST
-    max_idle_s = MAX_KEYLESS_SPAN_S
+    can_discard = True
+    """After a restart or a long pause, an incomplete increment takes no more keyless decisions."""
 
     def __init__(self, decision_count=4):
         self.decision_count = decision_count
         self.open_count = 0
         self.wait_s = 0.0
+        self.has_advanced = False
 
     def select_shared_offer(self):
         self.open_count -= 1
@@ -208,11 +210,13 @@ class FixedPlanner:
     def advance(self, status):
         self.open_count = self.decision_count - sum(status.shared_counts.values())
         idle_s = abs(status.now_s - status.last_decision_s)
+        is_interrupted = idle_s >= MAX_KEYLESS_SPAN_S or not self.has_advanced
+        self.has_advanced = True
         if status.budget_left < self.cost:
             self.open_count = 0
         elif self.open_count <= 0 and idle_s >= self.wait_s and status.now_s >= status.earliest_seal_s:
             return Seal(("apple",), 1000, self.cost - 1000)
-        elif 0 < self.open_count < self.decision_count and idle_s >= self.max_idle_s:
+        elif 0 < self.open_count < self.decision_count and is_interrupted and self.can_discard:
             return Discard()
         return None
 

@@ -1,7 +1,6 @@
 """No customer is charged more than epsilon in a period, in any number of increments."""
 
 import itertools
-import math
 import random
 import shutil
 import threading
@@ -103,7 +102,7 @@ def test_keyless_checkouts_share_one_account(tmp_path):
 @pytest.mark.parametrize("has_restarts", [False, True])
 def test_daily_keyless_visitor_is_in_an_increment_once(tmp_path, has_restarts):
     class WaitingPlanner(WholeBudgetPlanner):
-        max_idle_s = math.inf
+        can_discard = False
 
     store = Store(Coordinator(ManualClock()), tmp_path, create_planner=WaitingPlanner)
     for _ in range(3):
