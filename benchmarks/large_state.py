@@ -112,7 +112,7 @@ def main(store_count: int, offer_count: int, segment_count: int) -> None:
 
     operations = {
         "eviction": lambda: evidence.evict_rows(
-            state.evidence, int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE))
+            state.evidence.copy(), int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE))
         ),
         "snapshot, at once": machine.capture_state,
         "dashboard, at once": lambda: Rankings(state),

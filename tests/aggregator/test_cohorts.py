@@ -40,7 +40,7 @@ add_noise = NoisePool().add_noise
 
 def get_totals(coordinator, segment="city"):
     """Return (increment count, decision count, noised count, noised sum) by offer number."""
-    rows = coordinator.state.segments[segment].totals.values()
+    rows = coordinator.state.get_totals(segment).values()
     return {coordinator.state.offer_numbers[offer_id]: tuple(sums) for offer_id, *sums in rows}
 
 

@@ -59,7 +59,7 @@ def test_rows_of_an_earlier_job_follow_their_stores_to_a_new_segment():
         shared_columns = (index, 1, segment_index, cost, cost, time_ms, 3000, 1.0, 1.0, 0.0, 0.0, 0, index)
         for number in range(len(OFFER_IDS)):
             redemption_count = 200 if number == 0 and index >= 20 else 100
-            state.evidence += EVIDENCE_ROW.pack(*shared_columns, number, 2000, 2000, redemption_count)
+            state.evidence.extend(EVIDENCE_ROW.pack(*shared_columns, number, 2000, 2000, redemption_count))
 
     def estimate_log_ratio(elapsed_s):
         leader.run_job(elapsed_s)

@@ -52,7 +52,7 @@ def test_eviction_equals_removing_the_oldest_increment_of_the_largest_store(incr
         return bytearray(rows.tobytes())
 
     kept = dict(enumerate(increments))
-    actual = evict_rows(build_table(kept), kept_count)
+    evict_rows(actual := build_table(kept), kept_count)
     while sum(size for _, size in kept.values()) > kept_count:
         held_counts = Counter(owner for owner, size in kept.values() for _ in range(size))
         del kept[max(kept, key=lambda sequence: max(held_counts[kept[sequence][0]], EQUAL_ROW_COUNT))]

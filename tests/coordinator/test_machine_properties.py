@@ -105,8 +105,8 @@ class History(RuleBasedStateMachine):
                 key = state.accounts[sealed.store_id].segment, offer_id
                 expected.update({(key, "increments"): 1, (key, "count"): count, (key, "sum"): total})
         for name, segment in state.segments.items():
-            assert segment.checksum == compute_checksum(segment.totals.values())
-            for offer_id, increment_count, _, count, total in segment.totals.values():
+            assert segment.checksum == compute_checksum(state.get_totals(name).values())
+            for offer_id, increment_count, _, count, total in state.get_totals(name).values():
                 key = name, offer_id
                 actual.update({(key, "increments"): increment_count, (key, "count"): count, (key, "sum"): total})
         assert actual == expected

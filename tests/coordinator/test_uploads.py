@@ -200,7 +200,7 @@ def test_offer_that_the_backup_lacked_keeps_its_evidence_outside_the_catalogue(c
     assert len(coordinator.state.catalogue.offers) == 3
     coordinator.apply_change(UpsertOffers((Offer("other"), Offer("new"))))
     numbers = {offer.offer_id: offer.number for offer in coordinator.state.catalogue.offers}
-    assert reply.view.checksum == compute_checksum([coordinator.state.segments["city"].totals["new"]])
+    assert reply.view.checksum == compute_checksum([coordinator.state.get_totals("city")["new"]])
     assert "new" in numbers
 
 

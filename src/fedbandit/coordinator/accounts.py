@@ -7,10 +7,9 @@ grant is retained and unmerged. Between `forgotten_sequence` and the highest gra
 
 import operator
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import NamedTuple, final
 
 import msgspec
-from msgspec.structs import replace
 
 from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT
 from fedbandit.protocol.view import ViewVersion
@@ -37,6 +36,7 @@ class RetainedGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_keyless: bool = True
 
 
+@final
 class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Costs are in nanoepsilon, and times in milliseconds of logged time."""
 
@@ -97,24 +97,22 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_in_gap(self, sequence: int) -> bool:
         return any(gap.lower < sequence < gap.upper for gap in self.gaps)
 
-    def add_grant(self, grant: RetainedGrant) -> "Account":
-        """Return the account with `grant`, which lies above every grant or in a gap."""
-        if grant.sequence == self.granted_sequence + 1 and (
-            len(self.grants) <= RETAINED_MERGED_COUNT or all(item.merged_version for item in self.grants)
-        ):
-            return replace(self, grants=(*self.grants[-RETAINED_MERGED_COUNT:], grant))
+    def retain_grant(self, grant: RetainedGrant) -> tuple[tuple[RetainedGrant, ...], tuple[Gap, ...], int]:
+        """Return `grants`, `gaps` and `forgotten_sequence` with `grant`, which lies above every grant or in a gap."""
+        if grant.sequence == self.granted_sequence + 1:
+            for item in self.grants:
+                if item.merged_version is None:
+                    break
+            else:
+                return self.grants[-RETAINED_MERGED_COUNT:] + (grant,), self.gaps, self.forgotten_sequence  # noqa: RUF005
         merged = [item for item in self.grants if item.merged_version is not None]
         unmerged = [item for item in self.grants if item.merged_version is None]
         gaps = _split_gaps((*self.gaps, Gap(self.granted_sequence, grant.sequence)), grant.sequence)
         forgotten = [item.sequence for item in unmerged[:-RETAINED_UNMERGED_COUNT]]
         forgotten += [gap.upper - 1 for gap in gaps[:-RETAINED_GAP_COUNT]]
         grants = [*merged[-RETAINED_MERGED_COUNT:], *unmerged[-RETAINED_UNMERGED_COUNT:], grant]
-        return replace(
-            self,
-            grants=tuple(sorted(grants, key=operator.attrgetter("sequence"))),
-            gaps=tuple(gaps[-RETAINED_GAP_COUNT:]),
-            forgotten_sequence=max([self.forgotten_sequence, *forgotten]),
-        )
+        grants.sort(key=operator.attrgetter("sequence"))
+        return tuple(grants), tuple(gaps[-RETAINED_GAP_COUNT:]), max([self.forgotten_sequence, *forgotten])
 
 
 def _split_gaps(gaps: Iterable[Gap], sequence: int) -> list[Gap]:

@@ -17,6 +17,8 @@ MIN_STEADY_TICK_INTERVAL_S = 0.25
 MAX_TICK_INTERVAL_S = 1.0
 MAX_LAG_S = 3.0
 """How far, in real seconds, logged time may lag the clock before it counts as stale."""
+LAG_CHECK_INTERVAL_S = 0.001
+"""The requests of one batch share a check."""
 STALE_TIME_GRACE_S = 2.0
 """If logged time stays stale for this long while ticks commit, then it is this replica's clock that is wrong."""
 MAX_SINGLE_CLOCK_RATE = 1.1
@@ -45,15 +47,18 @@ class ClockReporter:
         self._replica_name = replica_name
         self._replica_count = replica_count
         self._interval_s = min(max(clock.to_real_s(1.0), MIN_STEADY_TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
-        self._grace_end_s = self._next_tick_deadline_s = -math.inf
+        self._grace_end_s = self._next_tick_deadline_s = self._next_check_s = -math.inf
 
     @property
     def is_time_current(self) -> bool:
         """False just after an outage, until a majority has reported its clocks again."""
-        if self._grace_end_s < time.monotonic() < self._next_tick_deadline_s:
+        now_s = time.monotonic()
+        if now_s < self._next_check_s or self._grace_end_s < now_s < self._next_tick_deadline_s:
             return True
         logged_s = self._group_commit.replicated.machine.state.logged_time.time_ms / 1000
-        return self._clock.to_real_s(self._clock.get_time_s() - logged_s) < MAX_LAG_S
+        if is_current := self._clock.to_real_s(self._clock.get_time_s() - logged_s) < MAX_LAG_S:
+            self._next_check_s = now_s + LAG_CHECK_INTERVAL_S
+        return is_current
 
     async def run(self) -> None:
         await self._group_commit.wait_for_state()

@@ -4,6 +4,8 @@ Their fields have no constraints, except those of an operator's change: a commit
 replica, so input is validated before it is proposed.
 """
 
+from typing import final
+
 import msgspec
 
 from fedbandit.coordinator.changes import Change
@@ -18,6 +20,7 @@ class LoggedCommand(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Fields are encoded by position, after a tag. Tags and positions are part of the stored format."""
 
 
+@final
 class Reserve(LoggedCommand, frozen=True, tag=1):
     store_id: str
     token_hash: bytes
@@ -30,6 +33,7 @@ class Reserve(LoggedCommand, frozen=True, tag=1):
     """None in log format 2, whose reservations are all keyless and are replayed under that format's limits."""
 
 
+@final
 class Merge(LoggedCommand, frozen=True, tag=2):
     """The fields of an `Increment`, and the digest of its sealed bytes."""
 
@@ -52,10 +56,12 @@ class Merge(LoggedCommand, frozen=True, tag=2):
     slot_id: int = 0
     was_acknowledged: bool = False
     """By an earlier epoch, according to the store."""
+    fingerprint: int | None = None
+    """Of the rows' checksum, so that one worker computes it instead of every core. None in log format 2."""
 
     @property
     def keyless_share(self) -> float:
-        return 1.0 if self.keyless_count is None else self.keyless_count / max(1, sum(self.decision_counts))
+        return 1.0 if self.keyless_count is None else self.keyless_count / (sum(self.decision_counts) or 1)
 
     @property
     def mean_wait_ms(self) -> int:

@@ -45,9 +45,9 @@ class CoordinatorMachine:
         state = self.state
         state.version = ViewVersion(state.version.epoch, position)
         for command in commands:
-            if isinstance(command, Reserve):
+            if type(command) is Reserve:  # A failing isinstance costs a call into the metaclass.
                 apply_reserve(state, command)
-            elif isinstance(command, Merge):
+            elif type(command) is Merge:
                 apply_merge(state, command)
             elif isinstance(command, Resend):
                 apply_resend(state, command)
@@ -73,11 +73,16 @@ class CoordinatorMachine:
 
 def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     state.logged_time = state.logged_time.apply_tick(tick)
+    contacts, contact = state.contacts, Contact(state.time_ms, tick.catalogue_revision)
     for store_id in tick.contacted_store_ids:
-        state.contacts[store_id] = Contact(state.time_ms, tick.catalogue_revision, state.get_client_version(store_id))
+        previous = contacts.get(store_id)
+        version = None if previous is None else previous.client_version
+        if version != contact.client_version:  # Otherwise the stores share one object.
+            contact = replace(contact, client_version=version)
+        contacts[store_id] = contact
     for store_id, version in tick.new_client_versions.items():
-        if (contact := state.contacts.get(store_id)) is not None:
-            state.contacts[store_id] = replace(contact, client_version=version)
+        if (previous := contacts.get(store_id)) is not None:
+            contacts[store_id] = replace(previous, client_version=version)
     if tick.is_leader:
         state.leader_name = tick.replica_name
     for store_id, token_hash in tick.first_used_tokens.items():

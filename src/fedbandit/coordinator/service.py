@@ -9,8 +9,6 @@ import functools
 from collections import Counter
 from typing import Any
 
-import msgspec
-
 from fedbandit.coordinator import store_api
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.history import record_history
@@ -100,34 +98,33 @@ class Coordinator:
         if not self.is_ready:
             respond(UNAVAILABLE_RESPONSE)
             return
-        is_write = isinstance(check_request(self._machine.state, request), Account)
-        self._enqueue_request(request, respond, request.command if is_write else None)
-
-    def _enqueue_request(self, request: StoreRequest, respond: Respond, command: msgspec.Struct | None) -> None:
-        self.group_commit.enqueue(command, functools.partial(self._finish_request, request, respond))
+        is_write = type(check_request(self._machine.state, request)) is Account
+        callback = functools.partial(self._finish_request, request, respond)
+        self.group_commit.enqueue(request.command if is_write else None, callback)
 
     def _finish_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
         command = request.command
-        if is_confirmed and isinstance(command, Merge) and self._held_uploads.can_hold(command.digest):
+        if not is_confirmed:
+            respond(UNAVAILABLE_RESPONSE)
+        elif type(command) is Merge and command.envelope and self._held_uploads.can_hold(command.digest):
             respond(HELD_RESPONSE)
-            answer = functools.partial(self._answer_request, request, respond, is_confirmed)
-            self._held_uploads.hold_upload(command.digest, answer)
-        elif not (is_confirmed and request.hold and self.held_downloads.hold_download(request, respond)):
-            self._answer_request(request, respond, is_confirmed)
+            self._held_uploads.hold_upload(command.digest, functools.partial(self._answer_request, request, respond))
+        elif request.hold is None or not self.held_downloads.hold_download(request, respond):
+            self._answer_request(request, respond)
 
-    def _answer_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
-        response = answer_request(self._machine.state, request) if is_confirmed else UNAVAILABLE_RESPONSE
+    def _answer_request(self, request: StoreRequest, respond: Respond) -> None:
+        state, store_id, version = self._machine.state, request.store_id, request.client_version
+        response = answer_request(state, request)
         if response is None:  # The state had been stale when the request arrived.
-            self._enqueue_request(request, respond, request.command)
+            self.group_commit.enqueue(request.command, functools.partial(self._finish_request, request, respond))
             return
-        state, version = self._machine.state, request.client_version
-        is_new_version = version != state.get_client_version(request.store_id)
+        is_new_version = version is not None and version != state.get_client_version(store_id)
         # Also after a refusal, which is what a store that needs an upgrade gets.
-        if version and is_new_version and authenticate_store(state, request.store_id, request.token_hash):
-            self._clock_reporter.new_client_versions[request.store_id] = version
+        if version and is_new_version and authenticate_store(state, store_id, request.token_hash):
+            self._clock_reporter.new_client_versions[store_id] = version
         if response.status == 200 and request.known is not None:
-            self._clock_reporter.contacted_store_ids.add(request.store_id)
-            account = self._machine.state.accounts[request.store_id]
+            account = state.accounts[store_id]
+            self._clock_reporter.contacted_store_ids.add(account.store_id)
             if account.previous_token_hash is not None and request.token_hash == account.token_hash:
-                self._clock_reporter.first_used_tokens[request.store_id] = request.token_hash
+                self._clock_reporter.first_used_tokens[store_id] = request.token_hash
         respond(response)

@@ -44,9 +44,11 @@ class _Stores(msgspec.Struct, frozen=True, array_like=True):
 
 
 def capture_state(state: CoordinatorState) -> Iterator[bytes]:
-    remainder = replace(state, accounts={}, contacts={}, segments={}, evidence=bytearray(), store_catalogues={})
+    state.flush_rows()
+    remainder = replace(state, accounts={}, contacts={}, segments={}, flushed_evidence=bytearray(), store_catalogues={})
     segments = [
-        _Segment(name, item.estimates.encoded, [*item.totals.values()]) for name, item in state.segments.items()
+        _Segment(name, item.estimates.encoded, [*state.get_totals(name).values()])
+        for name, item in state.segments.items()
     ]
     return itertools.chain(
         [encode_message(_Header(FORMAT_VERSION, remainder, len(segments))), bytes(state.evidence)],
@@ -70,10 +72,10 @@ def restore_state(parts: Sequence[memoryview]) -> CoordinatorState:
         header = decode_message(encoded_header, _Header)
         state, encoded_stores = header.state, others[header.segment_count :]
         segments = [decode_message(encoded, _Segment) for encoded in others[: header.segment_count]]
-        state.evidence = bytearray(evidence)
+        state.flushed_evidence = bytearray(evidence)
     else:
         (state, segments), encoded_stores = _migrate_header(encoded_header), others
-        state.evidence = _migrate_evidence(evidence)
+        state.flushed_evidence = _migrate_evidence(evidence)
     for saved in segments:
         segment = state.ensure_segment(saved.name)
         segment.estimates = Section.from_bytes(saved.estimates)

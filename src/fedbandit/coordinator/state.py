@@ -3,6 +3,7 @@
 Invariant: its size depends on the numbers of stores, offers and segments, never on the length of the log.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -15,11 +16,12 @@ from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import DEFAULT_COHORT_RULE, EstimationBasis, Merge
 from fedbandit.coordinator.estimate_history import EstimateHistory
 from fedbandit.coordinator.logged_time import LoggedTime
+from fedbandit.coordinator.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
 from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import Ledger
-from fedbandit.protocol.view import Checksum, TotalsRow, ViewVersion, compute_checksum, compute_tag
+from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, TotalsRow, ViewVersion, compute_checksum, compute_tag
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,15 +55,24 @@ def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> No
 class Segment:
     index: int
     estimates: Section = EMPTY_ESTIMATES
-    totals: dict[str, TotalsRow] = field(default_factory=dict)
-    """The sum of all increments that were merged in this segment, by offer ID."""
-    checksum: Checksum = field(default_factory=Checksum)
+    flushed_totals: dict[str, TotalsRow] = field(default_factory=dict)
+    """See `CoordinatorState.get_totals`."""
+    row_count: int = 0
+    fingerprint: int = 0
     store_count: int = 0
     """A segment without stores keeps only its totals."""
 
+    @property
+    def checksum(self) -> Checksum:
+        return Checksum(self.row_count, self.fingerprint)
+
+    def add_checksum(self, row_count: int, fingerprint: int) -> None:
+        self.row_count += row_count
+        self.fingerprint = (self.fingerprint + fingerprint) % CHECKSUM_MODULUS
+
     def add_rows(self, rows: Sequence[TotalsRow]) -> None:
-        add_to_totals(self.totals, rows)
-        self.checksum = self.checksum.add(compute_checksum(rows))
+        add_to_totals(self.flushed_totals, rows)
+        self.add_checksum(*compute_checksum(rows))
 
 
 class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -140,14 +151,40 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     accounts: dict[str, Account] = {}
     contacts: dict[str, Contact] = {}
     segments: dict[str, Segment] = {}
-    evidence: bytearray = bytearray()
-    """Rows in the format `EVIDENCE_ROW`, oldest first."""
+    flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
+    row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
+    """The rows that `flushed_evidence` and the segments' `flushed_totals` lack. The checksums include them."""
     store_catalogues: dict[tuple[str, bool, bool], Section] = {}
     """The cache of `get_store_catalogue`."""
 
     @property
     def time_ms(self) -> int:
         return self.logged_time.time_ms
+
+    @property
+    def evidence(self) -> bytearray:
+        """Rows in the format `EVIDENCE_ROW`, oldest first."""
+        self.flush_rows()
+        return self.flushed_evidence
+
+    def get_totals(self, segment_name: str) -> dict[str, TotalsRow]:
+        """Return the sum of all increments that were merged in the segment, by offer ID."""
+        self.flush_rows()
+        return self.segments[segment_name].flushed_totals
+
+    def flush_rows(self) -> None:
+        """Replicas call this at different times, which changes no result."""
+        if not self.row_buffer.offer_numbers:
+            return
+        rows, self.row_buffer = self.row_buffer.build_rows(), RowBuffer()
+        self.flushed_evidence += rows.tobytes()
+        offer_ids, rows_by_segment = list(self.offer_numbers), defaultdict(list)
+        for segment_index, number, increment_count, decision_count, noised_count, noised_sum in sum_rows(rows):
+            row = (offer_ids[number], increment_count, decision_count, noised_count, noised_sum)
+            rows_by_segment[segment_index].append(row)
+        segments = list(self.segments.values())
+        for segment_index, totals in rows_by_segment.items():
+            add_to_totals(segments[segment_index].flushed_totals, totals)
 
     @property
     def is_replaying_batches(self) -> bool:
@@ -169,10 +206,12 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return [name for name, segment in self.segments.items() if segment.store_count]
 
     def trim_evidence(self) -> None:
-        if len(self.evidence) > evidence.MAX_EVIDENCE_ROW_COUNT * evidence.EVIDENCE_ROW.size:
-            kept_count = int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE))
-            self.evidence = evidence.evict_rows(self.evidence, kept_count)
+        buffered_count = len(self.row_buffer.offer_numbers)
+        if len(self.flushed_evidence) // evidence.EVIDENCE_ROW.size + buffered_count > evidence.MAX_EVIDENCE_ROW_COUNT:
+            evidence.evict_rows(self.evidence, int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE)))
             self.eviction_count += 1
+        elif buffered_count >= MAX_BUFFERED_ROW_COUNT:
+            self.flush_rows()
 
     def ensure_segment(self, name: str) -> Segment:
         """Return the segment `name`, after adding it if it is new."""
@@ -184,6 +223,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return 0 if renewal_ms is None else (self.logged_time.time_ms - self.created_ms) // renewal_ms
 
     def get_period_index(self, account: Account) -> int:
+        if account.renewal_ms is None:
+            return account.period_offset
         return account.period_offset + self.count_renewals(account.renewal_ms)
 
     def get_period_end_ms(self, renewal_ms: int) -> int:

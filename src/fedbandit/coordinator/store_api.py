@@ -23,7 +23,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import KnownSections, View
+from fedbandit.protocol.view import KnownSections, View, compute_checksum
 from fedbandit.server.http import RequestParser, Response, encode_refusal
 
 UPGRADE_REQUIRED = Refusal(
@@ -122,6 +122,7 @@ def _parse_increment(store_id: str, token_hash: bytes, sealed_bytes: bytes, *, w
         to_milliseconds(increment.wait_s),
         increment.slot_id,
         was_acknowledged,
+        None if increment.envelope else compute_checksum(increment.list_rows()).fingerprint,
     )
 
 
@@ -145,9 +146,9 @@ PARSERS[messages.RESEND_PATH] = parse_resend_request
 def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult | None:
     """Check the request's command, as in `uploads`. Return None for a download or a resend that gets a reply."""
     command = request.command
-    if isinstance(command, Reserve):
+    if type(command) is Reserve:
         return check_reserve(state, command)
-    if isinstance(command, Merge):
+    if type(command) is Merge:
         return check_merge(state, command)
     if isinstance(command, Resend):
         results = check_resend(state, command)
@@ -172,28 +173,29 @@ def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float
 def answer_request(state: CoordinatorState, request: StoreRequest) -> Response | None:
     """Return the response, or None if the request's command must be applied first."""
     result = check_request(state, request)
-    if isinstance(result, Account):
+    if type(result) is Account:
         return None
-    if isinstance(result, Refusal):
+    if type(result) is Refusal:
         return encode_refusal(result)
     account = state.accounts[request.store_id]
     ledger = state.build_ledger(account)
     reply: messages.Message
-    if isinstance(request.command, Resend):
+    if isinstance(result, RetainedGrant):
+        if request.known is None:
+            reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
+        else:
+            reply = messages.UploadReply(_build_acknowledgement(result), _build_view(state, account, request), ledger)
+    elif isinstance(request.command, Resend):
         results = check_resend(state, request.command)
         acknowledgements = tuple(_build_acknowledgement(each) for each in results if isinstance(each, RetainedGrant))
         digests = [merge.digest for _, merge in request.command.commands]
         superseded_digests = tuple(itertools.compress(digests, map(_is_superseded, results)))
         reply = messages.ResendReply(acknowledgements, superseded_digests, _build_view(state, account, request), ledger)
-    elif result is None:
+    else:
         view = _build_view(state, account, request)
         if request.is_outdated and view.catalogue is None:
             return encode_refusal(UPGRADE_REQUIRED)
         reply = messages.ViewReply(view, ledger, request.held_s)
-    elif request.known is None:
-        reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
-    else:
-        reply = messages.UploadReply(_build_acknowledgement(result), _build_view(state, account, request), ledger)
     return Response(200, encode_message(reply))
 
 
@@ -216,7 +218,7 @@ def _build_view(state: CoordinatorState, account: Account, request: StoreRequest
     catalogue = state.get_store_catalogue(account, request.is_outdated)
     model = _get_model(state, account)
     estimates = None if known.estimates_tag == model.tag else model.encoded
-    checksum: Any = segment.checksum
+    checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
     if request.is_outdated:  # It keeps the model that it has.
         estimates, checksum = None if known.estimates_tag else _RELEASED_EMPTY_ESTIMATES, _RELEASED_EMPTY_TOTALS
     return View(

@@ -1,17 +1,19 @@
 """Reserve and merge: the two commands that a store can cause. A resend is a sequence of both.
 
 Each has a pure check and a mutation. A check returns the retained grant if the command has already taken effect,
-a refusal if it cannot, and the store's account if it can.
+a refusal if it cannot, and the store's account if it can. Every replica runs them for every exchange on its one thread,
+so they avoid calls where a comparison does (journal/storm-throughput.md).
 """
 
 from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Resend, Reserve
-from fedbandit.coordinator.evidence import INCREMENT_COLUMNS, OFFER_COLUMNS
+from fedbandit.coordinator.evidence import INCREMENT_COLUMNS
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
-from fedbandit.protocol.increment import unpack_values
+from fedbandit.protocol.increment import list_totals_rows
 from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.view import compute_checksum
 
 MAX_LIFETIME_COST = 2**53
 MAX_UNLISTED_OFFER_COUNT = 2_000
@@ -32,56 +34,73 @@ CheckResult = Account | RetainedGrant | Refusal
 
 def authenticate_store(state: CoordinatorState, store_id: str, token_hash: bytes) -> Account | None:
     account = state.accounts.get(store_id)
-    return account if account and token_hash in (account.token_hash, account.previous_token_hash) else None
-
-
-def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
-    account = authenticate_store(state, command.store_id, command.token_hash)
-    if account is None:
-        return UNAUTHENTICATED
-    sequence = command.sequence
-    if sequence <= account.granted_sequence:
-        if grant := account.find_grant(sequence):
-            if grant.digest == command.digest and grant.cost == command.cost:
-                return grant
-            return _build_conflict_refusal(state, account, sequence)
-        if not (_is_resend(state, command) and account.is_in_gap(sequence)):
-            return _build_superseded_refusal(state, account, sequence)
-
-    if account.renewal_ms and command.period_index > state.get_period_index(account):
-        next_period_ms = state.get_period_end_ms(account.renewal_ms)
-        message = f"budget period {command.period_index} has not started"
-        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, next_period_ms - state.time_ms)
-    if exceeded_limit := _describe_exceeded_limit(state, account, command):
-        return _build_refusal(state, account, RefusalCode.BUDGET_EXHAUSTED, exceeded_limit)
-    wait_ms = account.next_grant_ms - state.logged_time.time_ms
-    if wait_ms > 0 and not _is_exempt_resend(state, account, command):
-        message = f"the upload interval of {state.upload_interval_ms} ms ends in {wait_ms} ms"
-        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
+    if account is None or (token_hash != account.token_hash and token_hash != account.previous_token_hash):
+        return None
     return account
 
 
-def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
-    account = check_reserve(state, command)
-    if not isinstance(account, Account):
-        return
-    is_exempt = _is_exempt_resend(state, account, command)
-    period_index, period_cost, increment_count = _charge_period(state, account, command)
-    grant = RetainedGrant(command.sequence, command.digest, command.cost, has_keyless=command.has_keyless is not False)
-    state.accounts[command.store_id] = replace(
-        account.add_grant(grant),
+def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
+    """The returned account includes the grant."""
+    account = authenticate_store(state, command.store_id, command.token_hash)
+    if account is None:
+        return UNAUTHENTICATED
+    sequence, cost, has_keyless = command.sequence, command.cost, command.has_keyless is not False
+    is_resend = 0 < command.granted_epoch < state.version.epoch
+    if account.grants and sequence <= account.grants[-1].sequence:
+        if grant := account.find_grant(sequence):
+            if grant.digest == command.digest and grant.cost == cost:
+                return grant
+            return _build_conflict_refusal(state, account, sequence)
+        if not (is_resend and account.is_in_gap(sequence)):
+            return _build_superseded_refusal(state, account, sequence)
+
+    current_period_index, time_ms = state.get_period_index(account), state.logged_time.time_ms
+    if account.renewal_ms and command.period_index > current_period_index:
+        message = f"budget period {command.period_index} has not started"
+        wait_ms = state.get_period_end_ms(account.renewal_ms) - time_ms
+        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
+    is_exempt = is_resend and account.resend_count < state.resend_allowance
+    period_index, period_cost, count = account.period_index, account.period_cost, account.period_increment_count
+    if command.period_index > period_index and current_period_index > period_index:
+        period_index, period_cost, count = min(command.period_index, current_period_index), 0, 0
+    # In a closed period, only the limit over all periods applies.
+    if not (is_exempt and command.period_index < account.period_index):
+        period_cost += cost if has_keyless else 0
+        count += command.has_keyless is not None
+    grants, gaps, forgotten_sequence = account.retain_grant(
+        RetainedGrant(sequence, command.digest, cost, None, False, has_keyless)
+    )
+    granted = replace(
+        account,
         period_index=period_index,
         period_cost=period_cost,
-        period_increment_count=increment_count,
-        lifetime_cost=account.lifetime_cost + command.cost,
-        keyed_cost=account.keyed_cost + (0 if grant.has_keyless else command.cost),
-        next_grant_ms=account.next_grant_ms if is_exempt else state.logged_time.time_ms + state.upload_interval_ms,
+        lifetime_cost=account.lifetime_cost + cost,
+        next_grant_ms=account.next_grant_ms if is_exempt else time_ms + state.upload_interval_ms,
+        grants=grants,
+        gaps=gaps,
         resend_count=account.resend_count + is_exempt,
+        forgotten_sequence=forgotten_sequence,
+        period_increment_count=count,
+        keyed_cost=account.keyed_cost + (0 if has_keyless else cost),
     )
+    if exceeded_limit := _describe_exceeded_limit(granted, command, current_period_index, is_resend):
+        return _build_refusal(state, account, RefusalCode.BUDGET_EXHAUSTED, exceeded_limit)
+    if (wait_ms := account.next_grant_ms - time_ms) > 0 and not is_exempt:
+        message = f"the upload interval of {state.upload_interval_ms} ms ends in {wait_ms} ms"
+        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
+    return granted
+
+
+def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
+    granted = check_reserve(state, command)
+    if not isinstance(granted, Account):
+        return
+    is_exempt = granted.resend_count > state.accounts[granted.store_id].resend_count
+    state.accounts[granted.store_id] = granted
     if not is_exempt:
-        is_keyless_store = grant.has_keyless and not account.has_customer_keys
+        is_keyless_store = command.has_keyless is not False and not granted.has_customer_keys
         _record_spending(
-            state, command.cost if is_keyless_store else account.period_limit // account.max_increment_count
+            state, command.cost if is_keyless_store else granted.period_limit // granted.max_increment_count
         )
 
 
@@ -108,8 +127,10 @@ def check_merge(state: CoordinatorState, command: Merge) -> CheckResult:
         return _build_refusal(state, account, RefusalCode.MALFORMED, message)
     if command.envelope and (refusal := _check_masked_increment(state, account, grant, command)):
         return refusal
-    if not all(map(state.offer_numbers.__contains__, command.offer_ids)):
-        return _check_unlisted_offers(state, account, command)
+    offer_numbers = state.offer_numbers
+    for offer_id in command.offer_ids:
+        if offer_id not in offer_numbers:
+            return _check_unlisted_offers(state, account, command)
     return account
 
 
@@ -117,19 +138,24 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
     account = check_merge(state, command)
     if not isinstance(account, Account):
         return
-    offer_numbers = state.offer_numbers
-    known_offer_count = len(offer_numbers)
-    numbers = [offer_numbers.setdefault(offer_id, len(offer_numbers)) for offer_id in command.offer_ids]
-    if unlisted_count := len(offer_numbers) - known_offer_count:
-        state.unlisted_offer_count += unlisted_count
-        account = replace(account, unlisted_offer_count=account.unlisted_offer_count + unlisted_count)
-        state.accounts[command.store_id] = account
-    if not account.has_customer_keys and command.keyless_share < 1:
-        account = state.accounts[command.store_id] = replace(account, has_customer_keys=True)
+    offer_numbers, numbers, keyless_share = state.offer_numbers, [], command.keyless_share
+    for offer_id in command.offer_ids:
+        if (number := offer_numbers.get(offer_id)) is None:
+            number = offer_numbers[offer_id] = len(offer_numbers)
+            state.unlisted_offer_count += 1
+            account = replace(account, unlisted_offer_count=account.unlisted_offer_count + 1)
+            state.accounts[account.store_id] = account
+        numbers.append(number)
+    if keyless_share < 1.0 and not account.has_customer_keys:
+        account = state.accounts[account.store_id] = replace(account, has_customer_keys=True)
         if command.keyless_count:  # Its reservation was taken for the spending of a store without keys.
             _record_spending(state, -command.count_cost - command.sum_cost)
-    end_ms = min(command.evidence_end_ms, state.logged_time.time_ms)
-    evidence_ms = max((min(command.evidence_start_ms, end_ms) + end_ms) // 2, state.created_ms)
+    start_ms, end_ms = command.evidence_start_ms, command.evidence_end_ms
+    if end_ms > state.logged_time.time_ms:
+        end_ms = state.logged_time.time_ms
+    evidence_ms = (start_ms + end_ms) // 2 if start_ms < end_ms else end_ms
+    if evidence_ms < state.created_ms:
+        evidence_ms = state.created_ms
     if command.envelope:
         state.aggregation.received_count += 1
         if command.was_acknowledged:  # It is in a batch of an earlier epoch, and the replay has merged all of those.
@@ -138,8 +164,8 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
             state.aggregation.pending[command.digest] = PendingIncrement(command, state.time_ms, evidence_ms)
         return
 
-    segment, evidence = state.segments[account.segment], state.evidence
-    shared_columns = INCREMENT_COLUMNS.pack(
+    segment, buffer = state.segments[account.segment], state.row_buffer
+    buffer.increment_columns += INCREMENT_COLUMNS.pack(
         account.index,
         command.sequence,
         segment.index,
@@ -149,17 +175,20 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         command.checkouts_per_day,
         1.0,
         1.0,
-        command.keyless_share,
+        keyless_share,
         command.mean_wait_ms / 1000,
         command.slot_id,
         account.index,
     )
-    columns = (numbers, command.offer_ids, command.decision_counts, unpack_values(command.noised_values))
-    totals = []
-    for number, offer_id, decision_count, (noised_count, noised_sum) in zip(*columns, strict=True):
-        totals.append((offer_id, 1, decision_count, noised_count, noised_sum))
-        evidence += shared_columns + OFFER_COLUMNS.pack(number, decision_count, noised_count, noised_sum)
-    segment.add_rows(totals)
+    buffer.row_counts.append(len(numbers))
+    buffer.offer_numbers += numbers
+    buffer.decision_counts += command.decision_counts
+    buffer.noised_values += command.noised_values
+    fingerprint = command.fingerprint
+    if fingerprint is None:
+        rows = list_totals_rows(command.offer_ids, command.decision_counts, command.noised_values)
+        fingerprint = compute_checksum(rows).fingerprint
+    segment.add_checksum(len(numbers), fingerprint)
     state.trim_evidence()
     record_merge(state, account, command.sequence)
 
@@ -184,21 +213,24 @@ def apply_resend(state: CoordinatorState, command: Resend) -> None:
 def record_merge(state: CoordinatorState, account: Account, sequence: int) -> None:
     """Make `sequence` acknowledgeable, now that the totals include it."""
     state.merged_count += 1
-    grants = [
-        replace(grant, merged_version=state.version) if grant.sequence == sequence else grant
-        for grant in account.grants
-    ]
+    grants = list(account.grants)
+    for index, grant in enumerate(grants):
+        if grant.sequence == sequence:
+            grants[index] = replace(grant, merged_version=state.version)
     state.accounts[account.store_id] = replace(
         account,
         grants=tuple(grants),
-        merged_sequence=max(account.merged_sequence, sequence),
+        merged_sequence=sequence if sequence > account.merged_sequence else account.merged_sequence,
         merged_count=account.merged_count + 1,
     )
 
 
 def _record_spending(state: CoordinatorState, cost: int) -> None:
     spending, hour = state.granted_cost_by_hour, (state.logged_time.time_ms - state.created_ms) // HOUR_MS
-    spending[hour] = max(-MAX_LIFETIME_COST, min(spending.get(hour, 0) + cost, MAX_LIFETIME_COST))
+    total = spending.get(hour, 0) + cost
+    if abs(total) > MAX_LIFETIME_COST:
+        total = MAX_LIFETIME_COST if total > 0 else -MAX_LIFETIME_COST
+    spending[hour] = total
     if len(spending) > SPENDING_HOUR_COUNT:
         del spending[next(iter(spending))]
 
@@ -228,36 +260,18 @@ def _check_masked_increment(
     return None
 
 
-def _is_resend(state: CoordinatorState, command: Reserve) -> bool:
-    return 0 < command.granted_epoch < state.version.epoch
-
-
-def _is_exempt_resend(state: CoordinatorState, account: Account, command: Reserve) -> bool:
-    return account.resend_count < state.resend_allowance and _is_resend(state, command)
-
-
-def _charge_period(state: CoordinatorState, account: Account, command: Reserve) -> tuple[int, int, int]:
-    """Return the account's period, keyless cost and increment count after the grant."""
-    cost, count = 0 if command.has_keyless is False else command.cost, int(command.has_keyless is not None)
-    if (period_index := min(command.period_index, state.get_period_index(account))) > account.period_index:
-        return period_index, cost, count
-    if command.period_index < account.period_index and _is_exempt_resend(state, account, command):
-        cost = count = 0  # A closed period: only the limit over all periods applies.
-    return account.period_index, account.period_cost + cost, account.period_increment_count + count
-
-
-def _describe_exceeded_limit(state: CoordinatorState, account: Account, command: Reserve) -> str | None:
-    _, period_cost, increment_count = _charge_period(state, account, command)
-    cost, limit, lifetime_limit = command.cost, account.period_limit, MAX_LIFETIME_COST
-    if command.has_keyless is None or (command.has_keyless and _is_resend(state, command)):
-        lifetime_limit = min(account.keyed_cost + limit * (state.get_period_index(account) + 1), lifetime_limit)
-    if command.has_keyless is not False and period_cost > limit:
+def _describe_exceeded_limit(granted: Account, command: Reserve, period_index: int, is_resend: bool) -> str | None:
+    """`granted` includes the grant, and `period_index` is the current one."""
+    cost, limit, lifetime_limit = command.cost, granted.period_limit, MAX_LIFETIME_COST
+    if command.has_keyless is None or (command.has_keyless and is_resend):
+        lifetime_limit = min(granted.keyed_cost + limit * (period_index + 1), lifetime_limit)
+    if command.has_keyless is not False and granted.period_cost > limit:
         return f"cost {cost} exceeds what is left of the keyless account of {limit} nanoepsilon"
     if command.has_keyless is not None and cost > limit:
         return f"cost {cost} exceeds the budget of {limit} nanoepsilon per customer"
-    if increment_count > account.max_increment_count:
-        return f"the limit of {account.max_increment_count} increments per budget period is reached"
-    if account.lifetime_cost + cost > lifetime_limit:
+    if granted.period_increment_count > granted.max_increment_count:
+        return f"the limit of {granted.max_increment_count} increments per budget period is reached"
+    if granted.lifetime_cost > lifetime_limit:
         return f"the costs of all grants would exceed {lifetime_limit} nanoepsilon"
     return None
 

@@ -75,8 +75,12 @@ class Increment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
 
     def list_rows(self) -> list[TotalsRow]:
         """Return what the increment adds to its segment's totals."""
-        columns = zip(self.offer_ids, self.decision_counts, self.unpack_values(), strict=True)
-        return [(offer_id, 1, decision_count, *values) for offer_id, decision_count, values in columns]
+        return list_totals_rows(self.offer_ids, self.decision_counts, self.noised_values)
+
+
+def list_totals_rows(offer_ids: Iterable[str], decision_counts: Iterable[int], noised_values: bytes) -> list[TotalsRow]:
+    columns = zip(offer_ids, decision_counts, unpack_values(noised_values), strict=True)
+    return [(offer_id, 1, decision_count, count, total) for offer_id, decision_count, (count, total) in columns]
 
 
 def pack_values(pairs: Iterable[tuple[int, int]]) -> bytes:

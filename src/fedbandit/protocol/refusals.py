@@ -1,6 +1,7 @@
 """Typed refusals. Each code has an HTTP status and says whether the same request can succeed later."""
 
 import enum
+from typing import final
 
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.protocol.limits import Seconds
@@ -53,6 +54,7 @@ _HTTP_STATUS = {
 }
 
 
+@final
 class Refusal(Message, frozen=True):
     """A refusal that the state machine decided carries its version and the store's ledger."""
 

@@ -14,7 +14,7 @@ from fedbandit.coordinator.state import CoordinatorState
 async def build_chain_totals(state: CoordinatorState) -> ChainTotals:
     """Capture every segment at one version, then yield to the event loop between segments."""
     result = ChainTotals(*state.version, state.merged_count, [])
-    for name, rows in [(name, list(segment.totals.values())) for name, segment in state.segments.items()]:
+    for name, rows in [(name, list(state.get_totals(name).values())) for name in state.segments]:
         await asyncio.sleep(0)
         result.totals.extend(OfferTotals(name, *row) for row in rows)
     return result
@@ -43,12 +43,12 @@ def list_estimates(
     """Return the active offers with evidence, best first, and then the others without a rank."""
     ranks = {index: rank for rank, index in enumerate(rankings.sort_offers(ranking).tolist(), 1)}
     others = [index for index in np.flatnonzero(ranking.is_served).tolist() if index not in ranks]
-    segments = list(state.segments.values()) if ranking.name == CHAIN else [state.segments[ranking.name]]
+    segment_totals = list(map(state.get_totals, state.segments if ranking.name == CHAIN else [ranking.name]))
     is_estimated, probabilities = rankings.find_estimated(ranking), rankings.compute_best_probabilities(ranking)
     factors, estimates = np.exp(INTERVAL_SD * ranking.log_sd), []
     for index in [*ranks, *sorted(others, key=lambda index: not rankings.is_active[index])][:max_count]:
         offer, rate, factor = rankings.offers[index], float(ranking.rate[index]), float(factors[index])
-        totals = [row for segment in segments if (row := segment.totals.get(offer.offer_id))]
+        totals = [row for rows in segment_totals if (row := rows.get(offer.offer_id))]
         estimate = {
             "rate": rate,
             "rate_lower": rate / factor,
