@@ -25,6 +25,7 @@ POSITIVE = click.IntRange(min=1)
     "--workers", "worker_count", type=POSITIVE, help="Per replica. Default: --cores minus 1; postgres: --cores."
 )
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local")
+@click.option("--hedging/--no-hedging", "is_hedging", default=True)
 @click.option("--fault", type=click.Choice(typing.get_args(Fault)))
 @click.option("--kill-leader", "kills_leader", is_flag=True, help="The same as --fault kill-leader.")
 @click.option("--target", "target_names", type=click.Choice(TARGETS), multiple=True, default=["fedbandit"])

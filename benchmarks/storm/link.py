@@ -64,7 +64,8 @@ class Link:
             return attempt
 
         def start_hedge(url: str) -> _Attempt:
-            self._event_counts["hedge"] += 1
+            is_sent = any(stage >= Stage.WAITING for stage, _ in hedged.attempts.values())
+            self._event_counts["request_hedge" if is_sent else "connection_hedge"] += 1
             return start_attempt(url)
 
         async def run_attempt(attempt: _Attempt) -> None:

@@ -39,6 +39,7 @@ class Scenario:
     worker_count: int | None
     fault: Fault | None
     privacy: Literal["local", "distributed"] = "local"
+    is_hedging: bool = True
 
 
 def divide_cpus(replica_count: int, cores_per_replica: int) -> tuple[list[list[int]], list[int]]:
@@ -78,6 +79,7 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
             chain.exchanges[:WARM_UP_STORE_COUNT],
             window_s=0.3,
             checks_digest=target.read_totals is not None,
+            is_hedging=scenario.is_hedging,
         )
         time.sleep(SETTLE_S)
         run_load(warm_up, generator_cpus)
