@@ -9,11 +9,7 @@ from collections.abc import Collection
 import psutil
 
 from fedbandit.coordinator.publisher import ESTIMATOR_NAME
-
-
-def _read_cpu_s(pid: int) -> float:
-    """Read Linux's CPU clock of a process (see clock_getcpuclockid), which is finer than the ticks in /proc."""
-    return time.clock_gettime(~pid << 3 | 2)
+from fedbandit.server.overload import find_cpu_clock
 
 
 def _get_role(process: psutil.Process) -> str:
@@ -55,6 +51,6 @@ class ServerMonitor:
                 if os.sched_getaffinity(process.pid) <= self._server_cpus:
                     if process.pid not in self._roles:
                         self._roles[process.pid] = _get_role(process)
-                    self._last_cpu_s[process.pid] = _read_cpu_s(process.pid)
+                    self._last_cpu_s[process.pid] = time.clock_gettime(find_cpu_clock(process.pid))
                     memory_bytes += process.memory_info().rss
         self.peak_memory_bytes = max(self.peak_memory_bytes, memory_bytes)

@@ -61,8 +61,11 @@ def start_fedbandit(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
 class NoCore:
     """The `CoreLoad` of a worker that answers every request itself."""
 
-    def is_core_overloaded(self) -> bool:
-        return False
+    def get_queue_share(self) -> float:
+        return 0.0
+
+    def read_core_cpu_s(self) -> float:
+        return 0.0
 
     def get_held_count(self) -> int:
         return 0

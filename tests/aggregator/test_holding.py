@@ -73,7 +73,7 @@ def test_worker_does_not_count_held_requests_as_queued():
 
         for index in range(MAX_FORWARDED_COUNT + 1):
             send_request(index)
-        assert ingress.is_core_overloaded() and statuses.get_nowait() == 503
+        assert ingress.get_queue_share() > 1 and statuses.get_nowait() == 503
         held_ids = [await request_ids.get() for _ in range(MAX_FORWARDED_COUNT)]
         for request_id in held_ids:
             core.send((request_id, HELD_RESPONSE))
@@ -82,7 +82,7 @@ def test_worker_does_not_count_held_requests_as_queued():
         assert ingress.get_held_count() == MAX_FORWARDED_COUNT - 1
         send_request("a")
         send_request("b")
-        assert statuses.empty() and not ingress.is_core_overloaded()
+        assert statuses.empty() and ingress.get_queue_share() < 0.01
         core.close()
         await ingress.channel.closed.wait()
 

@@ -14,7 +14,6 @@ from typing import Generic
 
 import msgspec
 
-from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.log import MAX_RECORD_BYTES, Log, LogUnavailableError, Snapshot
 from fedbandit.replication.state_machine import FORMAT_VERSION, MachineT, Record, ReplicatedState, encode_record
 
@@ -34,9 +33,16 @@ FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
 ENTRY_OVERHEAD_BYTES = 500
 """What an entry costs to store and replay, beyond its record."""
 SNAPSHOT_RETRY_DELAY_S = 1.0
+BURST_BYTES_PER_S = 2_000_000
+BURST_CHECK_INTERVAL_S = 0.25
+MAX_BURST_LOG_FACTOR = 3
+"""While the log grows faster than `BURST_BYTES_PER_S`, a snapshot waits for this multiple of the log's limit."""
 LEADERSHIP_POLL_INTERVAL_S = 0.25
 
 Callback = Callable[[bool], None]
+
+_ARRAY_32_TYPE = b"\xdd"
+_encode_into = msgspec.msgpack.Encoder().encode_into
 
 
 def get_next_interval_start_s(interval_s: float, lead_s: float = 0.0) -> float:
@@ -59,7 +65,9 @@ class GroupCommit(Generic[MachineT]):
         """Whether the last round reached a quorum."""
         self.round_count = 0
         self._replica_name = replica_name
-        self._commands: list[msgspec.Struct] = []
+        self._encoded_commands = bytearray()
+        """A command is encoded when it arrives, while it is in the CPU's cache."""
+        self._command_count = 0
         self._callbacks: list[Callback] = []
         self._has_requests = asyncio.Event()
         self._has_advanced = asyncio.Event()
@@ -89,9 +97,11 @@ class GroupCommit(Generic[MachineT]):
     def enqueue(self, command: msgspec.Struct | None, callback: Callback) -> None:
         """Add `command` to the next round. Without a command, the request is a quorum read."""
         if command is not None:
-            self._commands.append(command)
+            _encode_into(command, self._encoded_commands, -1)
+            self._command_count += 1
+        if not self._callbacks:
+            self._has_requests.set()
         self._callbacks.append(callback)
-        self._has_requests.set()
 
     async def commit(self, command: msgspec.Struct | None) -> None:
         """Like `enqueue`, but wait for the round, and raise `LogUnavailableError` if it fails."""
@@ -134,7 +144,7 @@ class GroupCommit(Generic[MachineT]):
                     if record == self._proposed_record:
                         self._proposed_record, self._took_effect = None, took_effect
                 self._logged_bytes += len(item.record) + ENTRY_OVERHEAD_BYTES
-                if self._logged_bytes > max(self._min_snapshot_interval_bytes, self._snapshot_bytes):
+                if self._logged_bytes > self._get_log_limit_bytes():
                     self._is_snapshot_due.set()
             self._has_advanced.set()
 
@@ -143,9 +153,9 @@ class GroupCommit(Generic[MachineT]):
         while True:
             await self._has_requests.wait()
             next_round_s = get_next_interval_start_s(ROUND_INTERVAL_S)
-            commands, callbacks = self._take_requests()
+            batch, callbacks = self._take_requests()
             try:
-                is_confirmed = await (self._commit_batch(encode_message(commands)) if commands else self._read_quorum())
+                is_confirmed = await (self._commit_batch(batch) if batch else self._read_quorum())
                 self.is_available = True
             except TimeoutError:
                 is_confirmed = self.is_available = False
@@ -158,9 +168,11 @@ class GroupCommit(Generic[MachineT]):
         for callback in callbacks:
             callback(is_confirmed)
 
-    def _take_requests(self) -> tuple[list[msgspec.Struct], list[Callback]]:
-        requests = self._commands, self._callbacks
-        self._commands, self._callbacks = [], []
+    def _take_requests(self) -> tuple[bytes, list[Callback]]:
+        """Return the commands as a MessagePack array, or no bytes if there are none."""
+        header = _ARRAY_32_TYPE + self._command_count.to_bytes(4) if self._command_count else b""
+        requests = header + self._encoded_commands, self._callbacks
+        self._encoded_commands, self._command_count, self._callbacks = bytearray(), 0, []
         self._has_requests.clear()
         return requests
 
@@ -226,10 +238,22 @@ class GroupCommit(Generic[MachineT]):
             self._has_advanced.clear()
             await self._has_advanced.wait()
 
+    def _get_log_limit_bytes(self) -> int:
+        return max(self._min_snapshot_interval_bytes, self._snapshot_bytes)
+
+    async def _wait_for_end_of_burst(self) -> None:
+        """A snapshot costs a saturated leader a tenth of its throughput."""
+        while self.is_leading and self._logged_bytes < MAX_BURST_LOG_FACTOR * self._get_log_limit_bytes():
+            start_bytes = self._logged_bytes
+            await asyncio.sleep(BURST_CHECK_INTERVAL_S)
+            if self._logged_bytes - start_bytes < BURST_BYTES_PER_S * BURST_CHECK_INTERVAL_S:
+                return
+
     async def _save_snapshots(self) -> None:
         """On the leader, replace the log by a snapshot whenever the log has outgrown the last one."""
         while True:
             await self._is_snapshot_due.wait()
+            await self._wait_for_end_of_burst()
             if self.is_leading:
                 covered_bytes = self._logged_bytes
                 snapshot = await self.encode_snapshot()

@@ -104,7 +104,7 @@ class _WorkerConnection:
 
     def _receive_request(self, message: tuple[int, object]) -> None:
         request_id, request = message
-        if isinstance(request, HttpRequest):
+        if type(request) is HttpRequest:
             self._tasks.create_task(self._answer_route(request_id, request))
         else:
             self._service.handle_request(request, functools.partial(self._respond, request_id))

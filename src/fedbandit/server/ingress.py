@@ -11,6 +11,7 @@ import logging
 import os
 import pkgutil
 import socket
+import time
 from collections.abc import Mapping
 
 import msgspec
@@ -33,7 +34,7 @@ from fedbandit.server.http import (
     hash_token,
 )
 from fedbandit.server.https import Listener, get_body_length, read_large_body, serve_https
-from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
+from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH, find_cpu_clock
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +66,7 @@ class Ingress:
         self.channel = Channel(tuple[int, Response], self._receive_response)
         self._parsers = parsers
         self._max_queue_length = MAX_CORE_QUEUE_LENGTH // worker_count
+        self._core_clock = find_cpu_clock(os.getppid())
         self._request_ids = itertools.count()
         self._forwarded: dict[int, tuple[HTTPProtocol, bytes | HttpRequest]] = {}
         """For each request, its protocol, and either the token hash of a parsed request or the `HttpRequest`."""
@@ -72,8 +74,14 @@ class Ingress:
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
 
-    def is_core_overloaded(self) -> bool:
-        return self._get_queue_length() > self._max_queue_length
+    def get_queue_share(self) -> float:
+        return self._get_queue_length() / self._max_queue_length
+
+    def read_core_cpu_s(self) -> float:
+        try:
+            return time.clock_gettime(self._core_clock)
+        except OSError:  # The core has exited, and this worker is about to.
+            return 0.0
 
     def get_held_count(self) -> int:
         return len(self._held_ids)
@@ -179,6 +187,8 @@ def _hash_basic_password(authorization: str) -> bytes:
 async def run_worker(connection: socket.socket, settings: IngressSettings) -> None:
     """Serve until the core closes `connection`."""
     os.nice(NICENESS)
+    if len(cpus := sorted(os.sched_getaffinity(0))) > settings.worker_count:
+        os.sched_setaffinity(0, cpus[1:])  # The core then finds a CPU on which it waits for no worker.
     ingress = Ingress(pkgutil.resolve_name(settings.parsers_name), settings.worker_count)
     await ingress.channel.connect(connection)
     server = asyncio.create_task(serve_https(ingress.handle_request, settings.listener, ingress))

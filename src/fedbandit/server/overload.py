@@ -16,7 +16,11 @@ MAX_BUSY_CONNECTION_COUNT = 900
 BUSY_CPU_FRACTION = 0.3
 """Low, because a saturated worker shares its cores with the other workers, the core and etcd."""
 MAX_CORE_QUEUE_LENGTH = 2_400
-"""For all workers of a replica together: about 0.2 s of the core's time."""
+"""For all workers of a replica together. It covers an election, or commits on slow disks."""
+SATURATED_CORE_CPU_FRACTION = 0.6
+SATURATED_LIMIT_SHARE = 0.45
+"""Of both limits, while the core is saturated. A longer queue then only makes the admitted stores hedge."""
+CORE_CPU_AVERAGING_S = 0.2
 SAMPLED_DESCRIPTOR_COUNT = 8_192
 """Beyond the most held requests so far. The kernel assigns the lowest free descriptor."""
 SAMPLING_STEP = 32
@@ -41,10 +45,18 @@ def estimate_descriptor_count(end: int) -> int:
     return (len(descriptors) - closed_count) * SAMPLING_STEP
 
 
-def choose_backlog(cpu_fraction: float, connection_count: int) -> int:
-    """Open connections alone are no overload: stalled ones cost no CPU time."""
-    is_overloaded = cpu_fraction > BUSY_CPU_FRACTION and connection_count > MAX_BUSY_CONNECTION_COUNT
-    return OVERLOAD_BACKLOG if is_overloaded else BACKLOG
+def find_cpu_clock(pid: int) -> int:
+    """Return Linux's ID of the process's CPU clock (see clock_getcpuclockid), for `time.clock_gettime`."""
+    return ~pid << 3 | 2
+
+
+def choose_limits(
+    cpu_fraction: float, connection_count: int, core_cpu_fraction: float, queue_share: float
+) -> tuple[int, bool]:
+    """Return the backlog, and whether to drop SYNs. Stalled connections cost no CPU time, and are no overload."""
+    limit_share = SATURATED_LIMIT_SHARE if core_cpu_fraction > SATURATED_CORE_CPU_FRACTION else 1.0
+    is_lagging = cpu_fraction > BUSY_CPU_FRACTION and connection_count > limit_share * MAX_BUSY_CONNECTION_COUNT
+    return OVERLOAD_BACKLOG if is_lagging else BACKLOG, queue_share > limit_share
 
 
 def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> None:
@@ -61,7 +73,10 @@ def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> Non
 
 
 class CoreLoad(Protocol):
-    def is_core_overloaded(self) -> bool: ...
+    def get_queue_share(self) -> float:
+        """Return the requests that wait for the core, over this worker's part of `MAX_CORE_QUEUE_LENGTH`."""
+
+    def read_core_cpu_s(self) -> float: ...
 
     def get_held_count(self) -> int:
         """Return how many requests the core holds on purpose. Their connections cause no work meanwhile."""
@@ -80,6 +95,7 @@ class AdmissionControl:
         self._backlog, self._is_dropping = BACKLOG, False
         self._descriptor_end = 0
         self._update_s, self._cpu_s = time.monotonic(), time.process_time()
+        self._core_cpu_s, self._core_cpu_fraction = core_load.read_core_cpu_s(), 0.0
 
     @property
     def is_limiting(self) -> bool:
@@ -87,16 +103,21 @@ class AdmissionControl:
 
     def update_limits(self) -> None:
         """Call this periodically while requests arrive or `is_limiting`."""
-        now_s, cpu_s = time.monotonic(), time.process_time()
-        cpu_fraction = (cpu_s - self._cpu_s) / (now_s - self._update_s)
-        self._update_s, self._cpu_s = now_s, cpu_s
+        now_s, cpu_s, core_cpu_s = time.monotonic(), time.process_time(), self._core_load.read_core_cpu_s()
+        elapsed_s = now_s - self._update_s
+        cpu_fraction = (cpu_s - self._cpu_s) / elapsed_s
+        core_excess_s = core_cpu_s - self._core_cpu_s - self._core_cpu_fraction * elapsed_s
+        self._core_cpu_fraction += core_excess_s / max(elapsed_s, CORE_CPU_AVERAGING_S)
+        self._update_s, self._cpu_s, self._core_cpu_s = now_s, cpu_s, core_cpu_s
         held_count = self._core_load.get_held_count()
         self._descriptor_end = max(self._descriptor_end, held_count + SAMPLED_DESCRIPTOR_COUNT)
         connection_count = estimate_descriptor_count(self._descriptor_end) if cpu_fraction > BUSY_CPU_FRACTION else 0
-        backlog = choose_backlog(cpu_fraction, connection_count - held_count)
+        backlog, is_dropping = choose_limits(
+            cpu_fraction, connection_count - held_count, self._core_cpu_fraction, self._core_load.get_queue_share()
+        )
         if backlog != self._backlog:
             self._backlog = backlog
             self._socket.listen(backlog)
-        if self._core_load.is_core_overloaded() != self._is_dropping and sys.platform == "linux":
-            self._is_dropping = not self._is_dropping
+        if is_dropping != self._is_dropping and sys.platform == "linux":
+            self._is_dropping = is_dropping
             set_syn_filter(self._socket, is_dropping=self._is_dropping)

@@ -81,7 +81,8 @@ def build_member_settings(
         "ETCD_INITIAL_CLUSTER_STATE": "existing" if joined_peer_urls else "new",
         "ETCD_INITIAL_CLUSTER_TOKEN": get_cluster_token(configuration.cluster_id, epoch),
         "ETCD_ELECTION_TIMEOUT": str(round(configuration.raft_timeout_s * 1000)),
-        "ETCD_HEARTBEAT_INTERVAL": str(round(configuration.election_timeout_s * 100)),
+        # Until a returning follower has answered, the leader sends it the same megabyte again after each heartbeat.
+        "ETCD_HEARTBEAT_INTERVAL": str(round(configuration.raft_timeout_s * 100)),
         "ETCD_PEER_CLIENT_CERT_AUTH": "true",
         "ETCD_PEER_TRUSTED_CA_FILE": os.path.abspath(configuration.ca_path),
         "ETCD_PEER_CERT_FILE": os.path.abspath(configuration.certificate_path),
