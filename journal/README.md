@@ -53,6 +53,7 @@ One file per design decision, with what was tried and what failed. Figures are t
 - [Hedged requests](hedged-requests.md)
 - [The storm benchmark, and the first bottleneck that it found](storm-benchmark.md)
 - [Storm throughput](storm-throughput.md)
+- [Fast restores and bounded state](restores.md)
 - [Fault testing](fault-testing.md)
 
 ## Stores and operators

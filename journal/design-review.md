@@ -180,10 +180,9 @@ Not changed:
 
 - `centralized` calls `build_priors` with the default of 12,000 stores, whatever the chain's size. That favours it: with the true
   size, its regret at 100 and 400 stores was 14 to 43% higher in five of six runs, and equal in one.
-- Only the planners of the tests and of one benchmark read `SharingStatus.is_mature` and `keyless_end_s`. The product's planner
-  ignores the second, so by the code, a keyless plan that a restart interrupts takes no more decisions, yet waits for its deadline.
+- The planner does not know when an increment stops taking keyless decisions. By the code, a keyless plan that a restart interrupts takes no more decisions, yet waits for its deadline.
 - The estimator always returns `SINGLE_STORE_RULE`, but the rule still passes through the log and the state, by segment.
-- `spoiled` is in the admin API and the metrics. `experiments/ablations.py` names `suspicion_rate` in a string.
+- `experiments/ablations.py` names `suspicion_rate` in a string.
 - Beside the 79 constants in `learning/constants.py`, the formulas of `demand/` hold many unnamed numbers.
 
 ## Left by the first review

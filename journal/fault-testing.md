@@ -265,6 +265,41 @@ One attempt is not merged: read up to 500 rows of batches over one connection, a
 masked uploads then waited about 35 s. That run passed, but an extra round of faults gave the stores 33 s more, so it proves nothing.
 The remaining 20 ms a batch is probably the aggregator's own round for each read. A fix needs concurrent requests, or one for a range.
 
+## Sixth review: a second reading, and the stalled decisions
+
+A sixth model fixed bug 9 ([restores.md](restores.md)), and read the fifth review's changes and the checksum checkers, none of which it had written.
+
+| Change | As strict as before? | Shown to fail by |
+|---|---|---|
+| Checksums for totals | Yes. The checker shares `compute_checksum` with the product, and only one column had a test | New: each column, and a unit moved between offers. Four planted bugs with real processes |
+| Holds in `check_replies_are_current` | Stricter | Two corruptions, and `stale-view` |
+| Spans of n periods | Stricter. Its planted bug also failed the old check | New: renewal after 0.75 periods, which passes with n = 1 alone |
+| Renewing and keyed stores | More load. `check_exhaustion_is_reported` skips a renewing store without keys | `keys-forgotten` |
+| `check_view_age` | Stricter | `date_a_late_answer_by_its_arrival` |
+| Storage errors | Stricter than the check that it replaced. Unlike 0.1.0's, it excuses a store whose disk is full, which now downloads | New: a lost outcome behind a false storage error |
+| Remote recovery | Stricter | New: a history with only hedged requests |
+| Probes of the aggregator | The same: its transport never hedges | |
+| The upgrade | It passed although the release's load had died after the replicas' upgrade | It now fails then. Distributed privacy is added |
+
+The history splits a resend into the reservations and uploads that it stands for, so the checkers apply unchanged. Among more
+than 24 unacknowledged increments, `check_totals` takes a resend as a whole. A resend no longer counts as an acknowledgement for
+recovery. These three changes had no second reader.
+
+**The stalls of 1.5 to 4.4 s** came from the test planner, by this evidence:
+
+- In that storm's history, each of the 25 stalls above 1.4 s on the worst machine ended at most 0.4 s before the reservation of a
+  new increment. The test planner read its plan ID from a file at each seal, under the decider's lock, while 1,333 processes synced that disk.
+- Our first guess was the scheduler. But when most of them began, the load's sleeps were a median of 0.01 to 0.02 s late.
+- The scheduler looks different. With 1,000 instrumented stores on six cores, 944 decisions took over 0.2 s, and at most 1.3 s. They used 2.2 s of
+  CPU time in 374 s, the two threads' time in the run queue covered 99.9% of it, and only 20 began while the planner held the lock.
+- In that run, the product held the lock for at most 7.6 ms of CPU time, and imported nothing under it. The longest garbage collection took 1.7 ms.
+  The client compiles nothing.
+
+The blocking read itself was not reproduced: this machine's file system has no journal, and the same read took at most 5 ms
+beside 600 syncing processes. The planner now keeps the ID in memory, and `test_decision_lock.py` fails on any file access,
+import or wait under the lock. The planner still writes the ID there when a plan starts, which explains the stalls of 1 to 4 s
+that the same history has when a storm is announced.
+
 ## Runs published with release 0.1.0
 
 AMD EPYC virtual machines with Python 3.11 and etcd 3.4.23. No completed run had a violation. The runs on one machine have

@@ -266,3 +266,22 @@ Python 3.13. Rounding down and sleeping for the rest would leave the moment at w
   were never protected.
 - Held downloads were read and tested with a manual clock. No audit case holds a real connection.
 - Distributed privacy was not reviewed again.
+
+## Sixth review: distributed privacy and held downloads
+
+This is a model's review. The model had written neither part, but it wrote the checkpoints and resends that it also examined.
+It found no leak in the existing code.
+
+| Question | Answer |
+|---|---|
+| Does the filter's argument need the store's own noise? | No. Each server adds at least the noise of an increment's cost, once, so the costs of a key's increments add as before. The planner reads none of the store's noised values, which here have 1% of the variance |
+| Can the coordinator lower the aggregator's noise, or use a seed twice? | No. The costs are bound to the seed, a cohort gets its lowest cost, and seeds are compared within a batch and with all earlier ones |
+| After a deletion? | The watermark refuses every deleted seed's sequence number. The coordinator can force deletions, but gains nothing |
+| What does the aggregator learn from a checkpoint? | Its length, which follows from totals with both parties' noise |
+| Can it use a checkpoint to get more draws? | In the first design, yes: one unused memo per skip. [restores.md](restores.md) has the rule that prevents it |
+| Does the end of a hold show a step's length? | No. The descriptor is not watched during the padding, the read comes first in a step, and the next step follows the grid. The new audit case `hold-time` ends a hold during a commit, on the real clock |
+| Do partial replies, a lost hold or the hold's fields depend on outcomes? | No. They use a step's start, the grid and reply sizes |
+| Does the refresh schedule read `EXCESS_DRIFT_PER_S`? | No. It reads checkout counts and the hour |
+
+Left: `hold-time` uses a pipe, not TLS. A coordinator that refuses thousands of increments can lengthen the store's search for
+resends by some milliseconds of the padding, which takes weeks at one increment per upload interval.

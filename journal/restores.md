@@ -1,0 +1,69 @@
+# Fast restores and bounded state
+
+## Problem
+
+Stores now upload many times, and three parts of 0.1.0 assumed that they do so once.
+
+- After a restore, the coordinator replayed one batch per round: 55 s for 1,720. No cohort closed meanwhile.
+- A store resent one increment per two rounds, and a masked one also went through a batch to be reported as used: about five a
+  second. With `--seed 28004 --stores 44 --duration 270 --privacy distributed --restores`, 11 of 44 stores had not finished
+  after 120 s. A repeat on `d316d5e` failed in the same way.
+- The aggregator kept every batch and seed, and a store kept every sealed increment in memory.
+
+## Replay and resends
+
+| Option | Result |
+|---|---|
+| Read ahead over one connection, and commit up to 500 rows in a round | 35 s instead of 55. Each read still waited for the aggregator's own round |
+| Close new cohorts during the replay | Not built. Batches have one order, so a new one cannot be merged before the old ones |
+| Several requests of one store at once | Not built. The client has one request in flight, which the padding of its steps relies on |
+| Remember the digests of replayed batches, and acknowledge their resends | Not built. The set grows with the backup's age |
+| **Read 500 kB of batches per request, and merge them in one round** | Chosen |
+| **Resend 32 increments per request, as one command** | Chosen |
+
+An increment that any epoch acknowledged is in a stored batch. Once the replay has ended, its resend therefore needs only
+its charge. The store's word suffices: one that lies loses its own increment. This also keeps a dishonest aggregator from
+getting a new draw of the coordinator's noise for a resend by denying its batch.
+
+A resend applies all grants before all merges, because each grant evicts merged grants and their acknowledgements. 32 is half
+of the unmerged grants that an account retains.
+
+With the same seed and the run ending at that restore, as the failing one did, every store had settled 15 s after the round began.
+The unchanged command passes too, but on a busy machine its 270 s end before that round.
+
+The first version read 33 resends ahead, one more than a reply can settle. Every other request then carried one increment.
+
+## Bounding the aggregator
+
+It keeps batches for restores, and seeds so that none is unmasked twice.
+
+| Option | Why not |
+|---|---|
+| Delete batches after a fixed time | An older backup would lose acknowledged increments |
+| Delete what the last backup holds | The same for any earlier backup, and no bound without backups |
+| Keep them on disk | The state is replicated as a snapshot, so the files would need their own replication |
+| Let the aggregator add up old batches | It cannot read the memos |
+| Expire seeds by a time in the envelope | Pending envelopes of 0.1.0 have none, and a store's clock can be wrong |
+| **A checkpoint of the totals in a memo, and one watermark per store** | Chosen |
+
+The interval is the size of the evidence table, so the retained batches can fill it. They take 175 to 410 bytes of memory per row,
+with three offers and with one per increment, which is at most 330 MB.
+
+[An earlier entry](secure-aggregation.md#what-identifies-a-used-increment) rejected watermarks, because a sequence number can
+be reused. That objection is to acknowledging by watermark. Here a watermark only refuses, and resends never reach the
+aggregator. It keeps the hash of its own seed, since that increment can still be pending at its store.
+
+The totals count from the first checkpoint, because a state of 0.1.0 does not say which part of its totals was masked. The batches before
+it are never deleted, so a backup of 0.1.0 replays them and then skips.
+
+A skip resets the chain of memos, after which a dishonest aggregator could substitute one more unused memo. Only an epoch's
+first merge after the batches of 0.1.0 may therefore skip. A backup of 0.1.0 still allows two substitutions, one on each side.
+
+What is given up, only for a backup from before the retained batches: the deleted batches give totals but no evidence rows,
+and a store that is also wiped is refused until its sequence numbers pass the watermark.
+
+## Bounding the store
+
+The uploader holds the pending increment and at most 64 resends, and reads the others from its database in pages. It reads before it
+adopts a ledger, so an unreadable table fails that request and changes nothing. A start still scans the table, to check
+the checksums and count the acknowledgements. The file keeps growing, because the audit and a restore need every increment.
