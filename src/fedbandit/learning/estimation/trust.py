@@ -78,7 +78,10 @@ def _weigh_assigned_rows(
     for _ in range(2):  # Rows that fail the first pass do not make their offer look frequent in the second.
         frequency = np.bincount(cells, trust)[cells] / serving_count
         trust = weight * np.minimum(constants.OFFER_DRAW_SLACK * frequency / offer_draws, 1.0) ** DECAY_POWER
-    return trust, np.clip(rows["time_s"], *_find_honest_range(slots, rows["time_s"], votes, faulty_share))
+    # Faulty stores can all claim the latest time, so several times as many honest ones are moved there with them.
+    first_s, last_s = _find_honest_range(slots, rows["time_s"], votes, faulty_share)
+    _, earlier_s = _find_honest_range(slots, rows["time_s"], votes, np.minimum(6 * faulty_share, 0.5))
+    return trust, np.clip(rows["time_s"], first_s, np.maximum(earlier_s, last_s - HOUR_S / 2))
 
 
 def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_count: int) -> tuple[FloatArray, FloatArray]:
