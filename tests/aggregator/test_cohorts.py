@@ -266,3 +266,12 @@ def test_audit_catches_a_repeated_member_a_wrong_sum_and_a_missing_noise_draw():
     assert "differs from its members" in audit_cohorts([wrong_cohort], increments, PRIVATE_KEY).violations[0]
     cohorts = [request_batch(batch, InMemoryAggregator(), add_noise).cohorts[0] for _ in range(500)]
     assert "times the variance of two draws" in audit_cohorts(cohorts, increments, PRIVATE_KEY).violations[-1]
+
+
+def test_segment_without_estimates_has_cohorts_of_one_store():
+    """A pooled row would escape the checks against faulty stores."""
+    coordinator = InMemoryCoordinator()
+    coordinator.state.aggregation.cohort_rules = {}
+    for store_id in "ab":
+        upload_masked(coordinator, store_id)
+    assert list(map(len, choose_cohorts(coordinator.state))) == [1, 1]

@@ -8,6 +8,7 @@ from fedbandit.coordinator.commands import ApplyChange, Tick
 from fedbandit.coordinator.genesis import create_state, decode_state, encode_state, start_epoch
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.store_api import PARSERS, answer_request
+from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -87,6 +88,10 @@ class StoreApi:
         return reply if isinstance(reply, Refusal) else self.upload(sealed)
 
 
+POOLING_RULE = CohortRule(size=32, deadline_s=5.0)
+"""As release 0.1.0 could publish it. A rule for single stores would leave the sums untested."""
+
+
 class InMemoryCoordinator(StoreApi):
     """Stores `a` and `b` are in the segment `city`, and `c` in `rural`. A store's token is its ID."""
 
@@ -101,6 +106,7 @@ class InMemoryCoordinator(StoreApi):
                 enrolments=[Enrolment(name, segments[name], hash_token(name), budget, renewal_ms) for name in segments],
             )
         )
+        self.state.aggregation.cohort_rules = dict.fromkeys(segments.values(), POOLING_RULE)
         self.time_s = START_S
 
     @property

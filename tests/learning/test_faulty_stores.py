@@ -135,3 +135,54 @@ def test_one_outlier_in_each_faulty_store_is_no_tail():
     actual = estimate_models(table, CHAIN, None).fit.structure
     assert actual.outlier_probability.sum() < 3 * expected.outlier_probability.sum()
     assert actual.tail_share < 3 * expected.tail_share
+
+
+def draw_similar_evidence(time_s, store_count, seed):
+    """Return a survey of all offers by `store_count` stores with equal rates, and the faulty ones among its rows."""
+    rates, rng = np.tile(MEAN_RATES, (STORE_COUNT, 1)), np.random.default_rng(seed)
+    rows = draw_evidence(CHAIN, rates, time_s, rng, RUN_LENGTH, wait_s=300.0)
+    draws = lottery.draw_panel_numbers(CHAIN.store_keys[rows["store_index"]], rows["slot_id"])
+    rows = rows[draws < store_count / STORE_COUNT]
+    return rows, rows["store_index"] % 50 == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_mild_pattern_in_two_percent_of_the_rows_is_no_factor(seed):
+    table, is_faulty = draw_similar_evidence(CHAIN.now_s, 300, seed)
+    table["noised_sum"] *= np.where(is_faulty, np.where(table["offer_number"] % 2, 1.7, 0.3), 1.0)
+    assert not len(estimate_models(table, CHAIN, None).fit.structure.loadings)
+
+
+def test_same_pattern_in_half_of_the_stores_is_a_factor():
+    table, _ = draw_similar_evidence(CHAIN.now_s, 300, 0)
+    table["noised_sum"] *= np.where((table["offer_number"] + table["store_index"]) % 2, 1.3, 0.7)
+    assert len(estimate_models(table, CHAIN, None).fit.structure.loadings) == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_faulty_stores_that_claim_the_latest_time_are_no_shock(seed):
+    table, is_faulty = draw_similar_evidence(CHAIN.now_s - 2000, 500, seed)
+    table["time_s"] += np.where(is_faulty, 1000, table["store_index"] / STORE_COUNT * 1000)
+    table["noised_sum"] *= ~is_faulty | (table["offer_number"] < OFFER_COUNT - 3)
+    chain = replace(CHAIN, now_s=float(table["time_s"].max()))
+    assert estimate_models(table, chain, None).models[0].prior.mean_rate == pytest.approx(MEAN_RATES, rel=0.1)
+
+
+@pytest.mark.parametrize(("store_share", "niche_count"), [(0.015, 1), (0.1, 6)])
+def test_similar_stores_test_one_small_niche_and_every_large_one(store_share, niche_count):
+    table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
+    is_member = (table["store_index"] + 200 * store_share * table["offer_number"]) % 200 < 200 * store_share
+    table["noised_sum"][is_member & (table["offer_number"] < 6)] = 0.25 * RUN_LENGTH
+    probability = estimate_models(table, CHAIN, None).fit.structure.outlier_probability
+    assert np.count_nonzero(probability > 0.002) == niche_count
+
+
+def test_rows_without_a_slot_count_only_before_the_lottery(honest_table):
+    released = honest_table[:4000].copy()
+    released["slot_id"] = 0
+    before, after = (
+        estimate_models(np.concatenate(tables), CHAIN, None).fit.prepared.rows
+        for tables in ((released, honest_table), (honest_table, released))
+    )
+    assert (before.slot_ids == 0).any()
+    assert not (after.slot_ids == 0).any()

@@ -9,11 +9,8 @@ from typing import final
 import msgspec
 
 from fedbandit.coordinator.changes import Change
-from fedbandit.learning.demand.cohorts import CohortRule
+from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.view import TotalsRow, extract_released_model
-
-DEFAULT_COHORT_RULE = CohortRule(size=32, deadline_s=5.0)
-"""For a segment without estimates."""
 
 
 class LoggedCommand(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -94,7 +91,7 @@ class SegmentEstimates(LoggedCommand, frozen=True):
     segment: str
     estimates: bytes
     """The encoded model."""
-    cohort_rule: CohortRule = DEFAULT_COHORT_RULE
+    cohort_rule: CohortRule = SINGLE_STORE_RULE
 
 
 class PublishEstimates(LoggedCommand, frozen=True, tag=9):

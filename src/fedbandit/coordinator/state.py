@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from fedbandit.coordinator import evidence
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.changes import ChangeSummary
-from fedbandit.coordinator.commands import DEFAULT_COHORT_RULE, EstimationBasis, Merge
+from fedbandit.coordinator.commands import EstimationBasis, Merge
 from fedbandit.coordinator.estimate_history import EstimateHistory
 from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.coordinator.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
-from fedbandit.learning.demand.cohorts import CohortRule
+from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import Ledger
@@ -231,7 +231,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return self.created_ms + (self.count_renewals(renewal_ms) + 1) * renewal_ms
 
     def get_cohort_rule(self, pending: PendingIncrement) -> CohortRule:
-        return self.aggregation.cohort_rules.get(self.accounts[pending.merge.store_id].segment, DEFAULT_COHORT_RULE)
+        return self.aggregation.cohort_rules.get(self.accounts[pending.merge.store_id].segment, SINGLE_STORE_RULE)
 
     def get_cohort_deadline_ms(self, pending: PendingIncrement) -> int:
         return pending.received_ms + round(1000 * self.get_cohort_rule(pending).deadline_s)
