@@ -10,7 +10,7 @@ import click
 import numpy as np
 
 from benchmarks.faulty_stores.runs import Run, measure_regret
-from benchmarks.faulty_stores.uploads import Fault, draw_fault
+from benchmarks.faulty_stores.uploads import FAULT_CHOICES, Fault, draw_fault
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.learning.arrays import FloatArray
 
@@ -24,10 +24,13 @@ def measure_log_ratios(pool: Executor, run: Run, faults: list[Fault], seeds: ran
 
 
 def search_faults(pool: Executor, run: Run, generation_count: int, population_size: int) -> list[Fault]:
-    """Return faults with the worst first. Each generation keeps the worst quarter, and mutates it."""
+    """Return faults with the worst first. Each generation keeps the worst quarter, and mutates it.
+
+    The first one has each kind of sum in uploads that are otherwise honest, because most random faults get no weight.
+    """
     rng, parents = np.random.default_rng(run.seed), list[Fault]()
     for generation in range(generation_count):
-        faults = parents[: -(-population_size // 4)]
+        faults = parents[: -(-population_size // 4)] or [Fault(sums=sums) for sums in FAULT_CHOICES["sums"]]
         for index in range(population_size - len(faults)):
             faults.append(draw_fault(rng, parents[index // 3] if parents else None))
         seeds = range(run.seed + generation, run.seed + generation + 1)
@@ -43,9 +46,9 @@ def search_faults(pool: Executor, run: Run, generation_count: int, population_si
 @click.option("--redemption-delay-s", type=click.FloatRange(0), default=0.0, help="The median.")
 @click.option("--seed", default=0, show_default=True)
 @click.option("--generations", "generation_count", type=click.IntRange(1), default=3, show_default=True)
-@click.option("--population", "population_size", type=click.IntRange(1), default=23, show_default=True)
+@click.option("--population", "population_size", type=click.IntRange(1), default=20, show_default=True)
 @click.option("--finalists", "finalist_count", type=click.IntRange(1), default=3, show_default=True)
-@click.option("--seeds", "seed_count", type=click.IntRange(2), default=10, help="For the finalists.", show_default=True)
+@click.option("--seeds", "seed_count", type=click.IntRange(2), default=14, help="For the finalists.", show_default=True)
 @click.option("--processes", "process_count", type=click.IntRange(1), help="[default: one per core]")
 @json_option
 def main(
