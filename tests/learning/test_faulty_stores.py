@@ -186,3 +186,13 @@ def test_rows_without_a_slot_count_only_before_the_lottery(honest_table):
     )
     assert (before.slot_ids == 0).any()
     assert not (after.slot_ids == 0).any()
+
+
+def test_faulty_majority_of_a_small_segment_does_not_set_its_rates():
+    table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
+    table["segment_index"] = np.where(table["store_index"] < 60, 0, 1 + table["store_index"] % 4)
+    table["noised_sum"][table["store_index"] < 40] *= np.where(table["offer_number"] < 10, 2.5, 0.4)[
+        table["store_index"] < 40
+    ]
+    estimate = estimate_models(table, replace(CHAIN, segment_store_counts=np.array([60, *[985] * 4])), None)
+    assert estimate.models[0].prior.mean_rate == pytest.approx(MEAN_RATES, rel=0.25)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
 from fedbandit.learning.estimation import smoother
 from fedbandit.learning.estimation.smoother import Steps, filter_backward, linearize_counts, smooth_forward
 from fedbandit.learning.view.prior import MAX_EPOCH_COUNT
@@ -177,13 +177,17 @@ def _fit_segments(paths: Paths, counts: Counts, offer_days: FloatArray, refits_d
     """Where an offer's walk jumps, the segments may have moved by different amounts."""
     dynamics, days = paths.dynamics, offer_days[:, None]
     totals = [each.sum(axis=(0, 2), keepdims=True) + 1 / constants.SEGMENT_VARIANCE for each in counts]
-    level = np.log(np.maximum(totals[0] / totals[1], 1e-3))
+    # Faulty stores can be the majority of a small segment, so its level stays near the chain's.
+    shares = totals[1] / totals[1].sum()
+    limit = np.sqrt(constants.STORE_LEVEL_VARIANCE) * (1 + shares / constants.FAULTY_ROW_SHARE)
+    level = np.clip(np.log(np.maximum(totals[0] / totals[1], 1e-3)), -limit, limit)
     precision, score = linearize_counts(counts.observed, counts.exposure * np.exp(level), paths.segment - level)
     tails = (constants.STORE.path_step_share * np.diff(paths.offer, axis=0) ** 2)[:, None]
     if refits_dynamics:
+        is_used = _find_typical_segments(precision.sum(axis=0), score.sum(axis=0), shares.ravel())
         drift_per_day = _refit_variance(
             lambda value: smoother.compute_walk_evidence(
-                precision, score, value * days + tails, dynamics.segment_variance
+                precision[:, is_used], score[:, is_used], value * days + tails, dynamics.segment_variance
             ),
             dynamics.segment_drift_per_day,
             constants.STORE_DRIFT_VARIANCE_PER_DAY + dynamics.drift_per_day * constants.STORE_DRIFT_SHARE,
@@ -193,13 +197,20 @@ def _fit_segments(paths: Paths, counts: Counts, offer_days: FloatArray, refits_d
     later = filter_backward(precision, score, step_variance)
     if refits_dynamics:
         variance = _refit_variance(
-            lambda value: float(smoother.compute_log_evidence(later[0][0], later[1][0], value).sum()),
+            lambda value: float(smoother.compute_log_evidence(later[0][0], later[1][0], value)[is_used].sum()),
             dynamics.segment_variance,
             constants.SEGMENT_VARIANCE,
         )
         dynamics = replace(dynamics, segment_variance=variance)
     segment, error = smooth_forward(later, step_variance, 0.0, dynamics.segment_variance)
     return replace(paths, segment=np.clip(segment + level, -6.0, 6.0), segment_variance=error, dynamics=dynamics)
+
+
+def _find_typical_segments(precision: FloatArray, score: FloatArray, shares: FloatArray) -> BoolArray:
+    """Leave out the most deviant segments, up to the share of the evidence that faulty stores could dominate."""
+    excess = ((score**2 - precision) / (precision + 1 / constants.STORE_VARIANCE)).sum(axis=1)
+    order = np.argsort(-excess / shares)
+    return np.asarray(shares[order].cumsum() > 3 * constants.FAULTY_ROW_SHARE)[order.argsort()]
 
 
 def _fit_offer_prior(
