@@ -3,7 +3,6 @@
 Runs with one seed use common random numbers: a fault changes no draw of a store whose plans it does not change.
 """
 
-from pathlib import Path
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -17,11 +16,11 @@ from fedbandit.simulation.coordinator_model import MAX_ROW_COUNT, CoordinatorMod
 from fedbandit.simulation.engine import Settings, Step, run_learner
 from fedbandit.simulation.learners.federated import FederatedLearner
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.workload import Campaign, load_workload
+from fedbandit.simulation.workload import Campaign
 
 
 class Run(NamedTuple):
-    """Private decisions affect no other store, so only about `sample_size` stores make them."""
+    """Private decisions affect no other store, so only about `sample_size` stores make them, busy ones more often."""
 
     workload: str
     store_count: int
@@ -100,8 +99,7 @@ class _Chain(FederatedLearner):
 
     def get_statistics(self) -> dict[str, float]:
         private_regret = np.average(self._regret - self._shared_regret, weights=self._sample_weight)
-        shared_regret = self._shared_regret[self._is_measured].mean()
-        return {"regret": private_regret + shared_regret, "shared_regret": shared_regret}
+        return {"regret": private_regret + self._shared_regret[self._is_measured].mean()}
 
     def _make_shared_decisions(self, step: Step) -> None:
         self._step_count += 1
@@ -112,17 +110,9 @@ class _Chain(FederatedLearner):
         step.decision_count[self._sample_weight == 0] = 0
 
 
-def measure_statistics(run: Run) -> dict[str, float]:
-    if run.workload.endswith(".npz"):
-        workload = load_workload(Path(run.workload))
-    else:
-        workload = generate_workload(run.workload, run.store_count, run.seed)
-    settings = Settings(seed=run.seed, redemption_delay_s=run.redemption_delay_s)
-    return run_learner(
-        workload, lambda *arguments: _Chain(*arguments, run, workload.checkouts_per_day), settings
-    ).statistics
-
-
 def measure_regret(run: Run) -> float:
     """Return the mean regret of the honest stores."""
-    return measure_statistics(run)["regret"]
+    workload = generate_workload(run.workload, run.store_count, run.seed)
+    settings = Settings(seed=run.seed, redemption_delay_s=run.redemption_delay_s)
+    result = run_learner(workload, lambda *arguments: _Chain(*arguments, run, workload.checkouts_per_day), settings)
+    return result.statistics["regret"]

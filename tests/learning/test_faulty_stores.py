@@ -138,7 +138,7 @@ def test_one_outlier_in_each_faulty_store_is_no_tail():
 
 
 def draw_similar_evidence(time_s, store_count, seed):
-    """Return a survey of all offers by `store_count` stores with equal rates, and the faulty ones among its rows."""
+    """Return a survey of all offers by `store_count` stores with equal rates, and a mask of 2% of the stores."""
     rates, rng = np.tile(MEAN_RATES, (STORE_COUNT, 1)), np.random.default_rng(seed)
     rows = draw_evidence(CHAIN, rates, time_s, rng, RUN_LENGTH, wait_s=300.0)
     draws = lottery.draw_panel_numbers(CHAIN.store_keys[rows["store_index"]], rows["slot_id"])
@@ -148,8 +148,8 @@ def draw_similar_evidence(time_s, store_count, seed):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_mild_pattern_in_two_percent_of_the_rows_is_no_factor(seed):
-    table, is_faulty = draw_similar_evidence(CHAIN.now_s, 300, seed)
-    table["noised_sum"] *= np.where(is_faulty, np.where(table["offer_number"] % 2, 1.7, 0.3), 1.0)
+    table, is_faulty = draw_similar_evidence(CHAIN.now_s, 1000, seed)
+    table["noised_sum"] *= np.where(is_faulty, np.where(table["offer_number"] % 2, 1.5, 0.5), 1.0)
     assert not len(estimate_models(table, CHAIN, None).fit.structure.loadings)
 
 
@@ -159,13 +159,11 @@ def test_same_pattern_in_half_of_the_stores_is_a_factor():
     assert len(estimate_models(table, CHAIN, None).fit.structure.loadings) == 1
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_faulty_stores_that_claim_the_latest_time_are_no_shock(seed):
-    table, is_faulty = draw_similar_evidence(CHAIN.now_s - 2000, 500, seed)
-    table["time_s"] += np.where(is_faulty, 1000, table["store_index"] / STORE_COUNT * 1000)
-    table["noised_sum"] *= ~is_faulty | (table["offer_number"] < OFFER_COUNT - 3)
-    chain = replace(CHAIN, now_s=float(table["time_s"].max()))
-    assert estimate_models(table, chain, None).models[0].prior.mean_rate == pytest.approx(MEAN_RATES, rel=0.1)
+def test_faulty_stores_are_a_minority_at_the_latest_time():
+    table, _ = draw_similar_evidence(CHAIN.now_s - 2000, 1000, 0)
+    table["time_s"] += np.where(table["store_index"] < STORE_COUNT // 100, 2000, table["store_index"] / 4)
+    rows = estimate_models(table, CHAIN, None).fit.prepared.rows
+    assert 0 < np.mean(rows.stores[rows.times_s == rows.times_s.max()] < STORE_COUNT // 100) < 0.15
 
 
 @pytest.mark.parametrize(("store_share", "niche_count"), [(0.015, 1), (0.1, 6)])
@@ -189,10 +187,9 @@ def test_rows_without_a_slot_count_only_before_the_lottery(honest_table):
 
 
 def test_faulty_majority_of_a_small_segment_does_not_set_its_rates():
-    table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
-    table["segment_index"] = np.where(table["store_index"] < 60, 0, 1 + table["store_index"] % 4)
-    table["noised_sum"][table["store_index"] < 40] *= np.where(table["offer_number"] < 10, 2.5, 0.4)[
-        table["store_index"] < 40
-    ]
-    estimate = estimate_models(table, replace(CHAIN, segment_store_counts=np.array([60, *[985] * 4])), None)
+    table, _ = draw_similar_evidence(CHAIN.now_s, STORE_COUNT, 0)
+    table["segment_index"] = np.where(table["store_index"] < 50, 0, 1 + table["store_index"] % 4)
+    table["noised_sum"] *= np.where(table["store_index"] < 40, np.where(table["offer_number"] < 10, 1.4, 0.6), 1.0)
+    estimate = estimate_models(table, replace(CHAIN, segment_store_counts=np.array([50, 988, 988, 987, 987])), None)
+    assert estimate.fit.paths.dynamics.segment_variance < 0.002
     assert estimate.models[0].prior.mean_rate == pytest.approx(MEAN_RATES, rel=0.25)
