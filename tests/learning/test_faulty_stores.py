@@ -193,3 +193,14 @@ def test_faulty_majority_of_a_small_segment_does_not_set_its_rates():
     estimate = estimate_models(table, replace(CHAIN, segment_store_counts=np.array([50, 988, 988, 987, 987])), None)
     assert estimate.fit.paths.dynamics.segment_variance < 0.002
     assert estimate.models[0].prior.mean_rate == pytest.approx(MEAN_RATES, rel=0.25)
+
+
+def test_one_store_cannot_lengthen_its_runs_in_a_panel_of_two():
+    chain = describe_chain(60, OFFER_COUNT, CHAIN.now_s)
+    table = draw_panel_evidence(chain, chain.now_s, np.random.default_rng(0), 1.0)
+    draws = lottery.draw_panel_numbers(chain.store_keys[table["store_index"]], table["slot_id"])
+    is_in_slot = table["slot_id"] == table["slot_id"][draws.argmin()]
+    table = table[is_in_slot & (draws <= np.unique(draws[is_in_slot])[1])]
+    table["decision_count"][:RUN_COUNT] = lottery.MAX_RUN_LENGTH
+    rows = estimate_models(table, chain, None).fit.prepared.rows
+    assert set(rows.decisions) == {RUN_LENGTH}

@@ -111,14 +111,17 @@ def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_count: int)
 def _find_honest_range(
     slots: IndexArray, values: FloatArray, votes: FloatArray, faulty_share: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
-    """Return, for each row, the range of its slot's `values` without the slot's `faulty_share` at either end."""
+    """Return, for each row, the range of its slot's `values` without the slot's `faulty_share` at either end.
+
+    If nothing is left, as in a panel of two, the range is the lower value.
+    """
     order = np.lexsort((values, slots))
     cumulative, ends = (votes[order] + 1e-6).cumsum(), np.bincount(slots).cumsum()
     totals = np.diff(cumulative[ends - 1], prepend=0.0)
     trimmed = faulty_share * totals + 1e-7
     lower = order[np.searchsorted(cumulative, cumulative[ends - 1] - totals + trimmed)]
     upper = order[np.searchsorted(cumulative, cumulative[ends - 1] - trimmed)]
-    return np.minimum(values[lower], values[upper])[slots], np.maximum(values[lower], values[upper])[slots]
+    return np.minimum(values[lower], values[upper])[slots], values[upper][slots]
 
 
 def _compute_serving_shares(offer_numbers: IntArray, chain: ChainDescription) -> FloatArray:
