@@ -3,7 +3,7 @@ import random
 import numpy as np
 import pytest
 
-from fedbandit.client.failover import Failover
+from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT, Failover
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import REPLICA_URLS
 
@@ -45,3 +45,16 @@ def test_day_of_refusals_fits_in_the_daily_traffic():
     while time_s < DAY_S:
         time_s += failover.record_failure(0.0, 0.0)
     assert failover.failure_count * bytes_per_attempt < 2e6
+
+
+def test_stores_spread_again_after_a_rolling_restart():
+    failovers = [create_failover(seed) for seed in range(900)]
+    initial_urls = [failover.replica_url for failover in failovers]
+    for restarted_url in REPLICA_URLS:
+        for failover in failovers:
+            if failover.replica_url == restarted_url:
+                failover.record_failure(0.0, 0.0)
+    assert sum(failover.replica_url == REPLICA_URLS[0] for failover in failovers) > 550
+    for failover in failovers * MAX_SUBSTITUTE_REQUEST_COUNT:
+        failover.record_success(0.0)
+    assert [failover.replica_url for failover in failovers] == initial_urls

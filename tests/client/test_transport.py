@@ -13,6 +13,7 @@ import pytest
 
 from fedbandit import StoreClient
 from fedbandit.client.database import FILE_NAME, read_records
+from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT
 from fedbandit.client.records import Table
 from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.protocol.catalogue import Catalogue, Offer
@@ -198,6 +199,25 @@ def test_another_replica_answers_and_keeps_the_connection(start_server, frozen_u
         with create_hedging_transport(tls_files, urls) as transport:
             first, second = (transport.post(urls[0], "/", b"", 5, lambda: None) for _ in range(2))
     assert first == second and first[0] == 200
+
+
+def test_requests_return_to_a_replica_that_answers_again(start_server, tls_files):
+    def answer_once_recovered(handler):
+        if is_recovered.is_set():
+            send_reply(handler, 200, b"preferred")
+        else:
+            is_recovered.wait()
+
+    is_recovered = threading.Event()
+    handlers = (answer_once_recovered, lambda handler: send_reply(handler, 200, b"substitute"))
+    urls = tuple(f"https://127.0.0.1:{start_server(handler)}" for handler in handlers)
+    with create_hedging_transport(tls_files, urls) as transport:
+        try:
+            assert transport.post(urls[0], "/", b"", 1.0, lambda: None)[1] == b"substitute"
+        finally:
+            is_recovered.set()
+        bodies = [transport.post(urls[0], "/", b"", 60.0, lambda: None)[1] for _ in range(MAX_SUBSTITUTE_REQUEST_COUNT)]
+    assert bodies == [b"substitute"] * (MAX_SUBSTITUTE_REQUEST_COUNT - 1) + [b"preferred"]
 
 
 def test_refusal_of_a_hedge_does_not_replace_a_slow_reply(start_server, tls_files):

@@ -4,18 +4,21 @@ from collections import Counter
 
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedbandit.coordinator import evidence
+from fedbandit.coordinator import evidence, state
 from fedbandit.coordinator.changes import Enrolment, SetExcluded, UpsertOffers, UpsertStores
+from fedbandit.coordinator.commands import Merge
 from fedbandit.coordinator.estimation_job import JobBuilder
 from fedbandit.coordinator.evidence import EQUAL_ROW_COUNT, EVIDENCE_ROW_DTYPE, evict_rows, view_rows
 from fedbandit.coordinator.evidence_copy import EvidenceCopy, EvidenceSender
-from fedbandit.coordinator.genesis import decode_state
+from fedbandit.coordinator.genesis import decode_state, encode_state
+from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.view import compute_checksum
 from fedbandit.server.http import hash_token
 from tests.aggregator.harness import MASK, InMemoryAggregator, merge_pending
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
@@ -93,6 +96,39 @@ def test_colluding_stores_evict_only_their_own_cohorts(coordinator):
         merge_cohort("01")
     first_cohort_bytes = 60 * EVIDENCE_ROW_DTYPE.itemsize  # Store 0 owns it, because neither member had uploaded yet.
     assert honest_rows[first_cohort_bytes:] in coordinator.state.evidence
+
+
+@given(st.lists(st.tuples(st.integers(0, 3), st.integers(1, 60), st.booleans()), max_size=60), st.integers(1, 200))
+@settings(max_examples=25, deadline=None)
+def test_state_is_the_same_whenever_its_rows_are_flushed(uploads, max_buffered_count):
+    """The second replica also gets the commands as in log format 2, without the worker's fingerprint."""
+    coordinator = InMemoryCoordinator(upload_interval_s=0)
+    enrol_stores(coordinator, {str(index): f"segment-{index % 2}" for index in range(4)})
+    coordinator.apply_change(UpsertOffers(tuple(map(Offer, OFFER_IDS))))
+    mirror, apply_commands = CoordinatorMachine(decode_state(coordinator.create_backup())), coordinator.apply
+
+    def apply_on_both(*commands):
+        apply_commands(*commands)
+        coordinator.state.flush_rows()
+        commands = [replace(each, fingerprint=None) if isinstance(each, Merge) else each for each in commands]
+        mirror.apply_commands(coordinator.state.version.position, commands)
+
+    coordinator.apply = apply_on_both
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(evidence, "MAX_EVIDENCE_ROW_COUNT", 300)
+        monkeypatch.setattr(state, "MAX_BUFFERED_ROW_COUNT", max_buffered_count)
+        for index, (store_index, row_count, is_read) in enumerate(uploads):
+            store_id = str(store_index)
+            values = dict.fromkeys(OFFER_IDS[index:][:row_count], (2**31 - 1 - index, index - 2**31))
+            sequence = coordinator.state.accounts[store_id].granted_sequence + 1
+            coordinator.exchange(seal_increment(store_id, sequence, values))
+            if is_read:
+                mirror.state.get_totals("segment-0")
+    for name, segment in mirror.state.segments.items():
+        assert segment.checksum == coordinator.state.segments[name].checksum
+        assert segment.checksum == compute_checksum(mirror.state.get_totals(name).values())
+    assert encode_state(mirror.state) == encode_state(coordinator.state)
+    assert mirror.state.merged_count == len(uploads)
 
 
 def test_renamed_segments_keep_their_evidence_and_leave_the_limit(coordinator):

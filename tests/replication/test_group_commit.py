@@ -9,6 +9,7 @@ import pytest
 
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.replication import group_commit
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, LogStatus, LogUnavailableError, Snapshot
 from fedbandit.replication.state_machine import FORMAT_VERSION, Record, ReplicatedState, encode_genesis, encode_record
@@ -128,6 +129,22 @@ def test_command_above_the_record_limit_is_atomic_through_faults():
             assert get_commands(replica) == [command]
 
     asyncio.run(run())
+
+
+def test_snapshot_waits_for_the_end_of_a_burst_up_to_a_limit(monkeypatch):
+    monkeypatch.setattr(group_commit, "BURST_BYTES_PER_S", 0)  # The burst never ends.
+
+    async def run():
+        log = MemoryLog()
+        async with run_replica(log, "a", min_snapshot_interval_bytes=100_000) as replica:
+            await replica.commit(bytes(200_000))
+            await asyncio.sleep(2 * group_commit.BURST_CHECK_INTERVAL_S)
+            assert log.snapshot.position == 0
+            await replica.commit(bytes(200_000))
+            while log.snapshot.position == 0:
+                await asyncio.sleep(0.01)
+
+    asyncio.run(asyncio.wait_for(run(), 60))
 
 
 def test_late_replica_catches_up_from_a_snapshot():

@@ -10,12 +10,17 @@ SHORT_OUTAGE_BACKOFF_S = 4.0
 LONG_OUTAGE_BACKOFF_CAMPAIGN_S = 600.0
 BACKOFF_PER_OUTAGE_S = 1 / 16
 """The backoff limit grows with the outage, so that a day of refusals fits in the store's daily traffic."""
+MAX_SUBSTITUTE_REQUEST_COUNT = 8
+"""After this many replies from another replica, a store tries its first one again. Otherwise a rolling restart would
+leave two thirds of the connected stores on one replica."""
 _MAX_DOUBLING_COUNT = 20
 
 
 class Failover:
     def __init__(self, replica_urls: Sequence[str], random_source: random.Random, clock_scale: float) -> None:
         self._replica_urls = random_source.sample(replica_urls, len(replica_urls))
+        self._preferred_urls = tuple(self._replica_urls)
+        self._substitute_count = 0
         self._random_source = random_source
         self._max_backoff_s = LONG_OUTAGE_BACKOFF_CAMPAIGN_S / clock_scale
         self._base_timeout_s = MIN_TIMEOUT_S
@@ -35,6 +40,9 @@ class Failover:
 
     def record_success(self, duration_s: float) -> None:
         self._base_timeout_s = max(MIN_TIMEOUT_S, 2 * duration_s, 0.7 * self._base_timeout_s)
+        self._substitute_count += self.replica_url != self._preferred_urls[0]
+        if self._substitute_count == MAX_SUBSTITUTE_REQUEST_COUNT:
+            self._replica_urls, self._substitute_count = list(self._preferred_urls), 0
         self.reset_backoff()
 
     def record_failure(self, duration_s: float, retry_after_s: float) -> float:

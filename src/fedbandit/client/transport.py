@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
 from typing import Any, Protocol, cast, runtime_checkable
 
+from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT
 from fedbandit.client.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
 from fedbandit.client.https_connection import HttpsConnection
 from fedbandit.protocol.aggregation import AggregatorLink
@@ -75,13 +76,14 @@ def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
 
 
 class HttpsTransport:
-    """If another replica answers a hedged request first, it stands in for `replica_url` until the connection closes."""
+    """If another replica answers a hedged request first, it stands in for `replica_url` for a few more requests."""
 
     def __init__(self, config: StoreConfig | AggregatorLink) -> None:
         self._token = config.token
         self._tls_context = create_tls_context(config.ca_certificate)
         self._connection: HttpsConnection | None = None
         self._requested_url = ""
+        self._substitute_count = 0
         self._link_times = LinkTimes()
         self._hedge_urls: list[str] = []
         """Empty for the aggregator, whose batches are too large and too slow to send twice."""
@@ -140,8 +142,12 @@ class HttpsTransport:
             connection.start_request(path, self._token, body, address_timeout_s=timeout_s / 2)
             return connection
 
-        if self._connection is not None and not (url == self._requested_url and self._connection.is_reusable):
+        kept = self._connection
+        self._substitute_count = self._substitute_count + 1 if kept and kept.replica_url != url else 0
+        is_selected = url == self._requested_url and self._substitute_count < MAX_SUBSTITUTE_REQUEST_COUNT
+        if kept is not None and not (is_selected and kept.is_reusable):
             self.close()
+            self._substitute_count = 0
         first_attempt, self._requested_url = start_attempt(url, self._connection), url
         request = HedgedRequest(
             first_attempt,
