@@ -371,14 +371,18 @@ def test_remote_recovery_counts_only_requests_that_cannot_be_hedged(recorded_fil
 @pytest.mark.parametrize("is_acknowledged", [True, False])
 def test_resend_must_merge_each_increment_once(tmp_path, monkeypatch, merge_count, is_acknowledged):
     """The second of three epochs gets one resend, and adds its increments `merge_count` times."""
-    add_rows = Segment.add_rows
+    add_checksum = Segment.add_checksum
+
+    def add_repeatedly(segment, row_count, fingerprint):
+        add_checksum(segment, merge_count * row_count, merge_count * fingerprint)
+
     with Simulation(tmp_path, chain.create_stores(1)) as simulation:
         store, backup = simulation.stores[0], simulation.back_up_coordinator()
         store.run_steps([Delivery.NORMAL] * 200)
         simulation.restore_coordinator(backup)
         epoch = simulation.machine.state.version.epoch
         with monkeypatch.context() as patch:
-            patch.setattr(Segment, "add_rows", lambda self, rows: add_rows(self, rows * merge_count))
+            patch.setattr(Segment, "add_checksum", add_repeatedly)
             store.run_steps([Delivery.LOST_REPLY] * 8, path=RESEND_PATH)
         simulation.restore_coordinator(backup)
         store.run_steps([Delivery.NORMAL] * 12)
