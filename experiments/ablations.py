@@ -14,7 +14,7 @@ import numpy as np
 
 from experiments.comparison import compare_variants, create_parser, measure_regret
 from fedbandit.learning import constants, estimator
-from fedbandit.learning.demand import panel
+from fedbandit.learning.demand import panel, value
 from fedbandit.learning.estimation import cycles, smoother, structure
 from fedbandit.simulation.learners.federated import FederatedLearner
 
@@ -41,16 +41,15 @@ PATCH_FACTORIES = {
         patch_result(structure, "_fit_tail_probability", lambda each: np.full_like(each, NEGLIGIBLE_PROBABILITY)),
         mock.patch.object(constants, "OUTLIER_PROBABILITY", NEGLIGIBLE_PROBABILITY),
     ],
-    "tails": lambda: [
-        mock.patch.object(structure, "_TAIL_SHARES", 0 * structure._TAIL_SHARES),
-        mock.patch.object(constants, "STORE", constants.STORE._replace(tail_scale=0.0)),
-    ],
+    "tails": lambda: [mock.patch.object(constants, "TAIL_SHARE", 0.0)],
     # The chain's jumps and shocks. A store keeps its own jump hazard.
     "jumps": lambda: [patch_result(smoother, "infer_steps", lambda steps: steps._make(0 * each for each in steps))],
     # The survey's demand still carries the monitoring.
     "survey": lambda: [patch_need("structure_deficit")],
     # The first panel of the launch remains, because it measures the stores' traffic.
     "probes": lambda: [patch_need("deficit", "suspicion_rate")],
+    "niche-search": lambda: [patch_result(value, "_compute_niche_deficit", np.zeros_like)],
+    "outage-check": lambda: [mock.patch.object(constants, "STORE", constants.STORE._replace(outage_rise_s=0.0))],
     "monitoring": lambda: [patch_need("monitoring_rate")],
     # A store's level still shifts where the view's path has a step of all offers.
     "level-shift": lambda: [

@@ -1,6 +1,6 @@
 """The learner's tuned constants. Variances are those of log rates, and information is their inverse.
 
-They were tuned on the random chains 0 to 47 and on the other workloads' first seeds (journal/learner.md).
+They were tuned on random chains below 200 and on the other workloads' first seeds (journal/learner.md).
 """
 
 from typing import NamedTuple
@@ -11,28 +11,27 @@ UNKNOWN_LEVEL_VARIANCE = 1.0  # Of the effect that is common to all offers.
 VALUE_SLOPE = -0.4  # The slope of log rate in log value.
 VALUE_SLOPE_SD = 0.5  # Its standard deviation.
 OFFER_VARIANCE = 0.2  # Between offers.
-SEGMENT_VARIANCE = 0.015  # Between segments, for one offer.
+SEGMENT_VARIANCE = 0.023  # Between segments, for one offer.
 STORE_VARIANCE = 0.04  # Between stores, for one offer.
 STORE_LEVEL_VARIANCE = 0.08  # Between stores, for all offers together.
 FACTOR_COUNT = 4.0  # The expected number of store factors.
 OUTLIER_PROBABILITY = 1e-3  # That an offer is far above its mean in a store, and that its rate there is 0.
-OUTLIER_DISTANCE = 4.5  # The least distance of an outlier from the mean, in standard deviations.
+OUTLIER_DISTANCE = 4.3  # The least distance of an outlier from the mean, in standard deviations.
 TAIL_OFFER_SHARE = 0.05  # The share of offers that have zeros, or outliers.
-TAIL_SHARE = 0.004  # The weight of Student's t distribution in the store-offer effect.
+TAIL_SHARE = 0.018  # The weight of Student's t in the store-offer effect, if the offers' spreads differ.
 DRIFT_VARIANCE_PER_DAY = 1e-3  # Of an offer across the chain, and of all offers together.
 STORE_DRIFT_VARIANCE_PER_DAY = 1e-4  # Of an offer in one store.
-SHOCK_HAZARD_PER_DAY = 0.02  # Of a change in all offers at once.
-CYCLE_SD = 0.25  # Of an offer between hours of the day, or between days of the week.
-CYCLE_LOG_ODDS = -1.5  # The prior log odds of one more cycle.
+JUMP_HAZARD_PER_DAY = 0.0036  # Of an offer across the chain.
+SHOCK_HAZARD_PER_DAY = 0.012  # Of a change in all offers at once.
+CYCLE_SD = 0.27  # Of an offer between hours of the day, or between days of the week.
+CYCLE_LOG_ODDS = -1.2  # The prior log odds of one more cycle.
 DELAY_WINDOW_SHARE = 0.12  # The median delay over the outcome window.
 DELAY_TAIL_DENSITY = 0.04  # The prior density of much shorter delays, over its maximum.
 VARIANCE_PRIOR_SD = 1.5  # Of the logarithm of each variance that the chain estimates.
 
 # The uncertainty that a store adds to a view.
-LEVEL_VARIANCE_FLOOR = 0.03  # Added to the variance of the store's level.
 CONTRAST_SD = 0.1  # Of the factor by which a store's offers differ more or less than the view's.
-STORE_DRIFT_SHARE = 0.15  # The drift between stores, over the chain's.
-UNCONFIRMED_OUTLIER_PROBABILITY = 0.01  # Below this, stores leave the search for outliers to a large chain.
+STORE_DRIFT_SHARE = 0.23  # The drift between stores, over the chain's.
 
 
 class StoreConstants(NamedTuple):
@@ -40,21 +39,21 @@ class StoreConstants(NamedTuple):
 
     bonus_scale: float = 0.84  # Of the index's z-score.
     horizon_scale: float = 0.6  # Of the horizon in that z-score.
-    skew: float = 1.1  # Of the index's second-order term, for the lognormal's right tail.
-    drift_horizon_scale: float = 0.4  # The drift, over the posterior's variance, that ends the horizon.
+    skew: float = 1.05  # Of the index's second-order term, for the lognormal's right tail.
+    drift_horizon_scale: float = 0.35  # The drift, over the posterior's variance, that ends the horizon.
     max_horizon_s: float = 28 * 86_400.0  # No exploration is planned further ahead.
     pending_lifetime_s: float = 3600.0  # The time constant with which a stale view's pending variance returns.
     min_dispersion: float = 0.1  # A lower bound on the binomial variance's factor 1 - rate.
-    jump_hazard_per_day: float = 0.002  # Of an offer, in one store or across the chain.
-    jump_variance: float = 1.0  # Of a jump, and of an outlier.
-    path_step_share: float = 0.3  # The variance between stores of a step in the path, over its square.
+    jump_hazard_per_day: float = 0.001  # Of an offer in one store.
+    jump_variance: float = 0.7  # Of a jump, and of an outlier.
+    path_step_share: float = 0.22  # The variance between stores of a step in the path, over its square.
     excess_drift_per_day: float = 0.004  # The scale of a store's drift beyond the view's.
     misfit_odds: float = 0.01  # That an offer's evidence is far from the view for a reason that the view lacks.
-    rise_hazard_per_day: float = 2e-5  # That an offer becomes a store's best unseen. A stale view doubles it.
-    return_hazard_per_day: float = 1.0  # That a leading offer returns after a fall.
+    rise_hazard_per_day: float = 1.6e-5  # That an offer becomes a store's best, unseen by the chain.
+    outage_rise_s: float = 2500.0  # A rise's probability in a long outage times its duration. Local events cut links.
+    return_hazard_per_day: float = 0.85  # That a leading offer returns after a fall.
     rise_ratio: float = 1.8  # A risen offer's revenue over the previous best.
-    test_scale: float = 0.08  # The inverse of the expected redemptions that a test of a rise or a fall costs.
-    tail_scale: float = 2.5  # Converts the weight of the heavy tail into the odds of a rise.
+    test_scale: float = 0.06  # The inverse of the expected redemptions that a test of a rise or a fall costs.
 
 
 STORE = StoreConstants()
@@ -62,7 +61,7 @@ STORE = StoreConstants()
 # The chain's fit.
 CELL_VARIANCE = 0.003  # What the model misses in one offer's hour.
 LEVEL_NOISE = 3e-4  # What it misses in one epoch's common level.
-MIN_SIGNAL_SHARE = 0.1  # A row enters the structure's fit if its squared mean exceeds this share of its noise variance.
+MIN_SIGNAL_SHARE = 0.55  # A row shows the spread if its squared mean exceeds this share of its noise variance.
 RESIDUAL_LIMIT = 3.5  # In standard deviations. It bounds one row's influence.
 REFIT_GROWTH = 0.12  # The new rows that make the slow parts' refit due, as a share of the earlier ones.
 REFIT_INTERVAL_S = 3 * 3600.0  # The same in time.
@@ -78,25 +77,25 @@ OFFER_DRAW_SLACK = 4.0  # How much more often than the panel's mean a store may 
 UNASSIGNED_ROW_COUNT = 10.0  # The unassigned rows per offer and hour that count, if every store sends them.
 
 # The value of evidence.
-PRECISION_VALUE = 1.3  # Scales the regret that an error of a mean or of a loading causes.
-SELF_LEARNING_COUNT = 19.0  # Over the spread, the redemptions after which a store has learned much by itself.
-MONITORING_VALUE = 0.1  # The regret that an undetected jump causes, over the best revenue.
+PRECISION_VALUE = 0.65  # Scales the regret that an error of a mean or of a loading causes.
+SELF_LEARNING_COUNT = 17.0  # Over the spread, the redemptions after which a store has learned much by itself.
+MONITORING_VALUE = 0.6  # The regret that an undetected jump causes, over the best revenue.
 ROUND_VALUE = 0.3  # Scales the regret of waiting for one more round of evidence.
-CHECK_INFORMATION = 15.0  # What it takes to confirm or rule out a jump.
+CHECK_INFORMATION = 35.0  # What it takes to confirm or rule out a jump or a niche.
 MIN_COST_SHARE = 0.15  # A shared decision's least regret, over the best revenue.
-INFORMATION_GROWTH = 1.5  # The most information that a quick round asks for, over what is known.
+INFORMATION_GROWTH = 1.8  # The most information that a quick round asks for, over what is known.
 MAX_LATENCY_S = 60_000.0  # The delay at which evidence is worth a quarter, once a launch is over.
-SMALL_CHAIN_SIZE = 170.0  # A chain of this many stores asks for half of the evidence that its model calls for.
+SMALL_CHAIN_SIZE = 190.0  # A chain of this many stores asks for half of the evidence that its model calls for.
 
 # Panels and plans.
 LAUNCH_RUN_REDEMPTIONS = 1.5  # The expected redemptions of the first runs.
-LAUNCH_SHARE = 0.27  # A plan's duration over the campaign's age, and the stores used while that age grows by e.
+LAUNCH_SHARE = 0.32  # A plan's duration over the campaign's age, and the stores used while that age grows by e.
 LAUNCH_PANEL_SIZE = 3000.0  # The stores on the first panel.
 MIN_PANEL_SIZE = 24.0  # Slots get longer until this many stores answer in each.
-MAX_PANEL_PROBABILITY = 0.6  # The largest share of the stores on one panel.
+MAX_PANEL_PROBABILITY = 0.7  # The largest share of the stores on one panel.
 RUN_COUNT_SLACK = 1.5  # A slot's runs, over those at which the most needed offer is in every plan.
 SURVEY_RUN_COUNT = 24  # The offers that one store measures in a survey.
-SURVEY_BREADTH = 0.85  # Offers above this share of the highest weight are surveyed equally.
+RUN_LENGTH_RATIO = 1.4  # A survey's runs are this much longer than is best for a mean, and probes this much shorter.
 WAIT_SPREAD = 2.0  # Waits vary between stores by up to this factor.
 PLAN_OVERRUN = 3.0  # A plan is cut off after this multiple of its expected duration.
 COUNT_COST_SHARE = 0.06  # The part of an increment's cost that noises the counts.

@@ -8,6 +8,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.panel import Request, plan_request
+from fedbandit.learning.demand.value import compute_search_share
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
 from fedbandit.learning.estimation.rows import prepare_table, select_offers
@@ -43,7 +44,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
 
 
-def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count: int = 12_000) -> list[Prior]:
+def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count: int) -> list[Prior]:
     """Return each segment's prior. `resolved_share` is the part of each mean's error that is pending."""
     paths, structure, dynamics = fit.paths, fit.structure, fit.paths.dynamics
     error = paths.offer_variance + paths.segment_variance
@@ -62,9 +63,9 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     unexplained_share = constants.STORE_DRIFT_SHARE + (1 - constants.STORE_DRIFT_SHARE) * lag_share
 
     # Stores leave it to a large chain to confirm an offer's outliers. A small one sees too few stores to rule them out.
-    size_share = store_count / (store_count + constants.LAUNCH_PANEL_SIZE)
+    size_share = compute_search_share(store_count)
     outliers = structure.outlier_probability
-    outliers = outliers**2 / (outliers + constants.UNCONFIRMED_OUTLIER_PROBABILITY * size_share**2)
+    outliers = outliers**2 / (outliers + constants.FAULTY_SHARE * size_share**2)
     return [
         Prior(
             time_s=now_s,
@@ -83,8 +84,8 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
             level_drift_variance_per_day=dynamics.level_drift_per_day,
             rise_hazard_per_day=constants.STORE.rise_hazard_per_day
             * dynamics.jump_hazard_per_day
-            / constants.STORE.jump_hazard_per_day,
-            tail_share=max(structure.tail_share, constants.TAIL_SHARE * (1 - size_share)),
+            / constants.JUMP_HAZARD_PER_DAY,
+            tail_share=max(structure.tail_share, constants.TAIL_SHARE * (1 - size_share) / 2),
         )
         for segment in range(len(error))
     ]

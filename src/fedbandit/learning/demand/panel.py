@@ -8,7 +8,13 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.demand.value import Need, compute_chain_weight, compute_need, summarize_revenue
+from fedbandit.learning.demand.value import (
+    Need,
+    compute_chain_weight,
+    compute_need,
+    compute_search_share,
+    summarize_revenue,
+)
 from fedbandit.learning.estimation import reporting
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
@@ -90,7 +96,16 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     spread = float(np.median(fit.structure.spread)) + constants.STORE_VARIANCE / 2
     self_learning_s = constants.SELF_LEARNING_COUNT / (spread * supply.checkouts_per_s * (seen_share * rate).mean())
     per_decision = probe_runs.information / probe_runs.length
-    need = compute_need(fit, summary, per_decision, supply.remaining_s, self_learning_s, response_s, offer_age_s)
+    need = compute_need(
+        fit,
+        summary,
+        per_decision,
+        supply.remaining_s,
+        self_learning_s,
+        response_s,
+        offer_age_s,
+        compute_search_share(chain.store_count),
+    )
     need = Need._make(compute_chain_weight(chain.store_count) * supply.is_active * each for each in need)
 
     survey_s = min(constants.SURVEY_RUN_COUNT, max(supply.is_active.sum(), 1)) / survey_runs.runs_per_s
@@ -146,12 +161,19 @@ def _design_runs(
         overdispersion = np.maximum(1 - rate, constants.STORE.min_dispersion) + noise_variance / size + spread * size
         return _Runs(length, size / overdispersion, plan_duration_s, run_s, max(run_s, plan_duration_s) + wait_s)
 
-    best_count, launch_s = np.sqrt((noise_variance + 0.5) / spread), constants.LAUNCH_SHARE * supply.age_s
-    first_count = constants.LAUNCH_RUN_REDEMPTIONS * math.sqrt(noise_variance / 2 + 0.1)
-    probe_count = np.minimum(best_count, first_count + launch_s * supply.checkouts_per_s * rate)
-    return create_runs(probe_count, min(DEFAULT_UPLOAD_INTERVAL_S, launch_s)), create_runs(
-        best_count, DEFAULT_UPLOAD_INTERVAL_S
+    best_count = np.sqrt((noise_variance + 0.5) / spread)
+    # A small chain has few uploads to spend, so its first plans are longer.
+    panel_s = constants.LAUNCH_PANEL_SIZE * supply.compute_mean(best_count / test_rate) / supply.checkouts_per_s
+    launch_s = constants.LAUNCH_SHARE * (
+        supply.age_s + min(panel_s / supply.store_count, 3 * DEFAULT_UPLOAD_INTERVAL_S)
     )
+    launch_s *= supply.age_s > 0
+    first_count = constants.LAUNCH_RUN_REDEMPTIONS * math.sqrt(noise_variance / 2 + 0.1)
+    probe_count = np.minimum(
+        best_count / constants.RUN_LENGTH_RATIO, first_count + launch_s * supply.checkouts_per_s * rate
+    )
+    probe_runs = create_runs(probe_count, min(DEFAULT_UPLOAD_INTERVAL_S, launch_s))
+    return probe_runs, create_runs(best_count * constants.RUN_LENGTH_RATIO, DEFAULT_UPLOAD_INTERVAL_S)
 
 
 def _create_demand(

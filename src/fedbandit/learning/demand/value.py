@@ -1,8 +1,9 @@
 """The one rule for evidence: ask for it while the regret that it saves exceeds the regret of its shared decisions.
 
-It saves regret in two ways. An error of variance V in an offer's mean costs each checkout V times the density of stores
-for which the offer is on the margin of being the best. An undetected jump costs each checkout a share of the best
-revenue. Information is measured in expected redemptions of a Poisson count.
+It saves regret in three ways. An error of variance V in an offer's mean costs each checkout V times the density of
+stores for which the offer is on the margin of being the best. An undetected jump costs each checkout a share of the
+best revenue, and an undetected niche costs that in a few stores. Information is measured in expected redemptions of a
+Poisson count.
 """
 
 from typing import NamedTuple
@@ -37,12 +38,17 @@ class Need(NamedTuple):
     monitoring_rate: FloatArray
     """To notice a jump."""
     suspicion_rate: FloatArray
-    """To confirm or rule out one that the evidence suggests."""
+    """To confirm or rule out one that the evidence suggests, or a niche."""
 
 
 def compute_chain_weight(store_count: int) -> float:
     """Return how far a chain acts on its model, from 0 to 1. A few stores cannot check the model, and learn alone."""
     return 1 / (1 + (constants.SMALL_CHAIN_SIZE / store_count) ** 3)
+
+
+def compute_search_share(store_count: int) -> float:
+    """Return how far the search for niches is the chain's, from 0 to 1. A small chain leaves it to its stores."""
+    return store_count / (store_count + constants.LAUNCH_PANEL_SIZE)
 
 
 def summarize_revenue(
@@ -73,6 +79,7 @@ def compute_need(
     self_learning_s: float,
     response_s: float,
     age_s: FloatArray | float = 0.0,
+    search_share: float = 0.0,
 ) -> Need:
     """After a time t with an offer, a store relies on the chain's precision by (1 + t / `self_learning_s`) ** -2."""
     paths, dynamics = fit.paths, fit.paths.dynamics
@@ -101,11 +108,21 @@ def compute_need(
     # An offer far below the best must jump further to matter.
     gap = np.maximum(np.log(summary.best_revenue / summary.revenue), 0.0)
     jump_loss_rate = (revenue_rate / (1 + gap**2 / (2 * constants.STORE.jump_variance)) ** 2).sum(axis=0)
+    monitoring_rate, suspicion_rate = _compute_check_rates(fit, jump_loss_rate, remaining_s, response_s)
     return Need(
         deficit,
         _compute_structure_deficit(fit, compute_value(loss_rate.sum(axis=0), np.inf)),
-        *_compute_check_rates(fit, jump_loss_rate, remaining_s, response_s),
+        monitoring_rate,
+        suspicion_rate + _compute_niche_deficit(fit, search_share**2 * jump_loss_rate * remaining_s) / response_s,
     )
+
+
+def _compute_niche_deficit(fit: Fit, loss: FloatArray) -> FloatArray:
+    """`loss` is that of a rise in all stores. Each check divides the uncertainty by about e, while one pays."""
+    value = fit.structure.niche_uncertainty * constants.FAULTY_ROW_SHARE * loss
+    check_count = np.log(np.maximum(value / constants.CHECK_INFORMATION, 1.0))
+    known_share = 1 / (1 + fit.paths.offer_variance / (fit.structure.spread + constants.STORE_VARIANCE))
+    return np.asarray(constants.CHECK_INFORMATION * check_count * known_share)
 
 
 def _compute_structure_deficit(fit: Fit, mean_value: FloatArray) -> FloatArray:
@@ -119,7 +136,7 @@ def _compute_structure_deficit(fit: Fit, mean_value: FloatArray) -> FloatArray:
     )
     value = rank * mean_value * relevance**2
     # A store's factors show only in offers that it measures together, so the deficit is spread over many.
-    breadth = np.minimum((value / (value.max() + 1e-300)) ** 0.25 / constants.SURVEY_BREADTH, 1.0)
+    breadth = (value / (value.max() + 1e-300)) ** 0.25
     return np.asarray(np.maximum(np.sqrt(value) - information, 0.0).sum() * breadth / (breadth.sum() + 1e-9))
 
 
@@ -129,7 +146,7 @@ def _compute_check_rates(
     """The time until a jump is noticed is inverse to the rate of checks, so the best rate is a square root."""
     monitoring_rate = np.sqrt(constants.MONITORING_VALUE * loss_rate * fit.paths.dynamics.jump_hazard_per_day / DAY_S)
     # A check pays only if enough time is left to use its result.
-    monitoring_rate *= np.clip(monitoring_rate * remaining_s / constants.CHECK_INFORMATION - 1, 0, 1)
+    monitoring_rate *= np.clip(monitoring_rate * remaining_s / constants.CHECK_INFORMATION, 0, 1) ** 2
     probability = fit.paths.steps.jump_probability
     suspicion = (probability * (1 - np.minimum(probability.sum(axis=0), 1)))[-MAX_EPOCH_COUNT // 2 :].sum(axis=0)
     suspicion_rate = suspicion * np.sqrt(constants.ROUND_VALUE * loss_rate / response_s)

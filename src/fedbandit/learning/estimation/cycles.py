@@ -34,6 +34,7 @@ def _build_profiles() -> tuple[FloatArray, FloatArray]:
 
 
 _PROFILES, _LOG_PRIOR = _build_profiles()
+_PROFILE_PRODUCTS = (_PROFILES[:, :, None] * _PROFILES[:, None]).reshape(len(_PROFILES), -1)
 
 
 class Cycles(NamedTuple):
@@ -115,7 +116,7 @@ def _integrate_walks(
 
 def _fit_factor(information: FloatArray, gradient: FloatArray) -> tuple[FloatArray, FloatArray] | None:
     """Return the posterior means of a profile and of its standard normal loadings, or None if it is unlikely."""
-    precision, score = ((information @ _PROFILES.T) * _PROFILES.T).sum(axis=1), gradient @ _PROFILES.T
+    precision, score = information.reshape(len(gradient), -1) @ _PROFILE_PRODUCTS.T, gradient @ _PROFILES.T
     sd = constants.CYCLE_SD * _SCALES
     evidence = compute_log_evidence(precision, score, sd**2)
     # A cycle moves many offers, so the one with the most evidence is left out. It may have jumped.

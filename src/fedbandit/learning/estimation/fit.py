@@ -32,7 +32,8 @@ from fedbandit.learning.estimation.trust import number_groups
 from fedbandit.learning.view import delay
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
-COLD_PASS_COUNT = 6
+COLD_PASSES = (False, True, False, False, True, False)
+"""By pass of a fit without a useful warm start, whether it refits the slow parts, which take most of the time."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,9 +62,9 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     is_refit_due = growth > constants.REFIT_GROWTH or (
         growth > 0 and chain.now_s - fit.refit_time_s > constants.REFIT_INTERVAL_S
     )
-    for _ in range(COLD_PASS_COUNT if growth > 2 else 1):
+    for refits_slow_parts in COLD_PASSES if growth > 2 else (is_refit_due,):
         weighted = _weigh_rows(rows, epochs, fit)
-        if is_refit_due:
+        if refits_slow_parts:
             fit = replace(
                 _refit_slow_parts(rows, weighted, fit, chain.now_s), refit_time_s=chain.now_s, refit_row_count=row_count
             )
@@ -121,6 +122,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             carry_over(structure.zero_probability, constants.OUTLIER_PROBABILITY),
             carry_over(structure.outlier_probability, constants.OUTLIER_PROBABILITY),
             carry_over(structure.information, 0.0),
+            carry_over(structure.niche_uncertainty, 0.0),
             structure.tail_share,
         ),
         Cycles(
@@ -263,19 +265,20 @@ def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -
 
 
 def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure:
+    log_revenue = fit.paths.log_rate + np.log(fit.offers.values)
+    best_ratio = np.exp(log_revenue.max(axis=2, keepdims=True) - log_revenue)[
+        fit.paths.find_epochs(rows.times_s), rows.segments, rows.offers
+    ]
+    # A poor offer's short run shows little of its spread, but it does show an outlier.
     is_used = (
         (rows.stores != COHORT_STORE_INDEX)
         & (weighted.trust > 0.3)
-        & (weighted.expected**2 > constants.MIN_SIGNAL_SHARE * rows.sum_variance)
+        & ((weighted.expected * best_ratio) ** 2 > constants.MIN_SIGNAL_SHARE * rows.sum_variance)
     )
     if not is_used.any():
         return fit.structure
     stores, offers = np.unique(rows.stores[is_used], return_inverse=True)[1], rows.offers[is_used]
     cells, members = number_groups(stores, offers)
-    log_revenue = fit.paths.log_rate + np.log(fit.offers.values)
-    best_ratio = np.exp(log_revenue.max(axis=2, keepdims=True) - log_revenue)[
-        fit.paths.find_epochs(rows.times_s), rows.segments, rows.offers
-    ]
     core_expected = weighted.expected / (1 - fit.structure.zero_probability[rows.offers])
     observed, expected, noise_variance = (
         sum_by_index(cells, each[is_used], len(members)) for each in (rows.sums, core_expected, rows.sum_variance)

@@ -74,7 +74,7 @@ def choose_epoch_starts_s(first_s: float, now_s: float) -> FloatArray:
 
 def get_prior_hazard(offer_count: int) -> float:
     """Return an offer's jumps per day. A large catalogue has no more events than a usual one."""
-    return constants.STORE.jump_hazard_per_day * min(1.0, USUAL_OFFER_COUNT / offer_count)
+    return constants.JUMP_HAZARD_PER_DAY * min(1.0, USUAL_OFFER_COUNT / offer_count)
 
 
 def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:

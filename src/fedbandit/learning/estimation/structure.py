@@ -13,7 +13,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
 from fedbandit.learning.estimation.misfit import confirm_factors
 from fedbandit.learning.view.delay import normalize_log_weights
-from fedbandit.learning.view.prior import MAX_FACTOR_COUNT, compute_tail_probability
+from fedbandit.learning.view.prior import MAX_FACTOR_COUNT
 
 MAX_CELL_COUNT = 1_000_000
 """The factors are fitted to the best measured stores that fill a table of this size."""
@@ -23,8 +23,8 @@ _OUTLIER_RATIOS = np.array([0.7, 1.0, 1.4])
 _ZERO_RATIO = 0.03
 _MAX_LIKELIHOOD_RATIO = 3000.0
 """Faulty stores can report anything, so no single cell proves a tail."""
-_TAIL_SHARES = np.array([0.0002, 0.006, 0.015, 0.04, 0.1])
-_TAIL_SHARE_LOG_PRIOR = np.log([0.8, 0.05, 0.05, 0.05, 0.05])
+_VARIANCE_SPREADS, _VARIANCE_SPREAD_LOG_PRIOR = np.array([0.1, 0.35, 0.6, 1.0]), np.log([0.7, 0.1, 0.1, 0.1])
+"""The standard deviations of the log variance between offers. The first stands for equal variances."""
 
 
 class Cells(NamedTuple):
@@ -50,7 +50,9 @@ class Structure:
     outlier_probability: FloatArray
     information: FloatArray
     """By offer, the precision of a loading."""
-    tail_share: float = constants.TAIL_SHARE
+    niche_uncertainty: FloatArray
+    """By offer, the variance of the hypothesis that it is an outlier in more stores than can be faulty."""
+    tail_share: float = 0.3 * constants.TAIL_SHARE
 
     @property
     def spread(self) -> FloatArray:
@@ -67,6 +69,7 @@ def create_structure(offer_count: int) -> Structure:
         constants.OUTLIER_PROBABILITY * ones,
         constants.OUTLIER_PROBABILITY * ones,
         0 * ones,
+        0 * ones,
     )
 
 
@@ -78,11 +81,12 @@ def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray)
     limit = 1.5 * constants.RESIDUAL_LIMIT * np.sqrt(variance + previous.level_variance)
     residual = np.clip(cells.observed / cells.expected - 1, -limit, limit)
     level, level_error = _predict_levels(cells, residual, variance, previous.level_variance)
-    structure, core_probability = _fit_tails(previous, cells, level, level_error)
+    structure, core_probability, outlier_likelihood_ratio = _fit_tails(previous, cells, level, level_error)
 
     # The score of each cell under a model in which only the level couples a store's offers.
     # A cell beyond the limit is left out, because a few clipped ones would decide the variances.
-    weight = cells.weight * core_probability * (np.abs(residual) < limit)
+    has_signal = cells.expected**2 > constants.MIN_SIGNAL_SHARE * cells.noise_variance
+    weight = cells.weight * core_probability * (np.abs(residual) < limit) * has_signal
     precision = weight / variance
     store_precision = np.bincount(cells.stores, precision)
     retention = (1 / (1 / previous.level_variance + store_precision))[cells.stores]
@@ -110,13 +114,17 @@ def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray)
         1 + level_variance
     )
     others = (store_precision[cells.stores] - precision) * previous.spread.mean() / constants.FACTOR_COUNT**1.5
-    return replace(
+    store_variance, heterogeneity = shrink_variances(spread - (loadings**2).sum(axis=0), information)
+    structure = replace(
         structure,
+        # Rare large effects are hard to count, but they make the offers' variances differ.
+        tail_share=constants.TAIL_SHARE * heterogeneity,
         level_variance=level_variance,
         loadings=loadings,
-        store_variance=shrink_variances(spread - (loadings**2).sum(axis=0), information),
+        store_variance=store_variance,
         information=sum_by_index(offers, precision * others / (1 + others), offer_count),
     )
+    return replace(structure, outlier_probability=_limit_niches(structure, previous, cells, outlier_likelihood_ratio))
 
 
 def _predict_levels(
@@ -131,8 +139,8 @@ def _predict_levels(
 
 def _fit_tails(
     previous: Structure, cells: Cells, level: FloatArray, level_variance: FloatArray
-) -> tuple[Structure, FloatArray]:
-    """Return the probabilities of zeros and outliers by offer, and each cell's probability of being neither."""
+) -> tuple[Structure, FloatArray, FloatArray]:
+    """Fit zeros and outliers. Also return, by cell, the probability of neither and an outlier's likelihood ratio."""
     offers, expected = cells.offers, cells.expected * level
     # A Poisson count with a background of the noise's variance has the right variance and skew.
     background = cells.noise_variance / cells.dispersion**2 + 1e-3
@@ -163,47 +171,47 @@ def _fit_tails(
     cell_counts = np.bincount(cells.stores)
     faulty_probability = 2 * constants.FAULTY_SHARE / (cell_counts.mean() * cell_counts[cells.stores])
     honest_core, core = core, core + faulty_probability * outlier
-    tail = compute_tail_probability(np.log(outlier_ratio), sd**2)
-    # The tail share pools all offers, so the outliers of all faulty stores add up in it.
-    ratio = np.minimum(outlier / (core + cell_counts.mean() * faulty_probability * outlier), _MAX_LIKELIHOOD_RATIO)
-    log_likelihood = np.array([cells.weight @ np.log1p(each * tail * (ratio - 1)) for each in _TAIL_SHARES])
-    tail_share = float(normalize_log_weights(log_likelihood + _TAIL_SHARE_LOG_PRIOR) @ _TAIL_SHARES)
-    core += tail_share * tail * (outlier - core)
     honest_share = honest_core / (honest_core + faulty_probability * outlier)
     zero_part, outlier_part = previous.zero_probability[offers], previous.outlier_probability[offers]
-    zero_probability = _fit_tail_probability(
+    zero_probability, _ = _fit_tail_probability(
         cells, zero / ((1 - outlier_part) * core + outlier_part * outlier), len(previous.spread)
     )
     zero_part = zero_probability[offers]
     likelihood_ratio = outlier / ((1 - zero_part) * core + zero_part * zero)
-    outlier_probability = _fit_tail_probability(cells, likelihood_ratio, len(previous.spread))
+    outlier_probability, niche_probability = _fit_tail_probability(cells, likelihood_ratio, len(previous.spread))
     outlier_part = outlier_probability[offers]
     core = core * (1 - zero_part) * (1 - outlier_part)
+    # Once a few faulty stores have answered, more rows cannot tell them from a niche of their size.
+    faulty_counts = constants.FAULTY_SHARE * sum_by_index(offers, cells.weight, len(niche_probability))
     structure = replace(
         previous,
         zero_probability=zero_probability,
-        outlier_probability=_limit_niches(previous, cells, outlier_probability, likelihood_ratio),
-        tail_share=tail_share,
+        outlier_probability=outlier_probability,
+        niche_uncertainty=niche_probability * (1 - niche_probability) * np.exp(-((faulty_counts / 5) ** 2)),
     )
-    return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier)
+    return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier), likelihood_ratio
 
 
-def _limit_niches(
-    previous: Structure, cells: Cells, probability: FloatArray, likelihood_ratio: FloatArray
-) -> FloatArray:
-    """Return `probability` for a few offers, and for the others only as far as it exceeds the faulty stores' share.
+def _limit_niches(structure: Structure, previous: Structure, cells: Cells, likelihood_ratio: FloatArray) -> FloatArray:
+    """Return the outlier probability of a few offers, and of the others what exceeds the faulty stores' share.
 
     A small niche looks the same as faulty stores, and every store pays to test it. Stores that differ more explore more
     anyway, so the same share of their regret pays for more tests. The admitted offers keep their rank.
     """
+    probability = structure.outlier_probability
     likelihood_ratio = likelihood_ratio / (1 + constants.FAULTY_ROW_SHARE * likelihood_ratio)
-    confirmed = np.minimum(_fit_tail_probability(cells, likelihood_ratio, len(probability)), probability)
+    confirmed = np.minimum(_fit_tail_probability(cells, likelihood_ratio, len(probability))[0], probability)
     ranks = (-probability - 3 * previous.outlier_probability).argsort().argsort()
-    return np.where(ranks <= np.median(previous.spread) / constants.SPREAD_PER_NICHE, probability, confirmed)
+    return np.where(ranks <= np.median(structure.spread) / constants.SPREAD_PER_NICHE, probability, confirmed)
 
 
-def _fit_tail_probability(cells: Cells, likelihood_ratio: FloatArray, offer_count: int) -> FloatArray:
-    """Return posterior means. Most offers have no such tail, and the share that has one is estimated too."""
+def _fit_tail_probability(
+    cells: Cells, likelihood_ratio: FloatArray, offer_count: int
+) -> tuple[FloatArray, FloatArray]:
+    """Return posterior means, and the probabilities of exceeding `FAULTY_SHARE`.
+
+    Most offers have no such tail, and the share that has one is estimated too.
+    """
     likelihood_ratio = np.minimum(likelihood_ratio, _MAX_LIKELIHOOD_RATIO)
     log_likelihood = np.array(
         [
@@ -211,16 +219,14 @@ def _fit_tail_probability(cells: Cells, likelihood_ratio: FloatArray, offer_coun
             for each in _TAIL_PROBABILITIES
         ]
     )
-    slab = _TAIL_PROBABILITIES**-0.3 / (_TAIL_PROBABILITIES**-0.3).sum()
     shift = np.maximum(log_likelihood.max(axis=0), 0.0)
-    weights, spike = slab[:, None] * np.exp(log_likelihood - shift), np.exp(-shift)
+    weights, spike = np.exp(log_likelihood - shift) / len(log_likelihood), np.exp(-shift)
     share = constants.TAIL_OFFER_SHARE
     for _ in range(5):
         total = share * weights.sum(axis=0) + (1 - share) * spike
         share = (1 + (share * weights.sum(axis=0) / total).sum()) / (1 / constants.TAIL_OFFER_SHARE + offer_count)
-    return np.asarray(
-        share * (_TAIL_PROBABILITIES @ weights) / (share * weights.sum(axis=0) + (1 - share) * spike) + 1e-7
-    )
+    posterior = share * weights / (share * weights.sum(axis=0) + (1 - share) * spike)
+    return _TAIL_PROBABILITIES @ posterior + 1e-7, posterior[_TAIL_PROBABILITIES > constants.FAULTY_SHARE].sum(axis=0)
 
 
 def _fit_loadings(
@@ -237,16 +243,18 @@ def _fit_loadings(
     # Some pairs are measured together more often than others, and the root keeps their noise equal.
     expected_information = np.outer(weight, weight)
     scaled = gradient / np.sqrt(np.maximum(pair_information, expected_information))
-    projection = np.eye(len(weight)) - np.outer(direction, direction)
     dimension = (pair_information > 0.1 * expected_information).sum() / len(weight) + 1
     threshold = 2 * np.sqrt(dimension) + dimension / np.sqrt(sample_size + 1e-9) + 1
     loadings = np.zeros((0, len(weight)))
     for _ in range(3):  # The diagonal holds the store-offer effects too, so it is imputed.
         np.fill_diagonal(scaled, (loadings**2).sum(axis=0))
-        eigenvalues, vectors = np.linalg.eigh(projection @ scaled @ projection)
+        projected = scaled - np.outer(direction, direction @ scaled)
+        eigenvalues, vectors = np.linalg.eigh(projected - np.outer(projected @ direction, direction))
         is_signal = eigenvalues > max(threshold, eigenvalues[-MAX_FACTOR_COUNT - 1 :][0])
         strength = (eigenvalues[is_signal] + np.sqrt(np.maximum(eigenvalues[is_signal] ** 2 - 4 * dimension, 0))) / 2
         loadings = (vectors[:, is_signal] * np.sqrt(np.maximum(strength - dimension / strength, 0))).T
+        if not is_signal.any():
+            return np.zeros((0, len(weight)))
     retention = 1 / (1 + weight.sum() / (strength[:, None] ** 2 * weight))
     retention /= np.average(retention, axis=1, weights=weight)[:, None]
     pair_weights = np.maximum(pair_information, expected_information) ** -0.5
@@ -266,18 +274,22 @@ def _fit_level_variance(stores: IndexArray, precision: FloatArray, residual: Flo
     return float(np.clip(estimate, 1 / np.sqrt(weight @ pairs + prior_weight), 1.0))
 
 
-def shrink_variances(estimates: FloatArray, information: FloatArray) -> FloatArray:
-    """Return each offer's posterior mean, under a lognormal prior whose median and spread are fitted on a grid."""
-    grid = np.geomspace(1e-3, 1.0, 40)
+def shrink_variances(estimates: FloatArray, information: FloatArray) -> tuple[FloatArray, float]:
+    """Return each offer's posterior mean, and the probability that the variances of several offers differ.
+
+    The prior is lognormal, and its median and spread are fitted on a grid.
+    """
+    grid = np.geomspace(5e-4, 1.0, 60)
     log_likelihood = -0.5 * information[:, None] * (estimates[:, None] - grid) ** 2
     likelihood = np.exp(np.maximum(log_likelihood - log_likelihood.max(axis=1, keepdims=True), -12.0))
-    medians, spreads = (each.ravel() for each in np.meshgrid(np.log(grid), [0.2, 0.5, 1.0]))
+    medians, spreads = (each.ravel() for each in np.meshgrid(np.log(grid), _VARIANCE_SPREADS))
     priors = np.exp(-0.5 * ((np.log(grid)[:, None] - medians) / spreads) ** 2)
     priors /= priors.sum(axis=0)
     evidence = likelihood @ priors
-    log_weight = (
-        np.log(evidence).sum(axis=0)
-        - 0.5 * ((medians - np.log(constants.STORE_VARIANCE)) / (constants.VARIANCE_PRIOR_SD / 2)) ** 2
-    )
-    weight = np.exp(log_weight - log_weight.max())
-    return np.asarray(((likelihood * grid) @ priors / evidence) @ weight / weight.sum())
+    log_prior = _VARIANCE_SPREAD_LOG_PRIOR.repeat(len(grid))
+    log_prior -= 0.5 * ((medians - np.log(constants.STORE_VARIANCE)) / constants.VARIANCE_PRIOR_SD) ** 2
+    weight = normalize_log_weights(np.log(evidence).sum(axis=0) + log_prior)
+    # A niche or faulty stores can widen a few offers, which says little about the others.
+    robust_evidence = evidence + constants.TAIL_OFFER_SHARE * likelihood.mean(axis=1, keepdims=True)
+    heterogeneity = normalize_log_weights(np.log(robust_evidence).sum(axis=0) + log_prior)[len(grid) :].sum()
+    return np.asarray(((likelihood * grid) @ priors / evidence) @ weight), float(heterogeneity)

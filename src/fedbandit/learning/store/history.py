@@ -139,6 +139,7 @@ def filter_buckets(
     scalars: FloatArray,
     exposures: FloatArray,
     rise_hazard_per_s: FloatArray,
+    outage_odds: FloatArray,
     merged_bucket: int,
     now_s: float,
     has_delay: bool,
@@ -147,6 +148,7 @@ def filter_buckets(
     """Return the redemptions and exposure that stand for all evidence now, and merge `merged_bucket` unless it is -1.
 
     It sets `PENDING`, and the odds of a rise and of a fall by Shiryaev's recursion. `exposures` is scratch space.
+    `outage_odds` are those of a rise at the time when the view became stale.
     """
     rate, rise_rate, rise_log_ratio = table[layout.RATE], table[layout.RISE_RATE], table[layout.RISE_LOG_RATIO]
     bucket_count = layout.BUCKET_COUNT - (merged_bucket < 0)
@@ -189,6 +191,8 @@ def filter_buckets(
         rise_odds = (
             np.minimum(rise_odds * np.exp(np.minimum(rise_exponent, 30.0)), 1.0) + rise_hazard_per_s * interval_s
         )
+        if time_s < scalars[layout.PRIOR_STALE_S] <= next_s:
+            rise_odds += outage_odds
         fall_odds = np.minimum(fall_odds * np.exp(np.minimum(fall_exponent, 30.0)), 1e3) + hazard_per_s * interval_s
 
         # Where the path moves, some stores move further and others not at all.
@@ -224,7 +228,6 @@ def filter_buckets(
                 level_variance * level_score / (1.0 + level_precision * (level_variance + level_drift_per_s * later_s))
             )
             shift = min(max(shift, -1.0), 1.0)  # One Newton step overshoots without bound if little was expected.
-            shift = min(max(shift, -1.0), 1.0)
         variance = variance * inverse_dispersion
         if bucket == merged_bucket:
             retention = 1.0 / (1.0 + variance * 0.5 * (bucket_redeemed + pooled_rate * bucket_exposure))

@@ -74,18 +74,27 @@ def refresh_posterior(
     record_refresh(store, now_s)
     view_age_s = max(now_s - scalars[layout.PRIOR_TIME_S], 0.0)
 
-    staleness = view_age_s / (view_age_s + DAY_S)
-    rise_hazard_per_day = staleness * constants.rise_hazard_per_day + table[layout.RETURN_HAZARD_PER_DAY]
-    rise_hazard_per_s = scalars[layout.PRIOR_RISE_HAZARD_PER_S] + rise_hazard_per_day / DAY_S
     set_rise_rate(table, values, constants)
     remaining_s = np.minimum(
         np.maximum(end_s - np.exp(table[layout.DELAY_LOG_MEDIAN]) - now_s, 0.0), constants.max_horizon_s
     )
+    rise_hazard_per_s = scalars[layout.PRIOR_RISE_HAZARD_PER_S] + table[layout.RETURN_HAZARD_PER_DAY] / DAY_S
     # A test of a rise that can happen at any time gains only the time until the next test, and not the whole horizon.
     test_rate = np.sqrt(rise_hazard_per_s * get_checkouts_per_s(store) * table[layout.RISE_RATE])
     rise_hazard_per_s = rise_hazard_per_s / (1.0 + test_rate * remaining_s)
+    outage_odds = constants.outage_rise_s / (remaining_s + DAY_S)
     redeemed, exposure = filter_buckets(
-        table, store, prior, scalars, scratch, rise_hazard_per_s, merged_bucket, now_s, has_delay, constants
+        table,
+        store,
+        prior,
+        scalars,
+        scratch,
+        rise_hazard_per_s,
+        outage_odds,
+        merged_bucket,
+        now_s,
+        has_delay,
+        constants,
     )
 
     drift_per_s = scalars[layout.PRIOR_DRIFT_PER_S] + store[layout.EXCESS_DRIFT_PER_S]
@@ -99,7 +108,10 @@ def refresh_posterior(
     table[layout.RATE] = rate
     # A leading offer that has fallen in this store alone, as when it is out of stock, is likely to return.
     standing = np.minimum(lost_rate * values / (rate * values).max(), 1.0)
-    table[layout.RETURN_HAZARD_PER_DAY] = constants.return_hazard_per_day * standing**2 * constants.misfit_odds / odds
+    zero_odds = prior[layout.PRIOR_ZERO_PROBABILITY] / constants.misfit_odds
+    for bucket in range(layout.BUCKET_COUNT - 1):  # An offer that was ever redeemed here is not one of the zeros.
+        zero_odds = zero_odds * np.exp(-table[layout.REDEEMED + bucket])
+    table[layout.RETURN_HAZARD_PER_DAY] = constants.return_hazard_per_day * standing**2 / (1.0 + zero_odds)
 
     # What is learned is of use until the offer ends, or until drift has added about as much variance again.
     decay = remaining_s * drift_per_s * precision / constants.drift_horizon_scale
@@ -107,7 +119,7 @@ def refresh_posterior(
     table[layout.HORIZON] = horizon / (1.0 + decay)
     set_rise_rate(table, values, constants)
     tail = compute_tail_probability(np.log(np.maximum(table[layout.RISE_RATE] / predicted, 1.0)), variance)
-    table[layout.TAIL_ODDS] = constants.tail_scale * scalars[layout.PRIOR_TAIL_SHARE] * tail
+    table[layout.TAIL_ODDS] = scalars[layout.PRIOR_TAIL_SHARE] * tail
     test_count = horizon * table[layout.RISE_RATE]
     table[layout.RISE_ODDS] = table[layout.RISE_ODDS] * test_count * constants.test_scale
     table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.test_scale)

@@ -10,7 +10,7 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT, MAX_EPOCH_COUNT, MAX_FACTOR_COUNT, Prior
-from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 BUCKET_COUNT = 9
 """The oldest comes first. The last is used only during a refresh."""
@@ -71,10 +71,12 @@ PRIOR_TAIL_SHARE = 4
 PRIOR_LOADING_COUNT = 5
 PRIOR_CYCLE_COUNT = 6
 PRIOR_EPOCH_COUNT = 7
-PRIOR_EPOCH_START_S = 8
+PRIOR_STALE_S = 8  # From this time the store takes its link to be down.
+PRIOR_EPOCH_START_S = 9
 PRIOR_CYCLE_PROFILE = PRIOR_EPOCH_START_S + MAX_EPOCH_COUNT
 PRIOR_ENTRY_COUNT = PRIOR_CYCLE_PROFILE + MAX_CYCLE_COUNT * HOURS_PER_WEEK
 
+STALE_VIEW_AGE_S = 5 * HOUR_S
 MIN_RATE = 1e-5
 MAX_RATE = 0.999
 
@@ -105,7 +107,7 @@ def pack_prior(prior: Prior, values: FloatArray) -> tuple[FloatArray, FloatArray
     table[PRIOR_ZERO_PROBABILITY] = prior.zero_probability
     table[PRIOR_OUTLIER_PROBABILITY] = prior.outlier_probability
     table[PRIOR_CYCLE_LOADINGS:][:cycle_count] = prior.cycle_loadings
-    table[PRIOR_LOADINGS] = np.sqrt(prior.level_variance + constants.LEVEL_VARIANCE_FLOOR)
+    table[PRIOR_LOADINGS] = np.sqrt(prior.level_variance + constants.STORE_VARIANCE)
     log_revenue = np.log(table[PRIOR_RATE] * values)
     contrast = log_revenue - log_revenue.sum() / max(len(values), 1)
     table[PRIOR_LOADINGS + 1] = constants.CONTRAST_SD * np.clip(contrast, -2.0, 2.0)
@@ -120,6 +122,7 @@ def pack_prior(prior: Prior, values: FloatArray) -> tuple[FloatArray, FloatArray
         2 + factor_count,
         cycle_count,
         epoch_count,
+        prior.time_s + STALE_VIEW_AGE_S if prior.is_from_view else -1.0,
     )
     vector[PRIOR_EPOCH_START_S:][:epoch_count] = prior.epoch_start_s
     vector[PRIOR_CYCLE_PROFILE:][: prior.cycle_profile.size] = prior.cycle_profile.ravel()

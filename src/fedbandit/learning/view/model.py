@@ -205,6 +205,7 @@ def decode_model(data: bytes) -> SegmentModel:
         level_drift_variance_per_day=wire.level_drift_variance_per_day,
         rise_hazard_per_day=wire.rise_hazard_per_day,
         tail_share=wire.tail_share,
+        is_from_view=True,
         **arrays,
     )
     return SegmentModel(offer_numbers, prior, decoded_demands, wire.download_interval_s)

@@ -40,6 +40,7 @@ class Prior:
         level_drift_variance_per_day: The same for the change that is common to its offers.
         rise_hazard_per_day: The rate at which an offer becomes a store's best without the path showing it.
         tail_share: The weight of Student's t distribution in the store-offer effect.
+        is_from_view: False for the prior of a store without a view, which cannot become stale.
     """
 
     time_s: float
@@ -59,6 +60,7 @@ class Prior:
 
     rise_hazard_per_day: float
     tail_share: float
+    is_from_view: bool = True
 
     @property
     def mean_rate(self) -> FloatArray:
@@ -119,4 +121,5 @@ def create_default_prior(values: FloatArray, prior_rates: FloatArray, time_s: fl
         level_drift_variance_per_day=constants.DRIFT_VARIANCE_PER_DAY,
         rise_hazard_per_day=constants.STORE.rise_hazard_per_day,
         tail_share=constants.TAIL_SHARE,
+        is_from_view=False,
     )

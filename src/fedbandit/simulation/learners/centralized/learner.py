@@ -136,5 +136,6 @@ class CentralizedLearner(Learner):
             private_shares=np.maximum(served / (served.sum() + 1) - self._plan.shares, 0),
         )
         self._plan = plan_probes(raw_fit, supply, now_s)
-        for stores, prior in zip(self._members, build_priors(fit, self._plan.resolved_share, now_s), strict=True):
+        priors = build_priors(fit, self._plan.resolved_share, now_s, len(self._positions))
+        for stores, prior in zip(self._members, priors, strict=True):
             self._population.set_model(stores, SegmentModel(fit.offers.numbers, prior, (), 0.0))

@@ -38,7 +38,7 @@ def infer_store_rates(tables: FloatArray, prior_rate: FloatArray, structure: Str
         structure.store_variance,
         structure.zero_probability,
         structure.outlier_probability + constants.STORE.misfit_odds,
-        np.full(offer_count, np.sqrt(structure.level_variance + constants.LEVEL_VARIANCE_FLOOR)),
+        np.full(offer_count, np.sqrt(structure.level_variance + constants.STORE_VARIANCE)),
         *structure.loadings,
     ]
     _compile_inference(width if width <= simd.MAX_WIDTH else 0)(tables, prior, offer_count, constants.STORE)

@@ -28,7 +28,7 @@ def fit_spread(previous: Structure, tables: FloatArray, prior_rate: FloatArray, 
     # The factors cannot explain more than all of an offer's spread.
     limit = np.maximum(spread + 1 / np.sqrt(information), previous.spread / 2)
     loadings *= np.sqrt(np.minimum(limit / ((loadings**2).sum(axis=0) + 1e-12), 1.0))
-    variance = shrink_variances(spread - (loadings**2).sum(axis=0), information)
+    variance, _ = shrink_variances(spread - (loadings**2).sum(axis=0), information)
     return replace(previous, level_variance=level_variance, loadings=loadings, store_variance=variance)
 
 
