@@ -5,7 +5,7 @@
 Whatever well-formed values they send, one store may raise the other stores' regret by at most 2%, and 1% of the stores
 by at most 15%. The first design counted a row only where the public lottery had assigned it, and clipped residuals.
 
-`python -m benchmarks.faulty_stores` searches over ten fields of a `Fault`. The faulty stores know the true rates, see
+`python -m benchmarks.faulty_stores` searches over the fields of a `Fault`. The faulty stores know the true rates, see
 every view and upload every 10 minutes. A figure below is the honest stores' regret with the fault over that without it,
 on the same seeds, with its standard error. Named faults were run with `measure_regret` of the same package.
 
@@ -32,7 +32,7 @@ The changes were made together, so only those with figures were measured alone.
 | One row with a cost of 1 nanoepsilon put its noise on a whole bin of delays | The range of costs has a lower end too |
 | A few outliers at launch proved heavy tails, and every store explored | The null hypothesis includes the faulty stores' outliers. By-store-and-offer on the first 11 hours of similar-stores: 2.35 to 0.98 |
 
-## Results
+## Results of the second design
 
 | Workload, faulty of all stores | Fault | Seeds | Regret ratio |
 |---|---|---|---|
@@ -53,19 +53,65 @@ Honest rows keep 89% to 96% of their weight, 83% with delays of two days, and 75
 before the edge's threshold was lowered). On 12 honest chains, all changes but the last gave 0.92 of the earlier regret.
 The last gave 1.08 on 12 chains, most with niches or heavy tails. Both are within about two standard errors of 1.
 
-## What failed
+### What failed
 
 - Scaling the structure's information by the bias that faulty stores could cause: 1.05 against 1.06. Removed.
 - The faulty stores' outliers at full strength for the whole campaign hide real niches: 1.07 ± 0.04 on honest chains.
   The rate now falls as stores get more cells, because their misfit then shows.
 - Applying that null to the chain's tail share and not to each offer's outliers: 2.15, no better than without it.
 
-## What remains
+- The null at full strength for the tail share alone: by-hour fell to 1.19 ± 0.17, for 1.09 ± 0.07 on six honest chains
+  with tails. We kept it.
 
-- The miss: where stores are nearly identical, regret is small, and about 100 faulty rows lift the chain's tail share from
-  0.001 to 0.09. The null at full strength for the tail share alone gave 1.19 ± 0.17, but 1.09 ± 0.07 on six honest
-  chains with tails. We shipped it, because the bound ranks above regret; the table above predates it. A niche of under 1% of the stores looks the same as faulty stores.
-- The search ran on launch-day only. Campaigns of weeks, faulty stores in one segment, and stores that send one outlier
-  among honest rows were not tried.
-- Pooled rows of secure aggregation are only clipped. While stores of the earlier release upload, rows without a slot
-  are limited only in their number. Below 100 stores, no store is assumed to be faulty.
+## The third design: patterns need other stores
+
+### Resolving the bound
+
+The simulator's draws came from one stream, so the first changed row changed all later ones. The benchmark now hashes each
+row's noise from its store and offer, reseeds the customers at every step, and samples 1,500 stores by traffic. Its earlier
+sample was the last 400 stores, all in one time zone. One seed's noise on launch-day fell from 8% to 3%. It stays near 15% on
+similar-stores and on chains with heavy tails, where discrete events dominate: a factor is found, or a slot's length changes.
+
+The old search had also missed the worst faults. Gross ones lose their weight, and random draws of ten fields mostly fail the
+lottery. The search now starts from uploads that follow the lottery, and has five sums that are honest in most rows. These
+gave, for 120 of 12,000 stores on similar-stores (5 seeds, each about ± 0.12):
+
+| Sums | Second design | What they imitated |
+|---|---|---|
+| `inverted-mildly` | 2.25, and 2.59 in one segment | A factor, which started a survey of 50,000 rows, and shocks |
+| `store-types` | 2.07 | A factor, and a wider spread |
+| `niche` | 1.71 | Seven niches, which every store tested |
+| `unstocked` | 1.37 | A wider spread, and shocks |
+
+Faulty stores send 2% to 3% of the rows, and not 1%, because they answer every slot in full.
+
+### Changes
+
+An honest cost is the regret of chains without faulty stores, over that without the change, on 7 to 16 tuning chains.
+
+| Change | Gain, on similar-stores unless named | Honest cost |
+|---|---|---|
+| A store's probability of being honest, from all but its worst row | Without it `inverted-mildly` 1.66, with it 1.18 (both with the shrunk scores below) | 1.00 ± 0.04 |
+| A factor must stay significant without its strongest 2.5% of the stores | With the above, `store-types` 2.07 to 1.36. One honest run had doubled its regret on a false factor | 1.005 ± 0.004 |
+| A store's residuals in an epoch are shrunk together, and wait for a quorum | A run in which two stores proved a shock: 6.5 to 1.3 | 1.03 ± 0.03 with the two above |
+| Only 1 + spread / 0.015 offers keep a niche that faulty stores could explain | `niche` 1.7 to 1.2, and 1.19 to 1.13 on launch-day | 1.02 ± 0.02 with all above |
+| Honest rows share a slot's latest time with the faulty ones | A run in which six stores filled half of the last epoch: 2.98 to 0.94 | 0.98 ± 0.04 with all above, on chains with niches |
+| A small segment's level is clipped, and the most deviant ones do not set the segments' variance | Chain 34, `maximum` in the smallest segments: 1.33 to 0.88. Chain 45, `inverted-mildly`: 1.73 to 1.21, one seed | 1.01 ± 0.02 |
+| Every chain assumes one faulty store, and a panel of two takes the lower range | The second part, for 1 of 60 on launch-day: 1.05 ± 0.02 to 1.01 ± 0.01 | 1.00 on that chain |
+| Cohorts have one store from the start, and rows without a slot end when the lottery begins | These rows had skipped the lottery | Not measured |
+
+The first five rows together cost 1.017 ± 0.016 on 16 chains with 3 seeds, without the latest time. They add about 40% to the
+estimator's time on 400,000 rows.
+
+### What failed
+
+- **Faulty outliers at 1.2% in every offer's null.** `niche` fell to 1.18, but honest chains lost 19%, and chain 16 had 2.4
+  times its regret. A real niche of 2% of the stores cannot be told from faulty stores in 500 cells.
+- **Applying that null only where faulty stores show.** They lose 1.4% to 1.9% of the weight under attack, and honest chains
+  with tails lose 2% to 3%.
+- **Shrinking each store's scores in the fit of the spreads.** `store-types` fell from 1.27 to 1.09, but honest chains lost
+  10%, with a fixed limit and with one at the 96th percentile. Where the core is narrow, the spread stands in for the tails.
+- **Shrinking a store's largest residual too.** It delayed jumps: 1.23 on chain 21.
+- **Prior odds of 15% for a faulty store.** No clear gain, and honest chains lost 8% ± 4%.
+- **Ranking segments by their information.** A segment of faulty stores that report only redemptions has much of it. The
+  shares now come from the exposure.
