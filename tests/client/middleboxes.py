@@ -1,8 +1,8 @@
 """Recalls through real middleboxes that end idle connections: `python -m tests.client.middleboxes NAME`.
 
 `nginx` terminates TLS, buffers replies and answers 504. `haproxy` relays TCP and closes the connection. `firewall` is
-Linux's connection tracking, which drops packets silently. Needs that program, `ip`, `unshare` and root. Each run has its
-own network namespace, and takes 15 minutes.
+Linux's connection tracking, which drops packets silently. Needs that program, `ip`, `unshare` and root. Each run has
+its own network namespace, and takes 15 minutes.
 """
 
 import argparse
