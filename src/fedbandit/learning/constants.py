@@ -14,7 +14,7 @@ OFFER_VARIANCE = 0.2  # Between offers.
 SEGMENT_VARIANCE = 0.023  # Between segments, for one offer.
 STORE_VARIANCE = 0.04  # Between stores, for one offer.
 STORE_LEVEL_VARIANCE = 0.08  # Between stores, for all offers together.
-FACTOR_COUNT = 4.0  # The expected number of store factors.
+FACTOR_COUNT = 5.0  # The expected number of store factors.
 OUTLIER_PROBABILITY = 1e-3  # That an offer is far above its mean in a store, and that its rate there is 0.
 OUTLIER_DISTANCE = 4.3  # The least distance of an outlier from the mean, in standard deviations.
 TAIL_OFFER_SHARE = 0.05  # The share of offers that have zeros, or outliers.
@@ -39,7 +39,7 @@ class StoreConstants(NamedTuple):
 
     bonus_scale: float = 0.84  # Of the index's z-score.
     horizon_scale: float = 0.6  # Of the horizon in that z-score.
-    skew: float = 1.05  # Of the index's second-order term, for the lognormal's right tail.
+    skew: float = 1.2  # Of the index's second-order term, for the lognormal's right tail.
     drift_horizon_scale: float = 0.35  # The drift, over the posterior's variance, that ends the horizon.
     max_horizon_s: float = 28 * 86_400.0  # No exploration is planned further ahead.
     pending_lifetime_s: float = 3600.0  # The time constant with which a stale view's pending variance returns.
@@ -52,8 +52,8 @@ class StoreConstants(NamedTuple):
     rise_hazard_per_day: float = 1.6e-5  # That an offer becomes a store's best, unseen by the chain.
     outage_rise_s: float = 2500.0  # A rise's probability in a long outage times its duration. Local events cut links.
     return_hazard_per_day: float = 0.85  # That a leading offer returns after a fall.
-    rise_ratio: float = 1.8  # A risen offer's revenue over the previous best.
-    test_scale: float = 0.06  # The inverse of the expected redemptions that a test of a rise or a fall costs.
+    rise_ratio: float = 1.7  # A risen offer's revenue over the previous best.
+    test_scale: float = 0.08  # The inverse of the expected redemptions that a test of a rise or a fall costs.
 
 
 STORE = StoreConstants()
@@ -77,9 +77,9 @@ OFFER_DRAW_SLACK = 4.0  # How much more often than the panel's mean a store may 
 UNASSIGNED_ROW_COUNT = 10.0  # The unassigned rows per offer and hour that count, if every store sends them.
 
 # The value of evidence.
-PRECISION_VALUE = 0.65  # Scales the regret that an error of a mean or of a loading causes.
+PRECISION_VALUE = 1.3  # Scales the regret that an error of a mean or of a loading causes.
 SELF_LEARNING_COUNT = 17.0  # Over the spread, the redemptions after which a store has learned much by itself.
-MONITORING_VALUE = 0.6  # The regret that an undetected jump causes, over the best revenue.
+MONITORING_VALUE = 1.0  # The regret that an undetected jump causes, over the best revenue.
 ROUND_VALUE = 0.3  # Scales the regret of waiting for one more round of evidence.
 CHECK_INFORMATION = 35.0  # What it takes to confirm or rule out a jump or a niche.
 MIN_COST_SHARE = 0.15  # A shared decision's least regret, over the best revenue.
