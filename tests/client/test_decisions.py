@@ -76,9 +76,10 @@ def test_outcome_must_be_a_boolean(store):
 
 
 @pytest.mark.parametrize(
-    "suffix", ["", "-", "-1", "--1", "-00", "-+0", "-x", "-" + "9" * 5000], ids=lambda text: text[:5]
+    "suffix", ["0", "-", "-1", "--1", "-00", "-+0", "-x", "-" + "9" * 5000], ids=lambda text: text[:5]
 )
 def test_unknown_decision_id(store, suffix):
+    """The prefix alone has the length of a coupon code, and 1 in 32 has a valid check digit."""
     prefix = store.client.select_offer().decision_id.partition("-")[0]
     assert store.client.record_outcome(prefix + suffix, True) is OutcomeResult.UNKNOWN
 
