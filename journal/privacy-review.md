@@ -283,5 +283,7 @@ It found no leak in the existing code.
 | Do partial replies, a lost hold or the hold's fields depend on outcomes? | No. They use a step's start, the grid and reply sizes |
 | Does the refresh schedule read `EXCESS_DRIFT_PER_S`? | No. It reads checkout counts and the hour |
 
+The whole audit then passed in one run, with 31 cases at their default trials. docs/privacy.md has the bounds.
+
 Left: `hold-time` uses a pipe, not TLS. A coordinator that refuses thousands of increments can lengthen the store's search for
 resends by some milliseconds of the padding, which takes weeks at one increment per upload interval.

@@ -28,8 +28,18 @@ getting a new draw of the coordinator's noise for a resend by denying its batch.
 A resend applies all grants before all merges, because each grant evicts merged grants and their acknowledgements. 32 is half
 of the unmerged grants that an account retains.
 
-With the same seed and the run ending at that restore, as the failing one did, every store had settled 15 s after the round began.
-The unchanged command passes too, but on a busy machine its 270 s end before that round.
+With the same seed, and the run ending after that restore as the failing one did, one run each on four busy cores:
+
+| Variant | From the restore's round until every store had settled |
+|---|---|
+| Neither change | Not within the timeout, 22 violations |
+| Ranges, with one increment per resend | 70 s |
+| 32 increments per resend, with one batch per request | 120 s, of which 102 s until the first masked acknowledgement |
+| Both | 15 s |
+| Both, with `--checkpoint-rows 500`, so that the replay skips to a checkpoint | 23 s |
+
+The unchanged command passed twice, but both times its 270 s ended before that round. Seeds 31001 to 31004 passed with 189 faults:
+three narrowed to restores and the faults around them, and one with all kinds.
 
 The first version read 33 resends ahead, one more than a reply can settle. Every other request then carried one increment.
 
