@@ -1,6 +1,7 @@
 """P4: nothing that can block runs under the lock that decisions take."""
 
 import functools
+import gc
 import sys
 from pathlib import Path
 
@@ -51,6 +52,7 @@ def test_lock_is_never_held_during_file_access_imports_or_waits(tmp_path, planne
             calls.add((function.__module__ or type(function.__self__).__module__, function.__name__))
 
     coordinator.publish_demand()
+    gc.collect()  # The finalizers of earlier tests' clients close their pipes.
     sys.setprofile(record_call)
     try:
         for index in range(200):
