@@ -69,7 +69,7 @@ REFIT_INTERVAL_S = 3 * 3600.0  # The same in time.
 # Faulty stores.
 FAULTY_SHARE = 0.01  # The share of stores that may be faulty.
 FAULTY_ROW_SHARE = 0.025  # Their share of the rows, because they can answer every slot in full.
-SPREAD_PER_NICHE = 0.015  # Each such variance between stores admits one more niche that faulty stores could explain.
+SPREAD_PER_NICHE = 0.025  # Each such variance between stores admits one more niche that faulty stores could explain.
 MIN_PANEL_DENSITY = 0.05  # The share of assigned stores that must answer for a slot to count, and twice it in full.
 PANEL_RANGE_SLACK = 1.5  # How far a store's runs, costs and waits may lie outside its panel's range.
 MISFIT_SLACK = 2.0  # The misfit per row that a store may have, besides one outlier.

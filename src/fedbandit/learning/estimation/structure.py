@@ -202,7 +202,7 @@ def _limit_niches(structure: Structure, previous: Structure, cells: Cells, likel
     likelihood_ratio = likelihood_ratio / (1 + constants.FAULTY_ROW_SHARE * likelihood_ratio)
     confirmed = np.minimum(_fit_tail_probability(cells, likelihood_ratio, len(probability))[0], probability)
     ranks = (-probability - 3 * previous.outlier_probability).argsort().argsort()
-    return np.where(ranks <= np.median(structure.spread) / constants.SPREAD_PER_NICHE, probability, confirmed)
+    return np.where(ranks <= 1 + np.median(structure.spread) / constants.SPREAD_PER_NICHE, probability, confirmed)
 
 
 def _fit_tail_probability(
