@@ -9,6 +9,7 @@ import pytest
 from benchmarks.faulty_stores.runs import Run, measure_regret
 from benchmarks.faulty_stores.uploads import Fault, FaultyStores, draw_fault
 from fedbandit.learning.estimation.evidence import create_evidence_table
+from fedbandit.learning.estimation.misfit import Predictions, limit_patterns
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view import demand as lottery
 from tests.learning.samples import BUDGET, SLOT_EXPONENT, START_S, describe_chain, draw_evidence
@@ -166,8 +167,8 @@ def test_faulty_stores_are_a_minority_at_the_latest_time():
     assert 0 < np.mean(rows.stores[rows.times_s == rows.times_s.max()] < STORE_COUNT // 100) < 0.15
 
 
-@pytest.mark.parametrize(("store_share", "niche_count"), [(0.015, 1), (0.1, 6)])
-def test_similar_stores_test_one_small_niche_and_every_large_one(store_share, niche_count):
+@pytest.mark.parametrize(("store_share", "niche_count"), [(0.015, 2), (0.1, 6)])
+def test_similar_stores_test_two_small_niches_and_every_large_one(store_share, niche_count):
     table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
     is_member = (table["store_index"] + 200 * store_share * table["offer_number"]) % 200 < 200 * store_share
     table["noised_sum"][is_member & (table["offer_number"] < 6)] = 0.25 * RUN_LENGTH
@@ -204,3 +205,10 @@ def test_one_store_cannot_lengthen_its_runs_in_a_panel_of_two():
     table["decision_count"][:RUN_COUNT] = lottery.MAX_RUN_LENGTH
     rows = estimate_models(table, chain, None).fit.prepared.rows
     assert set(rows.decisions) == {RUN_LENGTH}
+
+
+def test_store_that_lowers_its_level_is_clipped_at_that_level():
+    sums, expected, indexes = np.append(np.full(11, 4.0), 30.0), np.full(12, 15.0), np.zeros(12, int)
+    predictions = Predictions(expected, expected, np.full(12, 0.004), np.zeros(12))
+    _, limited = limit_patterns(indexes, indexes, np.ones(12), sums, predictions, 0.08)
+    assert 15 < limited[-1] < 21

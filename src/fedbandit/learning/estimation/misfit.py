@@ -64,11 +64,14 @@ def limit_patterns(
     level_error = 1 / (1 / level_variance + np.bincount(stores, information)[stores] - information)
     level = np.maximum(1 + (np.bincount(stores, score)[stores] - score) * level_error, 0.2)
     mean = level * expected
-    residual = sums - mean
+    residual, variance = sums - mean, sampling_variance + (relative_variance + level_error) * mean**2
+    # A store can lower its own level to make one row look like a jump, so the limit applies at that level.
+    limit = constants.RESIDUAL_LIMIT * np.sqrt(variance)
+    clipped = np.clip(residual, -limit, limit)
 
     groups = stores * (epochs.max() + 1) + epochs
     sizes = np.bincount(groups, trust)
-    misfit = trust * residual**2 / (sampling_variance + (relative_variance + level_error) * mean**2)
+    misfit = trust * residual**2 / variance
     largest = _find_maxima(groups, misfit)
     excess = np.bincount(groups, misfit) - largest + 1e-9
     shrinkage = np.sqrt(np.minimum(((sizes - np.log(constants.FAULTY_ROW_SHARE)) / excess)[groups], 1.0))
@@ -89,7 +92,7 @@ def limit_patterns(
     widening = 1.5 + 0.6 * mean**2 / variance  # A false row's variance, over an honest one's.
     ratio = np.exp(deviance * (1 - 1 / widening) / 2) / np.sqrt(widening)
     ratio /= 1 + np.minimum(tail_probability + 3 * constants.OUTLIER_PROBABILITY, 1.0) * (ratio - 1)
-    return _compute_honest_probability(stores, trust, ratio)[stores], mean + shrinkage * residual
+    return _compute_honest_probability(stores, trust, ratio)[stores], mean + shrinkage * clipped
 
 
 def _compute_honest_probability(stores: IndexArray, trust: FloatArray, ratio: FloatArray) -> FloatArray:
