@@ -16,7 +16,7 @@ def simulate(name="federated", workload=WORKLOAD, **settings):
 
 def test_federated_beats_local_only_within_the_traffic_and_budget_limits():
     result = simulate()
-    assert result.regret.mean() < 0.85 * simulate("local-only").regret.mean()
+    assert result.regret.mean() < 0.7 * simulate("local-only").regret.mean()
     assert result.statistics["max_megabytes_per_store_day"] < 2
     assert 0 <= result.statistics["unspent_customer_percent"] < 100
 
@@ -57,4 +57,4 @@ def test_downloads_can_be_held_to_one_in_ten_minutes():
 
 
 def test_secure_aggregation_beats_local_only():
-    assert simulate(privacy="distributed").regret.mean() < 0.85 * simulate("local-only").regret.mean()
+    assert simulate(privacy="distributed").regret.mean() < 0.7 * simulate("local-only").regret.mean()
