@@ -73,8 +73,8 @@ def create_structure(offer_count: int) -> Structure:
     )
 
 
-def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray) -> Structure:
-    """`error_variance` is the part of each offer's residual variance that is the error of its mean."""
+def fit_structure(previous: Structure, cells: Cells, may_be_faulty: bool) -> Structure:
+    """With `may_be_faulty`, only a few niches are kept that faulty stores could explain."""
     offer_count, offers = len(previous.store_variance), cells.offers
     own_variance = previous.spread * (1 + previous.level_variance)
     variance = (cells.dispersion + cells.noise_variance / cells.expected) / cells.expected + own_variance[offers]
@@ -110,9 +110,7 @@ def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray)
 
     level_variance = _fit_level_variance(cells.stores, precision, residual, previous.level_variance)
     loadings /= np.sqrt(1 + level_variance)
-    spread = (own_variance + excess - error_variance - (level_variance - previous.level_variance)) / (
-        1 + level_variance
-    )
+    spread = (own_variance + excess - (level_variance - previous.level_variance)) / (1 + level_variance)
     others = (store_precision[cells.stores] - precision) * previous.spread.mean() / constants.FACTOR_COUNT**1.5
     store_variance, heterogeneity = shrink_variances(spread - (loadings**2).sum(axis=0), information)
     structure = replace(
@@ -124,6 +122,8 @@ def fit_structure(previous: Structure, cells: Cells, error_variance: FloatArray)
         store_variance=store_variance,
         information=sum_by_index(offers, precision * others / (1 + others), offer_count),
     )
+    if not may_be_faulty:
+        return structure
     return replace(structure, outlier_probability=_limit_niches(structure, previous, cells, outlier_likelihood_ratio))
 
 

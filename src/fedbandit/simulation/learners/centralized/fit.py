@@ -208,7 +208,7 @@ class RawFit:
         )
         spread = fit_spread(self._widen_structure(), tables, mean_rate[segments], step_size)
         structure = replace(
-            fit_structure(previous, data, np.zeros(mean_rate.shape[1])),
+            fit_structure(previous, data, may_be_faulty=False),
             level_variance=spread.level_variance,
             loadings=spread.loadings,
             store_variance=spread.store_variance,

@@ -23,6 +23,8 @@ UPDATE_GROWTH = 0.05
 """The new checkouts that make an update due, as a share of those since the offers last changed."""
 MAX_UPDATE_CHECKOUT_COUNT = 60.0
 """By store."""
+MIN_SEARCH_STORE_COUNT = 12_000
+"""With all decisions in view, a small chain finds niches as well as a federated one of this size."""
 _NO_PROBES = ProbePlan(np.zeros(1), np.zeros(1), 1)
 
 
@@ -136,6 +138,6 @@ class CentralizedLearner(Learner):
             private_shares=np.maximum(served / (served.sum() + 1) - self._plan.shares, 0),
         )
         self._plan = plan_probes(raw_fit, supply, now_s)
-        priors = build_priors(fit, self._plan.resolved_share, now_s, len(self._positions))
+        priors = build_priors(fit, self._plan.resolved_share, now_s, max(len(self._positions), MIN_SEARCH_STORE_COUNT))
         for stores, prior in zip(self._members, priors, strict=True):
             self._population.set_model(stores, SegmentModel(fit.offers.numbers, prior, (), 0.0))

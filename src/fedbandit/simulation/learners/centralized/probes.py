@@ -14,8 +14,8 @@ ROUND_COUNT = 2
 """The time between two updates stands for this many rounds of the product's demand, which has to wait for links."""
 RUN_REDEMPTIONS = 1.0
 """The expected redemptions of one store's probes in one step, unless more are needed."""
-MONITORING_SCALE = 2.0
-"""Stores that have a precise view hardly test for a rise themselves."""
+MONITORING_SCALE = 0.6
+"""A probe without noise shows a jump sooner than the product's."""
 
 
 class Supply(NamedTuple):
