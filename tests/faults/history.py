@@ -195,22 +195,25 @@ class History:
 def _split_resend(exchange: Exchange) -> Iterator[Exchange]:
     """Yield a resend as the download, reservations and uploads that it stands for, so that every checker covers it.
 
-    They share `sent`. A refusal is about the first increment. One that a reply does not acknowledge gets no answer.
+    They share `sent`. A refusal is about the first increment. One that a reply does not name gets no answer.
+    An acknowledgement of bytes that were not sent answers the last upload.
     """
     request, reply = exchange.request, exchange.reply
     if not isinstance(request, ResendRequest):
         yield exchange
         return
-    acknowledgements, refusal = {}, reply if isinstance(reply, Refusal) else None
+    acknowledgements, refusals, refusal = {}, {}, reply if isinstance(reply, Refusal) else None
     if isinstance(reply, ResendReply):
         acknowledgements = {each.digest: each for each in reply.acknowledgements}
+        superseded = Refusal(RefusalCode.SUPERSEDED, "in superseded_digests", None, reply.view.version, reply.ledger)
+        refusals = dict.fromkeys(reply.superseded_digests, superseded)
         download = ViewRequest(request.store_id, request.known)
         yield replace(exchange, request=download, reply=ViewReply(reply.view, reply.ledger))
     for resent in request.increments:
         increment, digest = decode_message(resent.sealed_bytes, Increment), compute_digest(resent.sealed_bytes)
         terms = (increment.cost, resent.period_index, resent.granted_epoch, increment.keyless_count > 0)
-        grant = upload_reply = refusal
-        if acknowledgement := acknowledgements.get(digest):
+        grant = upload_reply = refusals.get(digest, refusal)
+        if acknowledgement := acknowledgements.pop(digest, None):
             grant = Grant(acknowledgement.sequence, digest, reply.view.version, reply.ledger)
             upload_reply = UploadReply(acknowledgement, reply.view, reply.ledger)
         reservation = ReserveRequest(request.store_id, increment.sequence, digest, *terms)
@@ -218,6 +221,8 @@ def _split_resend(exchange: Exchange) -> Iterator[Exchange]:
         upload = UploadRequest(request.store_id, resent.sealed_bytes, request.known)
         yield replace(exchange, request=upload, reply=upload_reply)
         refusal = None
+    for acknowledgement in acknowledgements.values():
+        yield replace(exchange, request=upload, reply=UploadReply(acknowledgement, reply.view, reply.ledger))
 
 
 def group_by(items, get_key) -> dict:

@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from fedbandit.coordinator.admin.schema import OfferTotals
 from fedbandit.coordinator.state import Segment
 from fedbandit.privacy.budget import convert_to_nanoepsilon
+from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import pack_values
 from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND
-from fedbandit.protocol.messages import RESEND_PATH, Grant, ReserveRequest, UploadReply, ViewReply
+from fedbandit.protocol.messages import RESEND_PATH, Grant, ResendReply, ReserveRequest, UploadReply, ViewReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion, compute_checksum
 from tests.faults import chain, events
-from tests.faults.checkers import CHECKERS, find_violations
+from tests.faults.checkers import CHECKERS, delivery, find_violations
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.checkers.totals import check_totals
 from tests.faults.history import History
@@ -392,6 +393,40 @@ def test_resend_must_merge_each_increment_once(tmp_path, monkeypatch, merge_coun
     for upload in [] if is_acknowledged else resent:
         upload.reply = None
     assert any(check_totals(history)) == (merge_count == 2 or (merge_count == 0 and is_acknowledged))
+
+
+def supersede_the_highest_grant(reply):
+    *acknowledgements, last = reply.acknowledgements
+    ledger = replace(reply.ledger, granted_sequence=last.sequence)
+    return replace(reply, acknowledgements=tuple(acknowledgements), superseded_digests=(last.digest,), ledger=ledger)
+
+
+def acknowledge_other_bytes_in_resend(reply):
+    *acknowledgements, last = reply.acknowledgements
+    return replace(reply, acknowledgements=(*acknowledgements, replace(last, digest=bytes(len(last.digest)))))
+
+
+@pytest.mark.parametrize(
+    ("corrupt_reply", "checker"),
+    [
+        (supersede_the_highest_grant, delivery.check_retries_are_not_refused),
+        (acknowledge_other_bytes_in_resend, delivery.check_acknowledgements_agree),
+    ],
+)
+def test_checkers_read_each_answer_of_a_repeated_resend(tmp_path, corrupt_reply, checker):
+    with Simulation(tmp_path, chain.create_stores(1)) as simulation:
+        store, backup = simulation.stores[0], simulation.back_up_coordinator()
+        store.run_steps([Delivery.NORMAL] * 200)
+        simulation.restore_coordinator(backup)
+        store.run_steps([Delivery.LOST_REPLY] * 8, path=RESEND_PATH)
+    assert not any(checker(simulation.build_history()))
+    exchange_id = [e for e in simulation.build_history().exchanges if e.sent.path == RESEND_PATH][-1].sent.exchange_id
+    for file in simulation.files:
+        for index, event in enumerate(file):
+            if isinstance(event, events.ReplyReceived) and event.exchange_id == exchange_id:
+                reply = corrupt_reply(decode_message(event.body, ResendReply))
+                file[index] = replace(event, body=encode_message(reply))
+    assert any(checker(simulation.build_history()))
 
 
 def test_unacknowledged_increments_may_be_merged(recorded_files):
