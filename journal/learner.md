@@ -52,8 +52,8 @@ journal/evidence-gathering.md has the other way of gathering evidence, and journ
   release was tuned on them. With the true prior, the new store learner reaches only 0.93 of the release's `centralized` there.
   The remaining gap is the price of watching for jumps, tails and cycles that never come, and of a slower launch.
 - We expected factors to be a main gain. They are rarely kept, and removing them costs 1%.
-- A launch of 400 stores got worse: 0.66 to 0.78 of `local-only` on four seeds, where the release passed a test at 0.7. We loosened
-  that test to 0.85 and did not find the cause.
+- A launch of 400 stores got worse: 0.66 to 0.78 of `local-only` on four seeds, where the release passed a test at 0.7. The first
+  plans were too short for a chain with few uploads to spend (journal/niches-and-outages.md). The test is at 0.7 again.
 
 Part of the gap to the release is its simulator. That one had no spent customers, no estimator latency and steps that revealed the
 phases, and the denominators come from it.

@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from fedbandit.learning import constants
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, create_evidence_table
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view import delay
+from fedbandit.learning.view import demand as lottery
 from fedbandit.learning.view.model import decode_model, encode_model
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.samples import BUDGET, START_S, describe_chain, draw_evidence, estimate_prior
@@ -52,6 +54,34 @@ def test_zeros_and_outliers_are_attributed_to_their_offers(rng):
     assert 0.1 < prior.zero_probability[-1] < 0.35
     assert 0.03 < prior.outlier_probability[0] < 0.3
     assert max(np.median(prior.zero_probability), np.median(prior.outlier_probability)) < 0.02
+
+
+def test_suspected_niche_is_probed_more_than_an_equal_offer_until_it_is_confirmed(rng):
+    chain, rates = describe_chain(12_000, OFFER_COUNT, START_S + HOUR_S), draw_rates(rng, 12_000)
+    rates[:, 1] = rates[:, 0]
+    table = draw_evidence(chain, rates, chain.now_s, rng)
+    draws = lottery.draw_panel_numbers(chain.store_keys[table["store_index"]], table["slot_id"])
+    table = table[draws < 0.01]
+    rows = np.flatnonzero(table["offer_number"] == 0)
+
+    def estimate_with_outliers(outlier_count):
+        table["noised_sum"][rows[:outlier_count]] = 0.25 * 300
+        return estimate_models(table, chain, None)
+
+    weight = estimate_with_outliers(2).request.demands[0].weight
+    assert weight[0] > 3 * weight[1]
+    confirmed = estimate_with_outliers(15)
+    assert confirmed.models[0].prior.outlier_probability[0] > 0.03
+    assert confirmed.fit.structure.niche_uncertainty[0] < 1e-4
+
+
+def test_tail_share_is_high_only_if_the_variances_of_offers_differ(rng):
+    equal, unequal = (
+        fit_one_survey(draw_rates(rng, 12_000, store_sd=sd), rng).tail_share
+        for sd in (0.2, np.resize([0.1, 0.2, 0.35], OFFER_COUNT))
+    )
+    assert unequal == pytest.approx(constants.TAIL_SHARE, rel=0.05)
+    assert equal < unequal / 5
 
 
 def test_jump_is_followed_and_kept_out_of_the_past(rng):

@@ -1,3 +1,4 @@
+import dataclasses
 import heapq
 from contextlib import suppress
 
@@ -13,6 +14,8 @@ from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.view.delay import get_delay_bins
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import ProtocolError
 from tests.learning.samples import START_S, create_catalogue, draw_extreme_model
@@ -92,6 +95,42 @@ def test_store_leaves_a_leader_whose_rate_falls_to_zero():
     assert store.serve_checkouts(5_000)[-1_000:].mean() > 0.9
     store.rates[1] = 0.0
     assert store.serve_checkouts(1_000).mean() < 0.3
+
+
+def create_precise_model(rates, time_s, **prior_fields):
+    prior = dataclasses.replace(
+        create_default_prior(np.ones(len(rates)), np.array(rates), time_s),
+        **dict.fromkeys(["mean_variance", "store_variance"], np.full(len(rates), 0.005)),
+        **dict.fromkeys(["level_variance", "tail_share", "drift_variance_per_day"], 1e-4),
+        outlier_probability=np.full(len(rates), 1e-7),
+        is_from_view=True,
+    )
+    return SegmentModel(np.arange(len(rates)), dataclasses.replace(prior, **prior_fields), (), 600.0)
+
+
+@pytest.mark.parametrize("is_online", [True, False])
+def test_store_checks_a_poor_offer_for_itself_only_in_a_long_outage(is_online):
+    store, served = LoneStore([0.2, 0.08]), []
+    for hour in range(8):
+        if is_online or not hour:
+            store.learner.set_offers(store.catalogue, create_precise_model([0.02, 0.08], store.now_s), store.now_s)
+        served.append(store.serve_checkouts(1800, interval_s=2.0))
+    assert np.mean(served[:4]) == 1
+    assert np.mean(served[-1]) == pytest.approx(float(is_online), abs=0.05)
+
+
+def test_offer_that_many_stores_lack_is_expected_to_return_where_it_was_redeemed():
+    def get_return_hazard(initial_rate):
+        store = LoneStore([initial_rate, 0.1])
+        for hour in range(5):
+            model = create_precise_model([0.2, 0.1], store.now_s, zero_probability=np.array([0.5, 1e-7]))
+            store.learner.set_offers(store.catalogue, model, store.now_s)
+            store.rates[0] = initial_rate * (hour < 2)
+            store.serve_checkouts(1000, interval_s=3.6)
+        return read_table(store.learner)[layout.RETURN_HAZARD_PER_DAY, 0]
+
+    assert get_return_hazard(0.2) == pytest.approx(constants.STORE.return_hazard_per_day, rel=0.3)
+    assert get_return_hazard(0.0) < 0.05 * constants.STORE.return_hazard_per_day
 
 
 def test_paused_offer_keeps_its_evidence_and_takes_its_late_redemptions():
