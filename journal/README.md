@@ -8,6 +8,7 @@ One file per design decision, with what was tried and what failed. Figures are t
 - [One model and a per-customer budget](learner.md)
 - [Gathering evidence: value of information against a rotating panel](evidence-gathering.md)
 - [What each part of the learner gains by itself](ablations.md)
+- [Niches, outages, and an automatic tuning](niches-and-outages.md)
 - [The index and the decision path](index.md)
 - [Decision time](decision-time.md)
 - [The centralized learner and the engine](centralized.md)

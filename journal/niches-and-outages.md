@@ -11,7 +11,7 @@ Ratios are from runs that simulate private decisions for 300 to 2,500 stores, sa
 
 **Replacing parts of the view with the truth,** on 20 workloads: the true variances give 0.94, with the true factors 0.91, the true
 means 0.88, and all of them 0.79. Shared decisions are another 15% of the total. Together these explain the 1.56 to `centralized`,
-which sees all private decisions for free. A ratio of 1.2 would need evidence that costs a quarter as much.
+which sees all private decisions for free.
 
 **By the kind of a store's best offer,** as a mean share over chains 0 to 47:
 
@@ -44,7 +44,7 @@ So the mean hardly moved: the checks on faulty stores and the insurance against 
 |---|---|
 | A steeper z-score in the index, as Lai's boundary suggests | 1.00 and 1.01 |
 | More store variance, a larger fall hazard, less pending variance | 0.99 to 1.00 |
-| A fixed extra tail | 0.75 to 0.92 with heavy tails, 1.07 to 1.25 without: 1.00 in all |
+| A fixed extra tail | 0.78 to 0.94 with heavy tails, 1.07 to 1.25 without: 1.00 in all |
 | Odds of a rise when the served offers change | 0.99 to 1.00 |
 | A hazard of a rise for as long as the view is stale | A high one tests again every few hours, and a low one comes a day late |
 | Suspicion in proportion to a jump's excess variance and the whole loss | 1.02 and 1.10 |
