@@ -35,6 +35,9 @@ emulated in the generator:
 | B | 0.83, 0.83, 0.82 | 1.31, 1.30, 1.36 |
 | Chosen | 0.82, 0.82, 0.82 | 1.56, 1.56, 1.54 |
 
+On separate machines, the chosen rule has a storm p99 of 0.91, 0.93 and 0.95 s, and 1.57, 1.58 and 1.62 s with the leader's power loss.
+storm-throughput.md has the later work on the following.
+
 It still costs goodput. On one machine at 25,000 offered stores a second, alternating with the release: 11,927, 12,736 and
 12,399 against 14,171, 15,006 and 7,653, the last while the host withheld the cores. The core then handles 1.3 hedges per
 store. A run with 100,000 stores in a second gave no figure: all three tries passed a limit of 55 s while about one core was

@@ -21,7 +21,9 @@ Only polling and the chosen design were built.
 | Heartbeats instead of TCP keep-alive | 330 KB a day at 3 minutes |
 | **Long polling on the one connection** | p50 0.22 s and p99 0.39 s at 12,000 stores; 6.0 to 6.5 s at 120,000; 27 to 32 KB per store |
 
-The regret at a launch was not measured. A held store is never staler than a polling one.
+A held store is never staler than a polling one. On `launch-day`, models without any delay have 0.967 times the regret of
+the client's polling, with a standard error of 0.017 over 16 seeds (`python -m experiments.download_modes`). Polling every 5 s
+at a launch already has nearly all of the gain, so holds pay for recalls and bytes, not for regret.
 
 ## What the design had to solve
 
@@ -36,8 +38,28 @@ The regret at a launch was not measured. A held store is never staler than a pol
   now charges an early view only the share of the interval that had passed.
 - **Admission control** sampled 8,192 descriptors and subtracted the held requests, so it would never have seen an overload.
 
+## Real middleboxes
+
+`python -m tests.client.middleboxes`, with an idle timeout of 30 s and seven changes in 15 minutes, one run each:
+
+| Middlebox | Delays, s |
+|---|---|
+| nginx 1.22, terminating TLS and buffering | 0.05 to 0.10. It answered 504 twice, and the store then shortened its holds |
+| haproxy, relaying TCP | 0.05 to 0.11 |
+| Linux's connection tracking, dropping silently | 0.05, 99, 114, 28, and then 0.05 three times |
+
+The first attempt used a new campaign, whose frequent models kept the connection busy for five minutes. It then failed a limit
+of 2 s for the last changes behind the firewall, with 11 s, because the store was still learning. That limit was wrong in any
+case: the hold grows by 2% until it is lost again, so a change can still wait for one hold's timeout. The limits now state that.
+
+## Returning to a restarted replica
+
+After a rolling restart, two thirds of the connected stores were on one replica and none on another, which doubles the
+duration of a recall and would miss 10 s at 120,000 stores. A store now returns to its first choice after eight replies from another:
+80 minutes for an idle one. If that replica is still down, it costs one hedge. Closing connections on the server was not built: a
+replica does not know the others' load, and a lost hold shortens the store's later ones.
+
 ## Left
 
 At 120,000 stores the wave takes 6 s, although the release rate allows 3.2 s; the cause was not isolated. Uploads were
-0.2 s slower during it. A change sends the whole catalogue, where a delta would be a tenth of it. After a replica restarts,
-idle stores stay with the others.
+0.2 s slower during it. A change sends the whole catalogue, where a delta would be a tenth of it.

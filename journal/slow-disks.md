@@ -69,7 +69,21 @@ Power loss of all three, with 1.1 s until their processes start. The target was 
 
 Across sites, each supervisor had the newest list of reachable peers and chose itself as the coordinator. The aborted starts doubled
 the backoff to 4 s. Each request also paid for a handshake. What remains: 1.1 s off, 1.3 s of Python imports, and about 40 round trips
-(reports, start, etcd's connections and election, verification, clock ticks, the store's exchange). Verification's reads could overlap.
+(reports, start, etcd's connections and election, verification, clock ticks, the store's exchange). A second pass, with 0.8 s until the processes start, went from 6.5 s to 3.8 and 3.8, and to 4.1, 4.2 and 4.3 with the
+longer heartbeat below. The first figure had 36,000 enrolled stores and the others 12,000. The gains are read from the logs:
+
+| Change | Gain |
+|---|---|
+| The coordinator is imported in a thread, while the supervisor contacts its peers | The first reports are complete 0.7 s sooner |
+| Verification and the first snapshot read locally what the member's own barrier has made current | 0.5 s from etcd's start until the log is available |
+| The third replica's admission waits twice as long, so that its election follows the first acknowledgements | With the local snapshot read, 0.9 s from there until the first acknowledgement |
+
+No start rule changed, so the models did not either.
+
+The third replica then needed 5 to 10 s to catch up. The guess was a lost proposal and etcd's 9 s timeout. Its log showed the
+same rejected append for seconds: a leader that probes a follower sends up to 1 MB again after each heartbeat, and the copies
+queued on the slow link. With heartbeats every 200 ms instead of 50, it takes 1.4 to 2.3 s. Failover uses the supervisors' own
+probes, and still takes 0.4 to 0.5 s.
 
 ## Clocks
 

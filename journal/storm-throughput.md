@@ -262,6 +262,86 @@ the state machine alone. In an overload it takes 68. The one change was a fast p
 whose gain is within the noise. Not built: computing the checksum once in the worker, and summing totals with NumPy, which
 together address about 6 of the 30 µs. On one machine, `empty-handler` itself reached only 18,103 a second.
 
+## Core time and admission
+
+Goodput was 12,000 a second against the release's 14,000 to 15,000, and the target is 25,000.
+
+**Rooflines**, on one machine with 32 vCPUs. The generator takes 640 µs an exchange on 17 of them, so it ends at 26,500;
+`empty-handler` reaches 24,500. A worker takes 500 µs, so twelve end at 24,000. A core must stay under 40 µs, and took 70.
+A vCPU is a hyperthread: the same loop takes twice as long while its sibling is busy, which it always is in an overload.
+The target thus needs every part at its limit at once.
+
+The generator came first. The private key 1 makes the shared secret the server's x coordinate, and HMAC by hand and a
+reader that stays registered took it from 680 to 570 µs. `empty-handler` had reached 18,100 before.
+
+### The state machine
+
+`python -m benchmarks.storm.core_time`, in µs with a busy sibling. Each row adds to the one above. They are medians of one to
+six samples, so steps under 10% are uncertain.
+
+| Change | µs |
+|---|---|
+| Start | 53 |
+| The worker computes the checksum once, and the command carries it | 46 |
+| Rows wait in columns, and NumPy appends and sums 4,096 at a time | 39 |
+| A reservation builds its account once; comparisons replace `min`, `max` and helper calls | 37 |
+| `type(x) is` for `isinstance`, one readiness check per batch, a plain tuple for the checksum | 35 |
+| Not kept: Cython on `uploads`, `machine`, `store_api` and `service` | Best sample 16.4 against 13.8, with an idle sibling |
+
+Together, alternating three times with 60,000 stores in 2 s: goodput 10,047 to 12,140 before and 14,859 to 15,985 after, and
+76 µs for each core before and 51 after. 160,000 random commands gave the same replies and states on both versions.
+
+Cython gains nothing because it reads a struct's fields by name, where the interpreter has specialized them. What is left is
+flat and bound by memory: the interpreter 25%, dictionary lookups 8%, allocation 6%, gRPC and snapshots 19% on the leader.
+
+An eviction took 80 ms for every 5,500 increments, or 15 µs each, once the table is full. No short storm shows that. It now
+copies only the table's old part and evicts an eighth instead of a sixteenth; the gain was not timed.
+
+### Around the core
+
+72,000 stores in 3 s, 5 cores per replica. The host withheld the vCPUs for hundreds of seconds in some runs, which are left out,
+and its lighter load moves every figure by 10%. No row is therefore proven by goodput alone; the hedge counts are steadier.
+
+| Variant | Goodput | Hedges of a sent request |
+|---|---|---|
+| The new state machine | 12,462, 15,041, 15,270 | 57,000-59,000 |
+| Without hedging | 15,274, 17,620, 17,648 | 0 |
+| A core queue of 1,200 instead of 2,400 | 14,558, 15,102, 15,887 | 26,000-40,000 |
+| Also 400 connections instead of 900 | 14,985, 15,703, 16,641 | 4,000-12,000 |
+| 400 connections alone | 14,482, 14,646 | 52,000 |
+| With that, workers leave one CPU to the core (**kept**) | 14,852, 15,218, 16,593 | 27,000-40,000 |
+| Instead, workers at nice 19 | 13,734, 15,611, 17,257 | 21,000-50,000 |
+| The free CPU, and `malloc` with huge pages | 13,789, 13,913, 13,989 | 52,000-55,000 |
+| Both limits at 45% only while the core is saturated (**kept**) | 13,924, 16,104 | 17,000-27,000 |
+| With that, followers append records above 24 KB themselves | 16,675, one run | 11,000 |
+
+The limits follow the core's CPU time, because an election or a slow disk builds the same queue, and dropping SYNs then
+costs each store a second. Nice 19 would starve workers beside other programs. Direct appends even out the cores, but end
+the single write that slow disks need, for a gain within the noise. Two kept changes have no gain of their own that we could
+resolve: encoding a command when it arrives (5% of the profile before), and postponing a snapshot during a burst (about 10% of
+the leader's).
+
+Not built, with the most that the profile allows:
+
+| Idea | Bound |
+|---|---|
+| Answering duplicates in the worker | 2% of the core. A view needs a quorum read, and a hedge reaches another replica |
+| Building replies in the worker | Under 8%, and the account would have to cross the channel instead |
+| A state machine in C, with accounts in arrays | Perhaps 25 µs of 45. It needs a compiler at installation, and the workers and the generator end near 22,000 |
+
+**Result**, alternating seven times on a quiet host, with 50,000 stores in 2 s: 16,153 (15,974-17,127) against the release's
+15,311 (14,848-16,515). The regression is gone, but the gain lies within the release's range: the release's stores do not
+hedge. On a loaded host the pairs were 15,083 and 12,293, 10,311 and 10,708, and 16,583 and 15,497. With 170,000 stores in a second
+they were 7,824 and 6,626, 12,319 and 11,997, and 15,105 and 12,245. `a9bd5d3` had 3,823 to 6,713 against 11,360 to 13,814, and
+2,069 to 4,527 against 5,182 to 8,516 in a series in which the host withheld the cores throughout.
+
+### The share of the empty handler
+
+75% allows a third of that handler's 570 µs, or 190. etcd takes 70, the estimator 45 and the worker's parsing and channel 90,
+so the target is missed with cores that cost nothing. They take 210, of which the state machine explains about half, and the
+rest is 50 rounds a second. The share is 51% to 66% in six runs. Rounds of 40 ms (`python -m experiments.storm_variants
+--round-interval 0.04`) gave 1,028 to 1,095 exchanges per core-second against 923 to 1,102, with a p99 of 0.22 s against 0.09.
+
 ## The release's figures
 
 ### The storm benchmark

@@ -30,13 +30,17 @@ The learner's rows are from `c17b903`, on chains 1000 to 1047; docs/regret.md ha
 | One clock 60 days wrong | Serving | In 3.0 to 3.8 s | yes |
 | Slow leader, p50 | 1.5x | 1.01 to 1.08x | yes |
 | Every fsync slow | 400/s | 400 to 450/s | yes |
-| Power loss of all replicas | 5 s | 3.4 to 3.8 s in one site, 5.7 to 6.5 s over three | in one site |
-| Storm p99 | 1.0 s | 0.90 s in three runs | yes |
-| The same, and the leader loses power | 1.8 s | 1.33 and 1.37 s; 1.7 to 2.7 s with one small generator | unresolved |
+| Power loss of all replicas | 5 s | 4.1 to 4.3 s over three sites | yes |
+| Storm p99 | 1.0 s | 0.91 to 0.95 s | yes |
+| The same, and the leader loses power | 1.8 s | 1.57 to 1.62 s | yes |
 | A recall reaches 12,000; 120,000 stores | 2 s; 10 s | 0.45 s; 6.5 s | yes |
 | Idle traffic | 0.4 MB | 0.31 MB | yes |
-| Share of the empty handler | 75% | 55% and 62% | no |
-| Goodput | 25,000/s | 11,900 to 12,700/s, below the release's 14,000 | no |
+| Share of the empty handler | 75% | 51% to 66%, median 56% | no |
+| Goodput | 25,000/s, or the generator's 23,000 to 24,500 | 16,150/s; the release has 15,310 | no |
+| Ten times capacity, of the goodput in the same round | 80% | 91% on a quiet host; 52% and 119% on a loaded one | on a quiet host |
+
+docs/performance.md has the commands. The first four rows, and the recall of 120,000 stores, were measured before the changes
+in "Core time and admission" of storm-throughput.md.
 
 ## What the fresh chains showed
 
