@@ -147,6 +147,17 @@ def test_snapshot_waits_for_the_end_of_a_burst_up_to_a_limit(monkeypatch):
     asyncio.run(asyncio.wait_for(run(), 60))
 
 
+def test_command_that_does_not_encode_leaves_the_batch_intact():
+    async def run():
+        async with run_replica(MemoryLog(), "a") as replica:
+            with pytest.raises(OverflowError):
+                await replica.commit([bytes(100), 2**64])
+            await replica.commit("next")
+            assert get_commands(replica) == ["next"]
+
+    asyncio.run(run())
+
+
 def test_late_replica_catches_up_from_a_snapshot():
     async def run():
         log = MemoryLog()

@@ -14,6 +14,7 @@ from typing import Generic
 
 import msgspec
 
+from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.log import MAX_RECORD_BYTES, Log, LogUnavailableError, Snapshot
 from fedbandit.replication.state_machine import FORMAT_VERSION, MachineT, Record, ReplicatedState, encode_record
 
@@ -42,7 +43,6 @@ LEADERSHIP_POLL_INTERVAL_S = 0.25
 Callback = Callable[[bool], None]
 
 _ARRAY_32_TYPE = b"\xdd"
-_encode_into = msgspec.msgpack.Encoder().encode_into
 
 
 def get_next_interval_start_s(interval_s: float, lead_s: float = 0.0) -> float:
@@ -97,7 +97,7 @@ class GroupCommit(Generic[MachineT]):
     def enqueue(self, command: msgspec.Struct | None, callback: Callback) -> None:
         """Add `command` to the next round. Without a command, the request is a quorum read."""
         if command is not None:
-            _encode_into(command, self._encoded_commands, -1)
+            self._encoded_commands += encode_message(command)
             self._command_count += 1
         if not self._callbacks:
             self._has_requests.set()
