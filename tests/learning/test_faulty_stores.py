@@ -167,8 +167,8 @@ def test_faulty_stores_are_a_minority_at_the_latest_time():
     assert 0 < np.mean(rows.stores[rows.times_s == rows.times_s.max()] < STORE_COUNT // 100) < 0.15
 
 
-@pytest.mark.parametrize(("store_share", "niche_count"), [(0.015, 2), (0.1, 6)])
-def test_similar_stores_test_two_small_niches_and_every_large_one(store_share, niche_count):
+@pytest.mark.parametrize(("store_share", "niche_count"), [(0.015, 1), (0.1, 6)])
+def test_similar_stores_test_one_small_niche_and_every_large_one(store_share, niche_count):
     table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
     is_member = (table["store_index"] + 200 * store_share * table["offer_number"]) % 200 < 200 * store_share
     table["noised_sum"][is_member & (table["offer_number"] < 6)] = 0.25 * RUN_LENGTH

@@ -122,9 +122,7 @@ def fit_structure(previous: Structure, cells: Cells, may_be_faulty: bool) -> Str
         store_variance=store_variance,
         information=sum_by_index(offers, precision * others / (1 + others), offer_count),
     )
-    if not may_be_faulty:
-        return structure
-    return replace(structure, outlier_probability=_limit_niches(structure, previous, cells, outlier_likelihood_ratio))
+    return _limit_niches(structure, previous, cells, outlier_likelihood_ratio) if may_be_faulty else structure
 
 
 def _predict_levels(
@@ -178,37 +176,46 @@ def _fit_tails(
     )
     zero_part = zero_probability[offers]
     likelihood_ratio = outlier / ((1 - zero_part) * core + zero_part * zero)
-    outlier_probability, niche_probability = _fit_tail_probability(cells, likelihood_ratio, len(previous.spread))
+    outlier_probability, niche_uncertainty = _fit_tail_probability(cells, likelihood_ratio, len(previous.spread))
     outlier_part = outlier_probability[offers]
     core = core * (1 - zero_part) * (1 - outlier_part)
-    # Once a few faulty stores have answered, more rows cannot tell them from a niche of their size.
-    faulty_counts = constants.FAULTY_SHARE * sum_by_index(offers, cells.weight, len(niche_probability))
     structure = replace(
         previous,
         zero_probability=zero_probability,
         outlier_probability=outlier_probability,
-        niche_uncertainty=niche_probability * (1 - niche_probability) * np.exp(-((faulty_counts / 5) ** 2)),
+        niche_uncertainty=niche_uncertainty,
     )
     return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier), likelihood_ratio
 
 
-def _limit_niches(structure: Structure, previous: Structure, cells: Cells, likelihood_ratio: FloatArray) -> FloatArray:
-    """Return the outlier probability of a few offers, and of the others what exceeds the faulty stores' share.
+def _limit_niches(structure: Structure, previous: Structure, cells: Cells, likelihood_ratio: FloatArray) -> Structure:
+    """Keep the outlier probability of a few offers, and of the others what exceeds the faulty stores' share.
 
     A small niche looks the same as faulty stores, and every store pays to test it. Stores that differ more explore more
     anyway, so the same share of their regret pays for more tests. The admitted offers keep their rank.
+    Probes follow the same limit, or faulty stores could start them for every offer.
     """
     probability = structure.outlier_probability
     likelihood_ratio = likelihood_ratio / (1 + constants.FAULTY_ROW_SHARE * likelihood_ratio)
-    confirmed = np.minimum(_fit_tail_probability(cells, likelihood_ratio, len(probability))[0], probability)
+    confirmed, uncertainty = _fit_tail_probability(cells, likelihood_ratio, len(probability))
     ranks = (-probability - 3 * previous.outlier_probability).argsort().argsort()
-    return np.where(ranks <= 1 + np.median(structure.spread) / constants.SPREAD_PER_NICHE, probability, confirmed)
+    is_admitted = ranks <= np.median(structure.spread) / constants.SPREAD_PER_NICHE
+    # Once a few faulty stores have answered, more rows cannot tell them from a niche of their size.
+    faulty_counts = constants.FAULTY_SHARE * sum_by_index(cells.offers, cells.weight, len(probability))
+    uncertainty = np.where(
+        is_admitted, structure.niche_uncertainty, np.minimum(uncertainty, structure.niche_uncertainty)
+    )
+    return replace(
+        structure,
+        outlier_probability=np.where(is_admitted, probability, np.minimum(confirmed, probability)),
+        niche_uncertainty=uncertainty * np.exp(-((faulty_counts / 5) ** 2)),
+    )
 
 
 def _fit_tail_probability(
     cells: Cells, likelihood_ratio: FloatArray, offer_count: int
 ) -> tuple[FloatArray, FloatArray]:
-    """Return posterior means, and the probabilities of exceeding `FAULTY_SHARE`.
+    """Return posterior means, and the variances of the hypothesis that they exceed `FAULTY_SHARE`.
 
     Most offers have no such tail, and the share that has one is estimated too.
     """
@@ -226,7 +233,8 @@ def _fit_tail_probability(
         total = share * weights.sum(axis=0) + (1 - share) * spike
         share = (1 + (share * weights.sum(axis=0) / total).sum()) / (1 / constants.TAIL_OFFER_SHARE + offer_count)
     posterior = share * weights / (share * weights.sum(axis=0) + (1 - share) * spike)
-    return _TAIL_PROBABILITIES @ posterior + 1e-7, posterior[_TAIL_PROBABILITIES > constants.FAULTY_SHARE].sum(axis=0)
+    excess_probability = posterior[_TAIL_PROBABILITIES > constants.FAULTY_SHARE].sum(axis=0)
+    return _TAIL_PROBABILITIES @ posterior + 1e-7, excess_probability * (1 - excess_probability)
 
 
 def _fit_loadings(
