@@ -255,7 +255,7 @@ Runs on the commits of the hour before `1b5d2d5`, with no other report:
 | 4,000 stores on three machines: a storm, and one in which every replica loses power after 1.3 s. Local p99 5.4 and 11.0 s, distributed 6.7 and 9.6 s | | | 19,761 |
 
 On `1b5d2d5`, seeds 26001 to 26008 and 28001 to 28008 ran on one machine, and 27001 to 27004 and 29001 to 29004 on separate
-machines. docs/promises.md has their figures.
+machines. [Their figures](#runs-published-before) are below.
 
 **Bug 9, recovery.** Seed 28004 restored a backup from the start of the run in its last round. `CohortDriver` replays each
 missing batch with its own TLS connection and its own commit, 32 ms each, and closes no cohort meanwhile. 1,720 batches took
@@ -299,6 +299,45 @@ The blocking read itself was not reproduced: this machine's file system has no j
 beside 600 syncing processes. The planner now keeps the ID in memory, and `test_decision_lock.py` fails on any file access,
 import or wait under the lock. The planner still writes the ID there when a plan starts, which explains the stalls of 1 to 4 s
 that the same history has when a storm is announced.
+
+## Seventh review: resends, ranges and the rewritten core
+
+A seventh model, which had written none of the product or its tests, listed the promises from the requirements and the docs,
+and read the sixth review's changes to the checkers. No fault run had a violation.
+
+| Change | As strict as before? |
+|---|---|
+| The history splits a resend | No, in two respects. It dropped `superseded_digests`, which `check_retries_are_not_refused` had seen as refusals, and any acknowledgement of bytes that were not sent. Both are now kept, and each has a test that failed first. This fix had no second reader |
+| `check_totals` takes a resend as a whole | Yes. It allows fewer subsets, and rejects one that holds an increment twice |
+| Crashes around a resend | Yes. `kill_store_before_upload` and the two later steps now also hit resends |
+| The upgrade | Stricter. The audit of all batches and the integer totals replace the two cohort checkers that it skips. The old operator's changes after the upgrade count as unconfirmed |
+| `tests.client.middleboxes firewall`: 195 s and then 45 s, instead of 2 s | No. The limits are those of keep-alive and of a hold's timeout. No client can meet 2 s before it has detected a silent loss, so the 2 s target is missed there, and docs/performance.md gives the delay |
+
+**A resend that the aggregator has lost.** A masked resend is acknowledged on the store's word. If the aggregator lost its batch,
+and the coordinator's backup lacks it too, it is acknowledged and in no total. That needs a majority of the aggregator's disks rolled
+back, since it has no restore, and `replicas force-start` refuses its log (with a decoding error that does not name the cause). Merging
+the increment again would unmask its seed twice, with new noise, so P1 and P3 cannot both hold. The limit of P1 now says so. This was
+found by reading, not run.
+
+docs/promises.md has the runs on `9c1ed29`: seeds 48001 to 48012 on one machine, and 47019, 47020, 49019, 49020, 49119 and 49120 on
+separate machines. These ran on the commits of the half hour before it:
+
+| Runs | Seeds | Faults | Acknowledged increments |
+|---|---|---|---|
+| 20 on one machine: 1, 3 and 5 replicas, both modes, up to 330 stores, and subsets of restore, disk and store faults | 41001-41006, 43001-43011, 46001-46009 | 1,205 | 325,139 |
+| Separate machines, both modes: two disks lost, then a restore | 42019, 42020 | 126 | 12,504 |
+| The same with a forced start, a restore and power losses during the resends | 44019, 44020 | 192 | 17,759 |
+| The same with five replicas: power loss of two (gap 0.6 s) and of all, also with one empty disk (6.1 s), a partition (1.9 s) | 45019, 45020 | 173 | 19,539 |
+
+The first of the remote runs was meant to be a forced start. Its script started the two wiped replicas first, so `force-start` refused,
+as it must, and nothing was served until the restore. The remote runs with restores omit `change_catalogue`, because `changes.sqlite` is
+on the stores' machine. The runs with seeds below 44000 lacked the fix of the history above.
+
+### Runs published before
+
+On `1b5d2d5`: 14 runs on one machine (966 faults, 195,203 increments), 4 on separate machines (397 and 52,042), 12 storms of 1,000 and one
+upgrade. With a 40 ms round trip, the gaps were 4.4 and 4.7 s after a power loss of all replicas, 6.9 and 8.0 s for a restore, and 9.4 and
+9.3 s for a forced start, for local and distributed privacy.
 
 ## Runs published with release 0.1.0
 
