@@ -115,3 +115,35 @@ estimator's time on 400,000 rows.
 - **Prior odds of 15% for a faulty store.** No clear gain, and honest chains lost 8% ± 4%.
 - **Ranking segments by their information.** A segment of faulty stores that report only redemptions has much of it. The
   shares now come from the exposure.
+
+### Later changes
+
+- One row at twice the mean proved a fourfold jump, because its store's other rows had lowered its level. Rows are now
+  clipped at that level: `inverted-mildly` 1.32 to 1.19 ± 0.05, for an honest cost of 1.01 ± 0.06.
+- The number of admitted niches is 1 + spread / 0.025. Chain 8 has three small niches and a narrow spread, and without the
+  limit it had 0.70 ± 0.15 of the regret. Admitting two there, with unlimited probes for niches, gave `niche` 1.47 ± 0.04 on
+  similar-stores and 1.14 ± 0.01 on launch-day. The probes now follow the limit, and one niche is admitted.
+
+### Results
+
+`python -m benchmarks.faulty_stores --finalists 2`, on seeds that the search did not use. `niche` at `06dd073` was run
+directly on the same seeds, because one seed per generation is too noisy to keep the worst fault every time.
+
+| Workload | Commit | Fault | One store | 1% of the stores |
+|---|---|---|---|---|
+| launch-day, 12,000 | `06dd073` | The search's two, both `niche` in the smallest segment | 0.999 ± 0.005, 1.007 ± 0.010 | 1.08 ± 0.01, 1.02 ± 0.01 |
+| launch-day, 12,000 | `06dd073` | `niche` | | 1.10 ± 0.01 |
+| similar-stores, 12,000 | `06dd073` | The search's two, both `store-types` with triple runs | 1.019 ± 0.008, 1.017 ± 0.009 | **1.32 ± 0.05, 1.27 ± 0.04** |
+| similar-stores, 12,000 | `06dd073` | `niche` | | **1.18 ± 0.03** |
+| drift, 2,000, 14 days | `1e12641` | The search's two, both `niche` | 1.00 ± 0.02 | 1.04 ± 0.01 |
+| launch-day, 60, 56 seeds | `1e12641` | The search's two | 0.999 ± 0.012, 1.020 ± 0.013 | |
+| Random chains 2 to 15 with 2,000 stores | Before the probes for niches | The search's two | 0.96 ± 0.04 | 0.97 ± 0.03, 0.95 ± 0.05 |
+
+## What remains
+
+- The miss on similar-stores. The known remedies cost honest chains 10% to 19%.
+- Chains of 12,000 stores and several weeks had no search. Single seeds of chain 45 gave up to 1.46, for `niche` in the
+  smallest segments, where one seed's noise is about 15%.
+- The search covers only the values of `FAULT_CHOICES`, so it proves no bound.
+- Before the first row with a slot, rows without one are limited only in their number. On fixed evidence from 4,000
+  stores, one store moved a rate by under 1%, and 40 by up to 26%.
