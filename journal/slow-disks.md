@@ -90,3 +90,22 @@ probes, and still takes 0.4 to 0.5 s.
 A clock 60 days behind rejected its peers' certificates, which were valid from 30 days before their issue. They are now valid
 from 1970. With an older certificate, or an expired one, the replica's status names its clock. With one clock 60 days behind
 (two runs) or ahead (one), all three served 3.0 to 3.8 s after a power loss of all.
+
+## An independent measurement with the 200 ms heartbeat
+
+Three clusters ran at once, on one site, each with an 8-core generator: 500 increments/s, an 80 ms round trip, 0.2% loss and 2% lost
+replies. The code was `9c1ed29`, or `06dd073` in the last two rows, which differs only in the estimator.
+
+| Fault | 8 cores | 2 cores | 2 cores |
+|---|---|---|---|
+| The leader's fsync takes 440 ms: p50 after 5 s (before), s | 0.40 (0.38) | 0.48 (0.40) | 0.43 (0.39) |
+| One is destroyed, and a minute later another restarts: gap, s | 2.9 | 4.7 and 3.9, 0.1 s apart | 4.7 |
+| Every disk at 14 operations a second, for a minute: acknowledged per second | 281 | 244 | 217 |
+| The same at 15 | 418 | 413, on `d316d5e` | 421 |
+| One clock 60 days wrong, and a power loss of all: gap, s | 3.5 (behind) | 4.2 (behind) | 3.1 (ahead) |
+
+An fsync takes about 9 operations, so 15 a second is the 600 ms of the target. The run at 14 came first, 8 s after the slow leader, and missed
+the target of 400 by far. Its logs show fsyncs of 0.7 to 1.7 s, and in two clusters the leadership moved between equally slow disks, with gaps of
+up to 8.6 s. Its generators were saturated by hedges, and started stores up to 10 s late. Which of these causes the collapse was not found. The run at 15
+shows that the heartbeat is no regression. Its generators lagged by 3 s, and the totals were not checked. Of the totals at 14, two matched. The third cluster
+had merged 54,998 increments and acknowledged 54,997, and `check` compares totals only when all 55,000 are merged.
