@@ -167,3 +167,12 @@ increments, without a violation.
 
 This covers a campaign of only five minutes, nearly all of it launch, so the ratio is higher than that of the
 whole day. The full day has not been run with 12,000 processes.
+
+## An hour of 12,000 stores on separate machines
+
+| Commit | Outage | Regret per store | Simulator's median of ten seeds | `centralized` | `local-only` | Backlog | In flight at the kill |
+|---|---|---|---|---|---|---|---|
+| `0ccc3a3` | 0 to 900 s | 60.2 | 59.6 | 17.5 | 183.9 | 16 | 10 |
+| `61c02b1` | 25 to 1,080 s | 29.6 | 27.6 | 18.3 | 181.7 | 1,374 | 1,161 |
+
+Both audits passed. In the first run, the offline stores had no view to plan from. The outages differ, so the two regrets do not compare the learners.
