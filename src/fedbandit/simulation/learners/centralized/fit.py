@@ -28,6 +28,7 @@ from fedbandit.learning.estimation.rows import Offers
 from fedbandit.learning.estimation.smoother import linearize_counts
 from fedbandit.learning.estimation.structure import Cells, Structure, fit_structure
 from fedbandit.learning.store.state import MAX_RATE
+from fedbandit.learning.view.prior import MAX_EPOCH_COUNT
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.learners.centralized import posteriors
 from fedbandit.simulation.learners.centralized.records import Records
@@ -102,6 +103,7 @@ class RawFit:
         if redemptions_per_offer < MIN_REDEMPTION_COUNT:
             return
         epoch_start_s = choose_epoch_starts_s(timeline.span_s[0, 0], now_s)
+        epoch_start_s = _keep_jump_times_s(epoch_start_s, self.walks.paths)
         self.walks = replace(self.walks, paths=move_to_epochs(self.walks.paths, epoch_start_s, now_s))
         epochs = records.merge_buckets(epoch_start_s)
         log_cycle = self.walks.cycles.get_log_factors(
@@ -240,6 +242,12 @@ class RawFit:
             (shape[0] - 1, offer_count), paths.dynamics.drift_per_day + constants.CELL_VARIANCE / 10
         )
         self.walks = replace(self.walks, cycles=cycles.fit_cycles(precision, score, first_day, step_variance))
+
+
+def _keep_jump_times_s(epoch_start_s: FloatArray, paths: Paths) -> FloatArray:
+    """Stores leave a fallen offer at different times, so an epoch that spans its jump would look like a spread."""
+    jump_times_s = np.setdiff1d(paths.epoch_start_s[1:][paths.steps.jump_probability.max(axis=1) > 0.9], epoch_start_s)
+    return np.union1d(epoch_start_s, jump_times_s[::-1][: MAX_EPOCH_COUNT - len(epoch_start_s)])
 
 
 def _fit_walks(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, is_refit: bool) -> Paths:
