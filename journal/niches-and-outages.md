@@ -37,6 +37,14 @@ two days. The chain cannot see or tell an offline store, and a precise view kept
 
 All of them, with the checks on faulty stores of the same day, give 0.98 of the earlier learner on 46 workloads, 30 of them new.
 So the mean hardly moved: the checks on faulty stores and the insurance against events cost about what the niches gained.
+On the fresh chains 1048 to 1095 it is 1.03, the standard workloads are 1.06, and month six of `half-year` is clearly worse
+(targets.md).
+
+Faulty stores could start the probes for every offer, which raised their effect on similar-stores from 1.2 to 1.47. The probes now
+follow the limit on niches, and such a chain admits one niche: 1.18. Admitting none gives 1.03, but other faults then still give 1.2.
+
+In `centralized`, merged epochs hid the time of a jump, and the stores that had left the offer at different times looked like twice
+the spread. It now keeps that boundary. This changed its regret by under 1%. The product's fit still merges such epochs.
 
 ## What failed
 
