@@ -1,8 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist worksteal
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: install install-benchmarks demo test lint model-check lock
+.PHONY: install install-benchmarks demo test test-slow lint model-check lock
 
 install: .venv/installed
 	@$(BIN)/python tools/install_etcd.py
@@ -19,7 +20,10 @@ demo: install
 	$(BIN)/fedbandit demo
 
 test: install
-	$(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+	$(PYTEST) -m 'not slow'
+
+test-slow: install
+	$(PYTEST) -m slow
 
 lint: install
 	$(BIN)/ruff check .

@@ -15,8 +15,8 @@ def pytest_xdist_auto_num_workers():
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
-    """In CI, a test that is skipped for a missing tool fails."""
+    """In CI, a test that is skipped for a missing tool fails. pytest also marks expected failures as skipped."""
     report = yield
-    if report.skipped and os.environ.get("FEDBANDIT_FAIL_ON_SKIP"):
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("FEDBANDIT_FAIL_ON_SKIP"):
         report.outcome, report.longrepr = "failed", f"FEDBANDIT_FAIL_ON_SKIP is set: {report.longrepr}"
     return report
