@@ -76,6 +76,12 @@ def test_delay_and_rates_are_recovered_while_most_windows_are_open(median_delay_
     assert store.estimated_rates == pytest.approx([0.1, 0.3], rel=0.3)
 
 
+def test_rates_are_recovered_after_400_000_checkouts_with_delays_of_seconds():
+    store = LoneStore([0.1, 0.04], median_delay_s=2.0)
+    store.serve_checkouts(400_000, interval_s=0.4, offers=[0, 1])
+    assert store.estimated_rates == pytest.approx([0.1, 0.04], rel=0.1)
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("median_delay_s", [0.0, HOUR_S])
 def test_leader_has_the_highest_index_at_every_checkout(seed, median_delay_s):

@@ -7,9 +7,10 @@ from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.view import delay
 
-_REPORTED_SHARE = delay.compute_reported_share(delay.BIN_END_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE)
-_LOG_BIN_PROBABILITY = np.log(np.diff(_REPORTED_SHARE, axis=0, prepend=0.0) + 1e-5)
+_GRID_SHARE = delay.compute_reported_share(delay.BIN_END_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE)
+_BIN_PROBABILITY = np.diff(_GRID_SHARE, axis=0, prepend=0.0) + 1e-5
 """The floor keeps one unusual delay from ruling out a distribution."""
+_LOG_BIN_PROBABILITY, _REPORTED_SHARE = np.log(_BIN_PROBABILITY), _BIN_PROBABILITY.cumsum(axis=0)
 
 
 def fit_delays(
