@@ -2,11 +2,15 @@ import asyncio
 import shutil
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from fedbandit.protocol.errors import StorageError
-from fedbandit.replication.lifecycle import open_log
+from fedbandit.replication.lifecycle import open_log, read_log_offline
+from fedbandit.replication.position_file import SLOT_BYTES, SLOT_COUNT, read_position, write_position
 from tests.replication.cluster import Deployment
 
 
@@ -45,3 +49,35 @@ def test_missing_data_is_an_error_and_not_a_new_log(configuration, subdirectory)
     shutil.rmtree(f"{configuration.data_directory}/{subdirectory}")
     with pytest.raises(StorageError, match="restore a backup"):
         asyncio.run(append_records(configuration))
+
+
+@pytest.mark.parametrize("damage", ["flip", "delete"])
+def test_log_that_lost_committed_entries_opens_only_for_a_forced_start(configuration, tmp_path, damage):
+    directory = Path(configuration.data_directory) / "sqlite"
+
+    async def copy_open_database():
+        async with open_log(configuration) as log:
+            for _ in range(10):
+                await log.append(b"record")
+            return shutil.copytree(directory, tmp_path / "crashed", ignore=shutil.ignore_patterns("*-shm"))
+
+    crashed_directory = asyncio.run(copy_open_database())
+    shutil.rmtree(directory)
+    wal_path = crashed_directory.rename(directory) / "log.sqlite3-wal"
+    content = bytearray(wal_path.read_bytes())
+    content[len(content) // 2] ^= 1
+    wal_path.write_bytes(content) if damage == "flip" else wal_path.unlink()
+    for _ in range(2):
+        with pytest.raises(StorageError, match="but 13 was committed"):
+            asyncio.run(append_records(configuration))
+        assert 3 <= asyncio.run(read_log_offline(configuration))[-1].position < 13
+
+
+@given(st.integers(0, 2**63), st.integers(0, SLOT_COUNT - 1), st.integers(0, 40), st.binary(min_size=1, max_size=9))
+def test_position_file_survives_damage_in_one_block(tmp_path_factory, position, slot_index, offset, garbage):
+    path = tmp_path_factory.mktemp("position") / "position"
+    write_position(path, position)
+    with path.open("r+b") as file:
+        file.seek(slot_index * SLOT_BYTES + offset)
+        file.write(garbage)
+    assert read_position(path) == position

@@ -31,6 +31,8 @@ class BootstrapMarker(msgspec.Struct, frozen=True, kw_only=True):
     """Permits one start of etcd without data. It is removed as soon as etcd has a write-ahead log."""
 
     is_forced: bool
+    partner_names: tuple[str, ...] = ()
+    """The only replicas with which a forced genesis may form its first majority. Default: the first by name."""
 
 
 class DataDirectory:
@@ -41,6 +43,8 @@ class DataDirectory:
         self._genesis_path = self.path / "genesis"
         self.sqlite_directory = self.path / "sqlite"
         self.etcd_directory = self.path / "etcd"
+        self.replaced_directory = self.path / "etcd.replaced"
+        """The member's previous log, until the copy that replaces it is verified."""
         self._etcd_version_path = self.path / "etcd-version"
         self.socket_directory = self.path / "etcd-socket"
 
@@ -104,18 +108,31 @@ class DataDirectory:
             write_atomically(self._etcd_version_path, add_checksum(f"etcd version: {version}".encode()))
 
     def remove_etcd_data(self) -> None:
-        """Rename first, so that a crash cannot leave a partial log that looks usable."""
         remove_durably(self._etcd_version_path)
+        self._remove_log_directory(self.etcd_directory)
+
+    def retain_etcd_data(self) -> None:
+        """Move the log to `replaced_directory`. If that exists, the log is an unverified copy, and is removed."""
+        if self.etcd_directory.exists() and not self.replaced_directory.exists():
+            self.etcd_directory.rename(self.replaced_directory)
+        self.remove_etcd_data()
+
+    def remove_replaced_log(self) -> None:
+        self._remove_log_directory(self.replaced_directory)
+
+    def _remove_log_directory(self, directory: Path) -> None:
+        """Rename first, so that a crash cannot leave a partial log that looks usable."""
         discarded_directory = self.path / "etcd.discarded"
         shutil.rmtree(discarded_directory, ignore_errors=True)
-        if self.etcd_directory.exists():
-            self.etcd_directory.rename(discarded_directory)
+        if directory.exists():
+            directory.rename(discarded_directory)
             sync_directory(self.path)
             shutil.rmtree(discarded_directory)
 
     def list_log_paths(self) -> list[Path]:
         log_paths = (self._marker_path, self._genesis_path, self.etcd_directory, self.sqlite_directory)
-        return [path for path in (*log_paths, self._etcd_version_path, self._identity_path) if path.exists()]
+        other_paths = (self.replaced_directory, self._etcd_version_path, self._identity_path)
+        return [path for path in (*log_paths, *other_paths) if path.exists()]
 
     def archive_log(self) -> None:
         """Move the log into a new `superseded-*` directory, which only an operator deletes."""

@@ -33,7 +33,9 @@ def initialize_data_directory(
         if configuration.is_embedded:
             create_database(directory.sqlite_directory, genesis_state)
         else:
-            directory.write_genesis(genesis_state, BootstrapMarker(is_forced=force))
+            peer_names = [member.name for member in configuration.members if member.name != configuration.name]
+            partner_names = tuple(peer_names[: len(peer_names) // 2]) if force else ()
+            directory.write_genesis(genesis_state, BootstrapMarker(is_forced=force, partner_names=partner_names))
         directory.write_identity(Identity(cluster_id=configuration.cluster_id, epoch=epoch))
 
 
@@ -67,7 +69,7 @@ async def read_log_offline(configuration: ReplicationConfiguration) -> list[Snap
         _require_identity(directory, configuration)
         if not directory.sqlite_directory.exists():
             return await read_stopped_member(configuration, directory)
-        async with open_sqlite_log(directory.sqlite_directory) as log:
+        async with open_sqlite_log(directory.sqlite_directory, allow_truncation=True) as log:
             return await read_until(log.follow(), await log.read_commit_position())
 
 

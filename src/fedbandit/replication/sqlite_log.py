@@ -11,10 +11,13 @@ from typing import TypeVar
 
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import sync_directory, sync_file
+from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, validate_record
+from fedbandit.replication.position_file import read_position, write_position
 
 SCHEMA_VERSION = 1
 DATABASE_NAME = "log.sqlite3"
+POSITION_FILE_NAME = "position"
 READ_BATCH_SIZE = 64
 
 _SCHEMA = f"""
@@ -38,8 +41,9 @@ def create_database(directory: Path, genesis_state: bytes) -> None:
 class _Database:
     """Blocking access. Positions are consecutive, so a gap is damage."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, allow_truncation: bool) -> None:
         self._path = path
+        self._position_path = path.with_name(POSITION_FILE_NAME)
         self._connection = sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True, check_same_thread=False)
         self._connection.execute("PRAGMA synchronous = FULL")
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()
@@ -49,17 +53,24 @@ class _Database:
             raise self._create_damage_error("PRAGMA quick_check failed")
         # SQLite's recovery accepts a commit whose writer was killed before its fsync, and does not sync it.
         sync_file(path.with_name(f"{path.name}-wal"))
-        self._snapshot_position = self.last_position = self._read_snapshot().position
-        while items := self.read_after(self.last_position):
-            self.last_position = items[-1].position
+        self._snapshot_position = self._inserted_position = self._read_snapshot().position
+        while items := self.read_after(self._inserted_position):
+            self._inserted_position = items[-1].position
+        self.last_position = self._inserted_position
+        """Entries are visible only up to this position, which the position file holds."""
+        if not allow_truncation:
+            self._check_truncation()
+            write_position(self._position_path, self.last_position)
 
     def close(self) -> None:
         self._connection.close()
 
     def append(self, record: bytes) -> int:
-        position = self.last_position + 1
+        position = self._inserted_position + 1
         with self._connection:
             self._connection.execute("INSERT INTO entry VALUES (?, ?, ?)", (position, zlib.crc32(record), record))
+        self._inserted_position = position
+        write_position(self._position_path, position)
         self.last_position = position
         return position
 
@@ -84,6 +95,16 @@ class _Database:
             )
             self._connection.execute("DELETE FROM entry WHERE position <= ?", (snapshot.position,))
         self._snapshot_position = snapshot.position
+
+    def _check_truncation(self) -> None:
+        try:
+            if (position := read_position(self._position_path)) > self.last_position:
+                raise DamagedDataError(f"it ends at position {self.last_position}, but {position} was committed")
+        except DamagedDataError as error:
+            raise StorageError(
+                f"{self._path} is damaged ({error}); force a start (`fedbandit replicas force-start`) or restore a "
+                "backup, so that the stores resend their increments"
+            ) from error
 
     def _read_snapshot(self) -> Snapshot:
         match self._connection.execute("SELECT * FROM snapshot").fetchall():
@@ -118,6 +139,8 @@ class SqliteLog:
                 await self._changed.wait()
                 continue
             for item in await asyncio.wrap_future(self._executor.submit(self._database.read_after, position)):
+                if item.position > self._database.last_position:
+                    break
                 position = item.position
                 yield item
 
@@ -142,7 +165,7 @@ class SqliteLog:
         try:
             # The write outlives a cancelled caller, and must still wake the followers.
             return await asyncio.shield(future)
-        except sqlite3.OperationalError as error:
+        except (sqlite3.OperationalError, OSError) as error:
             raise LogUnavailableError(self._write_error) from error
 
     def _finish_write(self, future: asyncio.Future[Result]) -> None:
@@ -152,10 +175,11 @@ class SqliteLog:
 
 
 @asynccontextmanager
-async def open_sqlite_log(directory: Path) -> AsyncIterator[SqliteLog]:
+async def open_sqlite_log(directory: Path, *, allow_truncation: bool = False) -> AsyncIterator[SqliteLog]:
+    """`allow_truncation` accepts a log that has lost committed entries. Only a new epoch may continue from it."""
     path = directory / DATABASE_NAME
     try:
-        database = await asyncio.to_thread(_Database, path)
+        database = await asyncio.to_thread(_Database, path, allow_truncation=allow_truncation)
     except (sqlite3.Error, OSError) as error:
         raise StorageError(f"cannot open {path} ({error}); restore a backup") from error
     with (
