@@ -100,6 +100,11 @@ class Decider:
         return self._open.late_redemption_count
 
     @property
+    def learner_offer_count(self) -> int:
+        """Includes the retired offers that keep their evidence."""
+        return len(self._learner.ranking.columns)
+
+    @property
     def max_window_s(self) -> float:
         return self._max_window_s
 
@@ -213,6 +218,7 @@ class Decider:
                 checkout_count=self.traffic.checkout_count - self._planned_checkout_count,
                 keyless_count=self._keyless_count,
                 unspent_count=self._unspent_count,
+                accepts_keyless=self._shared.can_add_decision(None, now_s),
                 earliest_seal_s=earliest_seal_s + offset_s,
                 view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s + self._timeline.missing_s,
             )
@@ -371,5 +377,5 @@ class Decider:
         self._all_windows_s = {offer.offer_id: max(offer.outcome_window_s, self._min_window_s) for offer in offers}
         self._windows_s = {offer_id: self._all_windows_s[offer_id] for offer_id in prior_values}
         self._max_window_s = max(self._windows_s.values(), default=0.0)
-        self._offer_codes.set_offers(list(self._offers))
+        self._offer_codes.set_offers(self._learner.offer_ids)
         self._planner.set_model(model, catalogue)

@@ -294,9 +294,10 @@ class Engine:
         open_entry_count = entries_per_checkout * traffic.checkouts_per_day * self.decider.max_window_s / DAY_S
         entry_count = min(entries_per_checkout * traffic.checkout_count, max(MAX_ENTRY_COUNT, open_entry_count))
         block_count = min(entry_count // BLOCK_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT)
+        offer_count = max(len(catalogue.offers), model_offer_count, self.decider.learner_offer_count)
         return (
             STEP_PADDING_REAL_S
-            + STEP_PADDING_PER_OFFER_REAL_S * max(len(catalogue.offers), model_offer_count)
+            + STEP_PADDING_PER_OFFER_REAL_S * offer_count
             + STEP_PADDING_PER_BLOCK_REAL_S * block_count
         )
 

@@ -76,7 +76,7 @@ class OpenDecisions:
             if block.learner_save_count < learner_save.count:
                 block.learned_states = None
         if learner_save.watermarks_s is not None:  # The first snapshot saves the learner, and the blocks with it.
-            windows_s_by_code = {code: windows_s[offer_id] for offer_id, code in offer_codes.codes.items()}
+            windows_s_by_code = {offer_codes.codes[offer_id]: window_s for offer_id, window_s in windows_s.items()}
             migrate_blocks(self._blocks.values(), learner_save, windows_s_by_code)
             self._unsaved.update(self._blocks)
         self._unlearned = {prefix: each for prefix, each in self._blocks.items() if each.learned_states is not None}

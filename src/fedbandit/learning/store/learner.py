@@ -21,12 +21,15 @@ from fedbandit.learning.store.ranking import Ranking
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
-from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import ProtocolError
 
 STATE_FORMAT_VERSION = 4
 MIN_RELATIVE_VALUE = 1e-4
 """The posterior sees at least this share of the highest value, which keeps its logarithms and quotients finite."""
+RETIRED_OFFER_COUNT = 1000
+"""At least this many of the offers that last left the catalogue keep their evidence. Each adds time to a refresh."""
+_NO_OFFER_NUMBER = -1
 _TIME_ENTRIES = [layout.REFRESH_TIME_S, *range(layout.BUCKET_START_S, layout.BUCKET_CHECKOUT_COUNT)]
 
 
@@ -52,9 +55,8 @@ class _OfferGroup(NamedTuple):
 class StoreLearner:
     """Ranks offers from the view's prior and all of the store's own redemptions. Not thread-safe.
 
-    `now_s` is campaign time. An offer ID that `set_offers` did not name is ignored by every method.
+    `now_s` is campaign time. An offer ID that is not in `offer_ids` is ignored by every method.
 
-    >>> from fedbandit.protocol.catalogue import Offer
     >>> learner = StoreLearner(now_s=0.0)
     >>> learner.set_offers(Catalogue((Offer("coffee", 0), Offer("tea", 1))), model=None, now_s=0.0)
     >>> for second in range(500):
@@ -86,6 +88,11 @@ class StoreLearner:
         self.prior_values: dict[str, float] = {}
 
     @property
+    def offer_ids(self) -> list[str]:
+        """The catalogue's offers, then the retired ones, latest first. It depends only on the catalogues so far."""
+        return list(self.ranking.columns)
+
+    @property
     def rates(self) -> dict[str, float]:
         """The posterior mean of each offer's redemption rate at the last refresh, without its cycle."""
         return dict(zip(self.ranking.columns, self._table[layout.RATE].tolist(), strict=True))
@@ -100,8 +107,9 @@ class StoreLearner:
     def set_offers(self, catalogue: Catalogue, model: SegmentModel | None, now_s: float) -> None:
         """Replace the offers and their prior, and call `advance` before selecting one.
 
-        Call it again when an offer starts or ends. An inactive offer keeps its evidence, and an absent one loses it.
+        Call it again when an offer starts or ends. An absent offer is treated as paused, and keeps its evidence.
         """
+        catalogue = self._add_retired_offers(catalogue)
         offers, old_columns = catalogue.offers, self.ranking.columns
         self._copy_counts()
         kept = {new: old_columns[each.offer_id] for new, each in enumerate(offers) if each.offer_id in old_columns}
@@ -165,13 +173,13 @@ class StoreLearner:
             posterior.record_refresh(self._store, now_s)
         self._new_checkout_count, self._has_new_offers = 0, False
         self._update_last_bucket_start()
-        self.ranking = Ranking(list(self.ranking.columns), table, self._active_values)
+        self.ranking = Ranking(self.offer_ids, table, self._active_values)
 
     def dump(self) -> bytes:
         """Return the evidence, in a size that depends only on the offer IDs. The prior is not included."""
         self._copy_counts()
         table, histograms = (each.astype("<f4").tobytes() for each in (self._table, self._delay_histograms))
-        store, offer_ids = self._store.astype("<f8").tobytes(), list(self.ranking.columns)
+        store, offer_ids = self._store.astype("<f8").tobytes(), self.offer_ids
         return msgspec.msgpack.encode(
             _StoredState(STATE_FORMAT_VERSION, offer_ids, table, store, histograms, self._clock_offset_s)
         )
@@ -205,6 +213,13 @@ class StoreLearner:
         learner._update_last_bucket_start()
         learner.ranking = Ranking(state.offer_ids, table, np.zeros(offer_count))
         return learner
+
+    def _add_retired_offers(self, catalogue: Catalogue) -> Catalogue:
+        """Only new offers displace retired ones, so retiring any number of offers at once loses no evidence."""
+        current_ids, old_ids = {offer.offer_id for offer in catalogue.offers}, self.offer_ids
+        retired = [Offer(each, _NO_OFFER_NUMBER, is_paused=True) for each in old_ids if each not in current_ids]
+        kept_count = max(RETIRED_OFFER_COUNT, len(old_ids) - len(current_ids))
+        return msgspec.structs.replace(catalogue, offers=(*catalogue.offers, *retired[:kept_count]))
 
     def _create_group(
         self, columns: IntArray, catalogue: Catalogue, model: SegmentModel | None, now_s: float

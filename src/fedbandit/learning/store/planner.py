@@ -46,6 +46,7 @@ class SharingStatus:
         checkout_count: The checkouts since the previous status.
         keyless_count: Those that have no key and are not private.
         unspent_count: Those whose key could contribute.
+        accepts_keyless: False once the unreleased increment takes no more keyless decisions, as after a restart.
     """
 
     now_s: float
@@ -59,6 +60,7 @@ class SharingStatus:
     checkout_count: int = 0
     keyless_count: int = 0
     unspent_count: int = 0
+    accepts_keyless: bool = True
 
 
 @dataclass(frozen=True, slots=True)
@@ -152,6 +154,10 @@ class StorePlanner:
             self._build_queue(status)
         if (served_count := sum(status.shared_counts.values())) != self._served_count:
             self._add_shared_decisions(served_count - self._served_count, status)
+        if has_new_checkouts and not status.accepts_keyless:
+            self._policy.stop_keyless_plans(_STORE, np.array([status.last_decision_s]))
+            self._deadline_s = float(self._policy.deadline_s[0])
+            self._add_shared_decisions(0, status)
         is_serving = now_s < self._deadline_s
         self._open_count = min(len(self._queue), int(self._policy.allowance[0])) if is_serving else 0
         if not served_count:

@@ -28,6 +28,8 @@ RATE_MEMORY_S = HOUR_S
 MIN_DEADLINE_S = 30.0
 MIN_OBSERVED_CHECKOUT_COUNT = 5
 """A plan's size and kind depend on the rate of checkouts and on their share with a key."""
+MIN_KEYLESS_CHECKOUT_COUNT = 20
+"""After a restart, this many checkouts show whether keyed ones can complete a plan."""
 
 
 class SharingPolicy:
@@ -92,7 +94,7 @@ class SharingPolicy:
         """
         checkouts, duration_s, keyed, unspent = self.traffic[:, stores]
         unspent_share = (unspent + 0.5) / (checkouts + 1.0)
-        is_final = unspent < constants.MIN_UNSPENT_SHARE * checkouts
+        is_final = self._lacks_unspent_keys(stores)
         usable_share = np.minimum(unspent_share + has_keyless_budget * (1 - keyed / np.maximum(checkouts, 1)), 1)
         rates = usable_share * (checkouts + 1) / (duration_s + 1)
         can_start = (self.allowance[stores] > 0) & (has_keyless_budget | ~is_final)
@@ -110,6 +112,10 @@ class SharingPolicy:
                 self._choose_runs(members, index, demand, offer_numbers, rates[is_drawn], is_final[is_drawn], now_s)
                 can_start &= self.remaining_count[stores] == 0
         return stores[self.remaining_count[stores] > 0]
+
+    def _lacks_unspent_keys(self, stores: IntArray) -> BoolArray:
+        checkouts, _, _, unspent = self.traffic[:, stores]
+        return np.asarray(unspent < constants.MIN_UNSPENT_SHARE * checkouts)
 
     def _choose_runs(
         self,
@@ -165,6 +171,13 @@ class SharingPolicy:
         self.allowance[stores] -= counts
         is_complete = (self.remaining_count[stores] <= 0) | (time_s >= self.deadline_s[stores])
         self.seal_s[stores] = np.where(is_complete, time_s, self.deadline_s[stores]) + self.wait_s[stores]
+
+    def stop_keyless_plans(self, stores: IntArray, last_decision_s: FloatArray) -> None:
+        """The increments of `stores` take no more keyless decisions. Cut off the plans that keys cannot complete."""
+        is_stopped = self._lacks_unspent_keys(stores) & (self.checkout_count[stores] >= MIN_KEYLESS_CHECKOUT_COUNT)
+        stores = stores[is_stopped]
+        self.deadline_s[stores] = np.minimum(self.deadline_s[stores], last_decision_s[is_stopped])
+        self.seal_s[stores] = self.deadline_s[stores] + self.wait_s[stores]
 
     def is_serving(self, now_s: float) -> BoolArray:
         """Return, by store, whether its next checkout that can contribute is a shared decision."""

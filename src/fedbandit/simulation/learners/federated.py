@@ -187,6 +187,8 @@ class FederatedLearner(Learner):
         accepts_keyless = self._has_keyless_budget[stores] & (
             now_s - self._evidence_span_s[0, stores] < MAX_KEYLESS_SPAN_S
         )
+        expired = stores[now_s - self._evidence_span_s[0, stores] >= MAX_KEYLESS_SPAN_S]
+        policy.stop_keyless_plans(expired, self._evidence_span_s[1, expired])
         keyless = (checkouts - keyed) * accepts_keyless
         visitors = self._pools.count_unspent_visitors(stores, keyed.astype(float)) + self._rng.random(len(stores))
         usable = keyless + np.minimum(visitors.astype(np.int64), keyed)
