@@ -72,7 +72,10 @@ def test_rates_are_recovered(rates):
 def test_delay_and_rates_are_recovered_while_most_windows_are_open(median_delay_s):
     store = LoneStore([0.1, 0.3], median_delay_s, outcome_window_s=7 * DAY_S)
     store.serve_checkouts(12_000, interval_s=8 * DAY_S / 12_000, offers=[0, 1])
-    assert read_table(store.learner)[layout.DELAY_LOG_MEDIAN] == pytest.approx(np.log(median_delay_s), abs=0.5)
+    delays_s = median_delay_s * store.rng.lognormal(size=100_000)
+    table = read_table(store.learner)
+    assert table[layout.MEAN_DELAY_S] == pytest.approx(delays_s[delays_s < 8 * DAY_S].mean(), rel=0.25, abs=120)
+    assert table[layout.MATURITY] == pytest.approx((delays_s < 0.25 * HOUR_S).mean(), abs=0.03)
     assert store.estimated_rates == pytest.approx([0.1, 0.3], rel=0.3)
 
 

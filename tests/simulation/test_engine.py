@@ -1,6 +1,5 @@
 import json
 from dataclasses import replace
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -8,8 +7,6 @@ from click.testing import CliRunner
 from scipy import stats
 
 from fedbandit.cli.main import main
-from fedbandit.learning.store import learner as store_learner
-from fedbandit.learning.store import posterior
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
@@ -81,12 +78,7 @@ class FixedOfferLearner(Learner):
 
 
 @pytest.mark.parametrize("is_too_wide_for_simd", [False, True])
-def test_population_and_store_learner_make_the_same_decisions(is_too_wide_for_simd, monkeypatch):
-    """Without a delay, the simulator skips the delay model, so the store's learner must skip it too."""
-    refresh_without_delay = SimpleNamespace(**vars(posterior))
-    refresh_without_delay.refresh_posterior = lambda *each: posterior.refresh_posterior(*each[:-2], False, each[-1])
-    monkeypatch.setattr(store_learner, "posterior", refresh_without_delay)
-    monkeypatch.setattr(store_learner, "fit_delays", lambda *arguments: None)
+def test_population_and_store_learner_make_the_same_decisions(is_too_wide_for_simd):
     workload = replace(generate_workload("week", 4), offer_value=np.linspace(0.5, 2, 60))
     if is_too_wide_for_simd:
         copies = np.arange(simd.MAX_WIDTH + 20) % workload.offer_count

@@ -54,6 +54,18 @@ class StoreConstants(NamedTuple):
     return_hazard_per_day: float = 0.85  # That a leading offer returns after a fall.
     rise_ratio: float = 1.7  # A risen offer's revenue over the previous best.
     test_scale: float = 0.08  # The inverse of the expected redemptions that a test of a rise or a fall costs.
+    delay_prior_report_count: float = 5.0  # The weight of its window class in an offer's delays.
+    delay_memory_s: float = 5 * 86_400.0  # Plus twice the longest window, the time constant of a report's weight.
+    batch_odds: float = 0.005  # That an open bucket's reported share is far from the mean for its age.
+    batch_bucket_count: float = 3.0  # The buckets that wait for the same batch, and so have the same error.
+    outage_ratio: float = 0.55  # Below this share of the store's later rates, a bucket loses weight.
+    outage_selection_gain: float = 2.5  # The largest rise in revenue that is put down to a better choice of offers.
+    outage_prior_count: float = 1.5  # The redemptions that pull that share towards 1.
+    peak_memory_s: float = 60 * 86_400.0  # The time constant with which a fallen offer's return becomes less likely.
+    min_plausible_rate: float = 1e-3  # Unless the prior says otherwise, a lower rate is likely to be 0.
+    unredeemed_share: float = (
+        0.02  # Of the decisions, for an offer that is never redeemed but would pay at such a rate.
+    )
 
 
 STORE = StoreConstants()

@@ -7,7 +7,6 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.store import state as layout
-from fedbandit.learning.store.delay_fit import fit_delays
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
@@ -19,8 +18,6 @@ from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, compile_
 from fedbandit.simulation.workload import Campaign
 
 BATCH_GROWTH = 0.02
-DELAY_FIT_GROWTH = 0.08
-"""The stores refit their delays when the campaign's age has grown by this share, a real one at each refresh."""
 NO_COLUMN = -1
 
 
@@ -68,8 +65,6 @@ class StorePopulation:
         self._free_slots: list[int] = []
         self._default_prior = create_default_prior(np.zeros(0), np.zeros(0), 0.0)
         self._queue = RedemptionQueue()
-        self._delay_histograms = np.zeros((store_count, delay.BIN_COUNT))
-        self._first_decision_s, self._next_delay_fit_s = np.inf, 0.0
 
     def set_model(self, stores: IntArray, model: SegmentModel) -> None:
         """Give `stores` the prior in `model`, whose offer numbers are the campaign's offer indexes."""
@@ -99,7 +94,8 @@ class StorePopulation:
             np.add.at(state.shown, cells, shown[is_active])
             np.add.at(state.redeemed, cells, redeemed[is_active])
         if not self._is_delayed:
-            np.add.at(state.tables[:, layout.NEW_REDEEMED], cells, redeemed[is_active])
+            for row in (layout.NEW_REDEEMED, layout.REPORT_COUNT):
+                np.add.at(state.tables[:, row], cells, redeemed[is_active])
         return shown, redeemed
 
     def run_private_decisions(self, step: Step) -> Outcomes | None:
@@ -145,19 +141,9 @@ class StorePopulation:
         if redemptions := self._queue.take_redemptions(now_s):
             is_active = self.columns[redemptions.offers] != NO_COLUMN
             stores, offers, decision_s, report_s = (field[is_active] for field in redemptions)
-            np.add.at(self._delay_histograms, (stores, delay.get_delay_bins(report_s - decision_s)), 1.0)
-            layout.add_redemptions(tables, vectors, stores, self.columns[offers], decision_s)
-        self._first_decision_s = min(self._first_decision_s, now_s)
-        if now_s >= self._next_delay_fit_s:
-            self._next_delay_fit_s = now_s + DELAY_FIT_GROWTH * (now_s - self._first_decision_s)
-            window_class = int(delay.get_window_classes(np.array(self._settings.outcome_window_s)))
-            columns, histograms = np.arange(len(self.offers)), self._delay_histograms
-            run_store_ranges(
-                lambda first, end: fit_delays(
-                    tables[first:end], vectors[first:end], columns, histograms[first:end], window_class, now_s
-                ),
-                len(tables),
-            )
+            rows, columns = layout.REPORT_COUNT + delay.get_delay_bins(report_s - decision_s), self.columns[offers]
+            np.add.at(tables, (stores, rows, columns), 1.0)
+            layout.add_redemptions(tables, vectors, stores, columns, decision_s)
 
     def _reclaim_slots(self) -> None:
         """Free the slots that no store uses, and double their number if fewer than half are free."""
@@ -189,7 +175,7 @@ class StorePopulation:
         for slot in self._models:
             self._pack_prior(slot)
         state.applied_priors[:], state.has_new_prior[:] = 0.0, True
-        self._next_delay_fit_s = now_s
+        layout.set_windows(state.tables, np.arange(len(offers)), np.full(len(offers), self._settings.outcome_window_s))
 
     def _select_columns(self, rows: FloatArray) -> FloatArray:
         selected = np.ones((len(rows), self._width))

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.constants import StoreConstants
-from fedbandit.learning.store import history, index, posterior
+from fedbandit.learning.store import bucket_weights, delay_fit, history, index, posterior
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.posterior import is_refresh_due, refresh_posterior
@@ -22,9 +22,8 @@ from fedbandit.simulation.compilation import borrow_arrays, compile_kernel, regi
 from fedbandit.simulation.outcomes import draw_redemptions
 from fedbandit.simulation.simd import view_table
 
-_LEARNING_MODULES = (index, history, posterior)
+_LEARNING_MODULES = (index, history, delay_fit, bucket_weights, posterior)
 
-register_callee(delay.compute_reported_share)
 register_callee(compute_tail_probability)
 for _module in _LEARNING_MODULES:
     for _, _function in inspect.getmembers(_module, inspect.isfunction):
@@ -130,6 +129,7 @@ def _serve_customers(
         counters[layout.NEW_COUNT] += batch_size
         if not step.is_delayed:
             counters[layout.NEW_REDEEMED] += redeemed
+            counters[layout.REPORT_COUNT] += redeemed
         if count > 0:
             indexes[0, column] = value * _compute_table_index(counters, constants)
 
@@ -196,7 +196,6 @@ def compile_decision_loop(width: int) -> Callable[[StoreArrays, StepArrays, int,
                         offer_rows[1],
                         scratch,
                         now_s,
-                        step.is_delayed,
                         constants,
                     )
                     applied[0], applied[1] = prior[layout.PRIOR_RATE], prior[layout.PRIOR_VARIANCE]

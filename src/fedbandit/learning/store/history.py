@@ -12,7 +12,6 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.constants import StoreConstants
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import FALL_LOG_RATIO, FALL_RATIO
-from fedbandit.learning.view.delay import compute_reported_share
 from fedbandit.learning.view.prior import HOURS_PER_WEEK
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
@@ -137,35 +136,24 @@ def filter_buckets(
     store: FloatArray,
     prior: FloatArray,
     scalars: FloatArray,
-    exposures: FloatArray,
+    scratch: FloatArray,
     rise_hazard_per_s: FloatArray,
     outage_odds: FloatArray,
     merged_bucket: int,
     now_s: float,
-    has_delay: bool,
     constants: StoreConstants,
 ) -> tuple[FloatArray, FloatArray]:
     """Return the redemptions and exposure that stand for all evidence now, and merge `merged_bucket` unless it is -1.
 
-    It sets `PENDING`, and the odds of a rise and of a fall by Shiryaev's recursion. `exposures` is scratch space.
+    `scratch` holds the buckets' weighted evidence. It sets the odds of a rise and of a fall by Shiryaev's recursion.
     `outage_odds` are those of a rise at the time when the view became stale.
     """
     rate, rise_rate, rise_log_ratio = table[layout.RATE], table[layout.RISE_RATE], table[layout.RISE_LOG_RATIO]
     bucket_count = layout.BUCKET_COUNT - (merged_bucket < 0)
-    later_redeemed, later_exposure, pending = 0.0 * rate, 0.0 * rate, 0.0 * rate
+    later_redeemed, later_exposure = 0.0 * rate, 0.0 * rate
     for bucket in range(bucket_count):
-        exposure = table[layout.EXPOSURE + bucket] * get_path_factor(
-            prior, scalars, store[layout.BUCKET_TIME_S + bucket]
-        )
-        if has_delay:
-            age_s = (now_s - store[layout.BUCKET_START_S + bucket]) - table[layout.OFFSET_S + bucket]
-            share = compute_reported_share(age_s, table[layout.DELAY_LOG_MEDIAN], table[layout.DELAY_SHAPE])
-            pending += exposure * (1.0 - share)
-            exposure = exposure * share
-        exposures[bucket] = exposure
-        later_redeemed += table[layout.REDEEMED + bucket]
-        later_exposure += exposure
-    table[layout.PENDING] = pending
+        later_redeemed += scratch[layout.SCRATCH_REDEEMED + bucket]
+        later_exposure += scratch[layout.SCRATCH_EXPOSURE + bucket]
 
     inverse_dispersion = 1.0 / np.maximum(1.0 - rate, constants.min_dispersion)
     drift_per_s = scalars[layout.PRIOR_DRIFT_PER_S] + store[layout.EXCESS_DRIFT_PER_S]
@@ -177,7 +165,8 @@ def filter_buckets(
         1.0 * prior[layout.PRIOR_ZERO_PROBABILITY],
     )
     for bucket in range(bucket_count):
-        bucket_redeemed, bucket_exposure = table[layout.REDEEMED + bucket], exposures[bucket]
+        bucket_redeemed = scratch[layout.SCRATCH_REDEEMED + bucket]
+        bucket_exposure = scratch[layout.SCRATCH_EXPOSURE + bucket]
         redeemed, exposure = redeemed + bucket_redeemed, exposure + bucket_exposure
         later_redeemed = np.maximum(later_redeemed - bucket_redeemed, 0.0)
         later_exposure = np.maximum(later_exposure - bucket_exposure, 0.0)

@@ -16,7 +16,6 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store import migration, posterior
 from fedbandit.learning.store import state as layout
-from fedbandit.learning.store.delay_fit import fit_delays
 from fedbandit.learning.store.ranking import Ranking
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.model import SegmentModel
@@ -24,7 +23,7 @@ from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import ProtocolError
 
-STATE_FORMAT_VERSION = 4
+STATE_FORMAT_VERSION = 5
 MIN_RELATIVE_VALUE = 1e-4
 """The posterior sees at least this share of the highest value, which keeps its logarithms and quotients finite."""
 RETIRED_OFFER_COUNT = 1000
@@ -39,6 +38,7 @@ class _StoredState(msgspec.Struct, array_like=True):
     table: bytes
     store: bytes
     delay_histograms: bytes = b""
+    """Only format 4 has them."""
     clock_offset_s: float | None = None
 
 
@@ -76,12 +76,10 @@ class StoreLearner:
 
     def __init__(self, now_s: float) -> None:
         self._store, self._table = layout.create_store_vector(now_s), layout.create_offer_table(0)
-        self._delay_histograms = np.zeros((delay.BIN_COUNT, 0))
         self._clock_offset_s: float | None = None
         self._new_checkout_count = 0
         self._last_bucket_start_s = now_s
         self._groups: list[_OfferGroup] = []
-        self._class_columns: dict[int, IntArray] = {}
         self._active_values = np.zeros(0)
         self._has_new_offers = False
         self.ranking = Ranking([], self._table, self._active_values)
@@ -113,20 +111,20 @@ class StoreLearner:
         offers, old_columns = catalogue.offers, self.ranking.columns
         self._copy_counts()
         kept = {new: old_columns[each.offer_id] for new, each in enumerate(offers) if each.offer_id in old_columns}
-        table, histograms = layout.create_offer_table(len(offers)), np.zeros((delay.BIN_COUNT, len(offers)))
+        table = layout.create_offer_table(len(offers))
         table[:, list(kept)] = self._table[:, list(kept.values())]
-        histograms[:, list(kept)] = self._delay_histograms[:, list(kept.values())]
-        self._table, self._delay_histograms = table, histograms
+        self._table = table
 
         is_active = np.array([offer.is_active(now_s) for offer in offers], bool)
         self._active_values = is_active * np.array([offer.value for offer in offers], float)
-        classes = delay.get_window_classes(np.array([offer.outcome_window_s for offer in offers], float))
-        self._class_columns = {each: np.flatnonzero(classes == each) for each in set(classes.tolist())}
         self._groups = [
             self._create_group(np.flatnonzero(mask), catalogue, model, now_s)
             for mask in (~is_active, is_active)
             if mask.any()
         ]
+        windows_s = np.array([offer.outcome_window_s for offer in offers], float)
+        for group in self._groups:
+            layout.set_windows(table, group.columns, windows_s[group.columns])
         self.prior_values = {}
         if is_active.any():
             group = self._groups[-1]
@@ -147,7 +145,7 @@ class StoreLearner:
         if (column := self.ranking.columns.get(offer_id)) is None:
             return
         if delay_bin is not None:
-            self._delay_histograms[delay_bin, column] += 1.0
+            self._table[layout.REPORT_COUNT + delay_bin, column] += 1.0
         if decision_s >= self._last_bucket_start_s:
             self.ranking.add_redemption(column)
         else:
@@ -161,13 +159,10 @@ class StoreLearner:
             return
         self._copy_counts()
         table, old_store = self._table, self._store
-        for window_class, columns in self._class_columns.items():
-            histogram = self._delay_histograms[:, columns].sum(axis=1)
-            fit_delays(table[None], old_store[None], columns, histogram[None], window_class, now_s)
         for columns, *arguments in self._groups:  # Equal store vectors make the groups merge the same buckets.
             self._store, group_table = old_store.copy(), table.take(columns, axis=1)
             scratch = np.zeros((posterior.SCRATCH_ROW_COUNT, len(columns)))
-            posterior.refresh_posterior(group_table, self._store, *arguments, scratch, now_s, True, constants.STORE)  # type: ignore[call-arg, arg-type]
+            posterior.refresh_posterior(group_table, self._store, *arguments, scratch, now_s, constants.STORE)  # type: ignore[call-arg, arg-type]
             table[:, columns] = group_table
         if not self._groups:
             posterior.record_refresh(self._store, now_s)
@@ -178,10 +173,9 @@ class StoreLearner:
     def dump(self) -> bytes:
         """Return the evidence, in a size that depends only on the offer IDs. The prior is not included."""
         self._copy_counts()
-        table, histograms = (each.astype("<f4").tobytes() for each in (self._table, self._delay_histograms))
-        store, offer_ids = self._store.astype("<f8").tobytes(), self.offer_ids
+        table, store = self._table.astype("<f4").tobytes(), self._store.astype("<f8").tobytes()
         return msgspec.msgpack.encode(
-            _StoredState(STATE_FORMAT_VERSION, offer_ids, table, store, histograms, self._clock_offset_s)
+            _StoredState(STATE_FORMAT_VERSION, self.offer_ids, table, store, clock_offset_s=self._clock_offset_s)
         )
 
     @classmethod
@@ -195,19 +189,23 @@ class StoreLearner:
             if state.format_version == STATE_FORMAT_VERSION:
                 table = _decode_array(state.table, "<f4", layout.OFFER_ROW_COUNT, offer_count)
                 store = _decode_array(state.store, "<f8", layout.STORE_ENTRY_COUNT)
-                histograms = _decode_array(state.delay_histograms, "<f4", delay.BIN_COUNT, offer_count)
+            elif state.format_version == migration.HISTOGRAM_FORMAT_VERSION:
+                store = _decode_array(state.store, "<f8", layout.STORE_ENTRY_COUNT)
+                table = migration.migrate_histograms(
+                    _decode_array(state.table, "<f4", layout.REPORT_COUNT, offer_count),
+                    _decode_array(state.delay_histograms, "<f4", delay.BIN_COUNT, offer_count),
+                )
             elif state.format_version == migration.RELEASED_FORMAT_VERSION:
                 table, store = migration.migrate_state(
                     _decode_array(state.table, "<f4", migration.RELEASED_ROW_COUNT, offer_count),
                     _decode_array(state.store, "<f8", migration.RELEASED_ENTRY_COUNT),
                 )
-                histograms = np.zeros((delay.BIN_COUNT, offer_count))
             else:
                 raise ValueError(f"format version is {state.format_version}, expected {STATE_FORMAT_VERSION}")
         except (msgspec.DecodeError, ValueError) as error:
             raise ProtocolError(f"invalid learner state: {error}") from error
         learner = cls(0.0)
-        learner._table, learner._store, learner._delay_histograms = table, store, histograms
+        learner._table, learner._store = table, store
         learner._clock_offset_s = state.clock_offset_s
         learner._new_checkout_count = int(store[layout.NEW_CHECKOUT_COUNT])
         learner._update_last_bucket_start()
@@ -217,7 +215,11 @@ class StoreLearner:
     def _add_retired_offers(self, catalogue: Catalogue) -> Catalogue:
         """Only new offers displace retired ones, so retiring any number of offers at once loses no evidence."""
         current_ids, old_ids = {offer.offer_id for offer in catalogue.offers}, self.offer_ids
-        retired = [Offer(each, _NO_OFFER_NUMBER, is_paused=True) for each in old_ids if each not in current_ids]
+        retired = [
+            Offer(offer_id, _NO_OFFER_NUMBER, outcome_window_s=window_s, is_paused=True)
+            for offer_id, window_s in zip(old_ids, self._table[layout.WINDOW_S].tolist(), strict=True)
+            if offer_id not in current_ids
+        ]
         kept_count = max(RETIRED_OFFER_COUNT, len(old_ids) - len(current_ids))
         return msgspec.structs.replace(catalogue, offers=(*catalogue.offers, *retired[:kept_count]))
 

@@ -6,8 +6,10 @@ Every function here uses only the numpy subset that `simulation.simd` compiles, 
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.constants import StoreConstants
+from fedbandit.learning.constants import OUTLIER_PROBABILITY, StoreConstants
 from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.bucket_weights import discount_outages, weigh_open_buckets
+from fedbandit.learning.store.delay_fit import fit_delays
 from fedbandit.learning.store.history import (
     choose_merged_bucket,
     close_bucket,
@@ -16,7 +18,7 @@ from fedbandit.learning.store.history import (
     compute_tail_variance,
     filter_buckets,
 )
-from fedbandit.learning.view.delay import compute_reported_share
+from fedbandit.learning.view.delay import BIN_COUNT
 from fedbandit.learning.view.prior import MAX_FACTOR_COUNT, compute_tail_probability
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
@@ -25,7 +27,7 @@ REFRESH_GROWTH = 0.15  # The new checkouts that make a refresh due, as a share o
 MIN_REFRESH_CHECKOUT_COUNT = 8.0
 MAX_REFRESH_CHECKOUT_COUNT = 1500.0
 CHECKOUT_RATE_MEMORY_S = 7 * DAY_S
-SCRATCH_ROW_COUNT = max(layout.BUCKET_COUNT, 2 + MAX_FACTOR_COUNT)
+SCRATCH_ROW_COUNT = max(layout.SCRATCH_REPORT_COUNT + BIN_COUNT, 2 + MAX_FACTOR_COUNT)
 
 
 def count_checkouts_until_refresh(store: FloatArray) -> int:
@@ -59,25 +61,28 @@ def refresh_posterior(
     end_s: FloatArray,
     scratch: FloatArray,
     now_s: float,
-    has_delay: bool,
     constants: StoreConstants,
 ) -> None:
     """Bring `table` and `store` to `now_s`, under the packed prior (`prior`, `scalars`).
 
-    `end_s` is, per offer, the time after which nothing that is learned can be used. Without `has_delay`, redemptions
-    are taken to be reported at once, which saves time.
+    `end_s` is, per offer, the time after which nothing that is learned can be used.
     """
     merged_bucket = -1
     if store[layout.NEW_CHECKOUT_COUNT] > 0.0:
         close_bucket(table, store, prior, scalars, now_s)
         merged_bucket = choose_merged_bucket(store, now_s)
+    else:
+        table[layout.EXPOSURE + layout.BUCKET_COUNT - 1] = table[layout.REDEEMED + layout.BUCKET_COUNT - 1] = 0.0
+    elapsed_s = max(now_s - store[layout.REFRESH_TIME_S], 0.0)
     record_refresh(store, now_s)
+    new_age_s = min(0.5 * count_checkouts_until_refresh(store) / get_checkouts_per_s(store), 0.25 * HOUR_S)
+    fit_delays(table, store, scratch, now_s, new_age_s, elapsed_s, constants)
+    weigh_open_buckets(table, store, prior, scalars, scratch, now_s, constants)
+    discount_outages(table, values, scratch, merged_bucket, constants)
     view_age_s = max(now_s - scalars[layout.PRIOR_TIME_S], 0.0)
 
     set_rise_rate(table, values, constants)
-    remaining_s = np.minimum(
-        np.maximum(end_s - np.exp(table[layout.DELAY_LOG_MEDIAN]) - now_s, 0.0), constants.max_horizon_s
-    )
+    remaining_s = np.minimum(np.maximum(end_s - table[layout.MEAN_DELAY_S] - now_s, 0.0), constants.max_horizon_s)
     rise_hazard_per_s = scalars[layout.PRIOR_RISE_HAZARD_PER_S] + table[layout.RETURN_HAZARD_PER_DAY] / DAY_S
     # A test of a rise that can happen at any time gains only the time until the next test, and not the whole horizon.
     test_rate = np.sqrt(rise_hazard_per_s * get_checkouts_per_s(store) * table[layout.RISE_RATE])
@@ -93,7 +98,6 @@ def refresh_posterior(
         outage_odds,
         merged_bucket,
         now_s,
-        has_delay,
         constants,
     )
 
@@ -106,12 +110,7 @@ def refresh_posterior(
         redeemed, exposure, prior[layout.PRIOR_RATE], variance, odds, loadings, scratch, constants
     )
     table[layout.RATE] = rate
-    # A leading offer that has fallen in this store alone, as when it is out of stock, is likely to return.
-    standing = np.minimum(lost_rate * values / (rate * values).max(), 1.0)
-    zero_odds = prior[layout.PRIOR_ZERO_PROBABILITY] / constants.misfit_odds
-    for bucket in range(layout.BUCKET_COUNT - 1):  # An offer that was ever redeemed here is not one of the zeros.
-        zero_odds = zero_odds * np.exp(-table[layout.REDEEMED + bucket])
-    table[layout.RETURN_HAZARD_PER_DAY] = constants.return_hazard_per_day * standing**2 / (1.0 + zero_odds)
+    total_redeemed = set_return_hazard(table, prior, values, lost_rate, elapsed_s, constants)
 
     # What is learned is of use until the offer ends, or until drift has added about as much variance again.
     decay = remaining_s * drift_per_s * precision / constants.drift_horizon_scale
@@ -122,19 +121,59 @@ def refresh_posterior(
     table[layout.TAIL_ODDS] = scalars[layout.PRIOR_TAIL_SHARE] * tail
     test_count = horizon * table[layout.RISE_RATE]
     table[layout.RISE_ODDS] = table[layout.RISE_ODDS] * test_count * constants.test_scale
-    table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.test_scale)
+    table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.test_scale) + compute_zero_odds(
+        total_redeemed, exposure, store, prior, constants
+    )
 
     cycle_factor = compute_cycle_factor(prior, scalars, now_s)
     rate = np.minimum(rate * cycle_factor, layout.MAX_RATE)
     table[layout.RISE_RATE] = table[layout.RISE_RATE] * cycle_factor
     table[layout.SUCCESSES] = np.maximum(1.0 - rate, constants.min_dispersion) * precision
     table[layout.TRIALS] = table[layout.SUCCESSES] / rate
-    table[layout.MATURITY] = 1.0
-    if has_delay:
-        age_s = min(0.5 * count_checkouts_until_refresh(store) / get_checkouts_per_s(store), 0.25 * HOUR_S)
-        table[layout.MATURITY] = compute_reported_share(
-            0.0 * rate + age_s, table[layout.DELAY_LOG_MEDIAN], table[layout.DELAY_SHAPE]
+
+
+def set_return_hazard(
+    table: FloatArray,
+    prior: FloatArray,
+    values: FloatArray,
+    lost_rate: FloatArray,
+    elapsed_s: float,
+    constants: StoreConstants,
+) -> FloatArray:
+    """A leading offer that has fallen, as when it is out of stock, is likely to return. Return all redemptions.
+
+    It has fallen if it is `lost_rate` below its prediction, or far below a rate that one of its buckets has proven.
+    """
+    rate, peak_rate = table[layout.RATE], table[layout.PEAK_RATE] * np.exp(-elapsed_s / constants.peak_memory_s)
+    total_redeemed: FloatArray = 0.0 * rate
+    for bucket in range(layout.BUCKET_COUNT - 1):
+        redeemed = table[layout.REDEEMED + bucket]
+        peak_rate = np.maximum(
+            peak_rate, (redeemed - 1.5 * np.sqrt(redeemed)) / (table[layout.EXPOSURE + bucket] + 1.0)
         )
+        total_redeemed += redeemed
+    table[layout.PEAK_RATE] = peak_rate = np.minimum(peak_rate, 1.0)
+    lost_rate = np.maximum(lost_rate, np.minimum(3.0 * peak_rate - 4.0 * rate, peak_rate))
+    standing = np.minimum(lost_rate * values / (rate * values).max(), 1.0)
+    # An offer that was ever redeemed here is not one of the zeros.
+    zero_odds = prior[layout.PRIOR_ZERO_PROBABILITY] / constants.misfit_odds * np.exp(-total_redeemed)
+    table[layout.RETURN_HAZARD_PER_DAY] = constants.return_hazard_per_day * standing**2 / (1.0 + zero_odds)
+    return total_redeemed
+
+
+def compute_zero_odds(
+    redeemed: FloatArray, exposure: FloatArray, store: FloatArray, prior: FloatArray, constants: StoreConstants
+) -> FloatArray:
+    """Return the odds of the rate 0 against the lowest plausible rate, for an offer that was never redeemed.
+
+    A Gamma posterior's mean falls only as 1 / `exposure`, so without them a high enough value takes every checkout.
+    """
+    excess = (
+        exposure - constants.unredeemed_share * store[layout.BUCKET_CHECKOUT_COUNT : layout.STORE_ENTRY_COUNT - 1].sum()
+    )
+    exponent = np.minimum(prior[layout.PRIOR_RATE], constants.min_plausible_rate) * excess
+    odds: FloatArray = OUTLIER_PROBABILITY * np.exp(np.minimum(exponent, 60.0)) * (redeemed <= 0.0)
+    return odds
 
 
 def set_rise_rate(table: FloatArray, values: FloatArray, constants: StoreConstants) -> None:

@@ -9,6 +9,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.view import delay
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT, MAX_EPOCH_COUNT, MAX_FACTOR_COUNT, Prior
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
@@ -29,8 +30,8 @@ RISE_LOG_RATIO = 9
 FALL_ODDS = 10  # The hypothesis that the rate has fallen to about 0, weighted by its cost.
 INDEX_ROW_COUNT = 11
 RATE = 11  # The posterior mean of the rate, without the cycle.
-DELAY_LOG_MEDIAN = 12
-DELAY_SHAPE = 13
+MEAN_DELAY_S = 12
+WINDOW_S = 13
 RETURN_HAZARD_PER_DAY = 14  # That an offer which has fallen returns.
 # One row per bucket each.
 TAIL_ODDS = 15  # That the offer is the store's best although it is predicted to be worse.
@@ -38,7 +39,16 @@ EXPOSURE = 16  # Decisions, times their weight and the factor that converts thei
 REDEEMED = EXPOSURE + BUCKET_COUNT  # Redemptions, times their weight.
 WEIGHT = REDEEMED + BUCKET_COUNT  # The mean weight. Merging buckets lowers it, for the change between them.
 OFFSET_S = WEIGHT + BUCKET_COUNT  # The decisions' mean time since the start of the bucket.
-OFFER_ROW_COUNT = OFFSET_S + BUCKET_COUNT
+REPORT_COUNT = OFFSET_S + BUCKET_COUNT  # One row per bin of `view.delay`: redemptions, exponentially weighted.
+WINDOW_CLASS = REPORT_COUNT + delay.BIN_COUNT  # Numbered from 0.
+PEAK_RATE = WINDOW_CLASS + 1  # The highest rate that the evidence has shown.
+OFFER_ROW_COUNT = PEAK_RATE + 1
+
+# Rows of a refresh's scratch space. The first three have one row per bucket each.
+SCRATCH_SHARE = 0  # The mean share of redemptions that is reported at the bucket's age.
+SCRATCH_REDEEMED = SCRATCH_SHARE + BUCKET_COUNT  # With SCRATCH_EXPOSURE, the evidence that the filter takes.
+SCRATCH_EXPOSURE = SCRATCH_REDEEMED + BUCKET_COUNT
+SCRATCH_REPORT_COUNT = SCRATCH_REDEEMED  # The cumulative sums of REPORT_COUNT, until the evidence replaces them.
 
 # Entries of the store vector. Only `EXCESS_DRIFT_PER_S` depends on outcomes.
 REFRESH_TIME_S = 0
@@ -82,12 +92,17 @@ MAX_RATE = 0.999
 
 
 def create_offer_table(offer_count: int) -> FloatArray:
-    """Return the offer table of a store without evidence, whose redemptions are reported at once."""
+    """Return the offer table of a store without evidence."""
     table = np.zeros((OFFER_ROW_COUNT, offer_count))
     table[RATE] = constants.DEFAULT_RATE
-    table[DELAY_LOG_MEDIAN], table[DELAY_SHAPE] = -10.0, 1.0
     table[WEIGHT : WEIGHT + BUCKET_COUNT] = 1.0
     return table
+
+
+def set_windows(tables: FloatArray, columns: IntArray, windows_s: FloatArray) -> None:
+    """Set the outcome windows of `columns`, which are refreshed together, in one offer table or in an array of them."""
+    tables[..., WINDOW_S, columns] = windows_s
+    tables[..., WINDOW_CLASS, columns] = np.unique(delay.get_window_classes(windows_s), return_inverse=True)[1]
 
 
 def create_store_vector(now_s: float) -> FloatArray:

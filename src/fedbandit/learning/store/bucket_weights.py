@@ -1,0 +1,92 @@
+"""How far each bucket counts, given that reports can arrive in batches or be lost for a time.
+
+A weight scales a bucket's redemptions and its exposure alike, so it never changes the rate that the bucket shows.
+
+Every function here uses only the numpy subset that `simulation.simd` compiles, and branches on no outcome.
+"""
+
+import numpy as np
+
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.constants import StoreConstants
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.delay_fit import estimate_observable_share
+from fedbandit.learning.store.history import compute_deviance, get_path_factor
+
+_TINY = 1e-9
+
+
+def weigh_open_buckets(
+    table: FloatArray,
+    store: FloatArray,
+    prior: FloatArray,
+    scalars: FloatArray,
+    scratch: FloatArray,
+    now_s: float,
+    constants: StoreConstants,
+) -> None:
+    """Set `SCRATCH_REDEEMED`, `SCRATCH_EXPOSURE` and `PENDING` from the result of `fit_delays`.
+
+    If reports arrive in batches, a bucket with the mean reported share m has all of them or none, and the share has the
+    relative variance (1 - m) / m. A bucket gets that variance as far as it contradicts the offer's older evidence.
+    """
+    redeemed, exposure = 0.0 * table[layout.RATE], 0.0 * table[layout.RATE]
+    for bucket in range(layout.BUCKET_COUNT):
+        path_factor = get_path_factor(prior, scalars, store[layout.BUCKET_TIME_S + bucket])
+        scratch[layout.SCRATCH_EXPOSURE + bucket] = count = table[layout.EXPOSURE + bucket] * path_factor
+        redeemed += table[layout.REDEEMED + bucket]
+        exposure += count * scratch[layout.SCRATCH_SHARE + bucket]
+    max_age_s = now_s - store[layout.BUCKET_START_S]
+    observable_share = estimate_observable_share(table, redeemed, exposure * prior[layout.PRIOR_RATE], max_age_s)
+    table[layout.MATURITY] = table[layout.MATURITY] * observable_share
+
+    older_redeemed, older_exposure, pending = 0.0 * redeemed + 1.0, 1.0 / prior[layout.PRIOR_RATE], 0.0 * redeemed
+    for bucket in range(layout.BUCKET_COUNT):
+        count, share = scratch[layout.SCRATCH_EXPOSURE + bucket], scratch[layout.SCRATCH_SHARE + bucket]
+        redeemed, exposure = table[layout.REDEEMED + bucket], count * share * observable_share
+        rate = (older_redeemed + redeemed) / (older_exposure + exposure)
+        deviance = compute_deviance(redeemed, rate * exposure) + compute_deviance(older_redeemed, rate * older_exposure)
+        odds = constants.batch_odds * np.exp(np.minimum(0.5 * deviance, 30.0))
+        size = np.maximum(redeemed, exposure * older_redeemed / older_exposure)
+        weight = 1.0 / (1.0 + constants.batch_bucket_count * odds / (1.0 + odds) * size * (1.0 - share) / share)
+        redeemed, exposure = weight * redeemed, weight * exposure
+        pending += count - exposure
+        scratch[layout.SCRATCH_REDEEMED + bucket], scratch[layout.SCRATCH_EXPOSURE + bucket] = redeemed, exposure
+        older_redeemed, older_exposure = older_redeemed + redeemed, older_exposure + exposure
+    table[layout.PENDING] = np.maximum(pending, 0.0)
+
+
+def discount_outages(
+    table: FloatArray, values: FloatArray, scratch: FloatArray, merged_bucket: int, constants: StoreConstants
+) -> None:
+    """Lower the weight of each bucket in which the whole store had far fewer redemptions than it has had since.
+
+    Such a bucket does not show that an offer is worse than today's leader. The rate must have risen both per checkout,
+    which excludes the return of one offer, and within offers, which excludes a better choice of offers.
+    """
+    later_redeemed, later_exposure = 0.0 * table[layout.RATE], 0.0 * table[layout.RATE]
+    size, next_weight, min_stratified_ratio = constants.outage_prior_count, 1.0, 1.0
+    for bucket in range(layout.BUCKET_COUNT - 1, -1, -1):
+        redeemed, exposure = scratch[layout.SCRATCH_REDEEMED + bucket], scratch[layout.SCRATCH_EXPOSURE + bucket]
+        # The bucket's redemptions, if it had earned as much per decision as the later ones.
+        expected = (exposure / values).sum() * (later_redeemed * values).sum() / (later_exposure.sum() + _TINY)
+        scale = later_redeemed.sum() / (expected + later_redeemed.sum() + _TINY)
+        crude_ratio = (scale * redeemed.sum() + size) / (scale * expected + size)
+        # The rate ratio of Mantel and Haenszel, with one stratum per offer.
+        inverse_total = 1.0 / (exposure + later_exposure + _TINY)
+        stratified_ratio = ((redeemed * later_exposure * inverse_total).sum() + size) / (
+            (later_redeemed * exposure * inverse_total).sum() + size
+        )
+        # An outage may have started in any earlier bucket.
+        min_stratified_ratio = min(
+            min_stratified_ratio, max(crude_ratio, stratified_ratio), constants.outage_selection_gain * crude_ratio
+        )
+        weight = max(min(max(crude_ratio, min_stratified_ratio) / constants.outage_ratio, 1.0) ** 6, 1e-5)
+        scratch[layout.SCRATCH_REDEEMED + bucket] = redeemed = weight * redeemed
+        scratch[layout.SCRATCH_EXPOSURE + bucket] = exposure = weight * exposure
+        later_redeemed, later_exposure = later_redeemed + redeemed, later_exposure + exposure
+        if bucket == merged_bucket:  # After the merge, the two buckets can only have one weight.
+            for row in (layout.EXPOSURE, layout.REDEEMED, layout.WEIGHT):
+                table[row + bucket] = table[row + bucket] * min(weight / next_weight, 1.0)
+                table[row + bucket + 1] = table[row + bucket + 1] * min(next_weight / weight, 1.0)
+        next_weight = weight
