@@ -24,7 +24,7 @@ from fedbandit.client.shared_decisions import SharedDecision, SharedDecisions
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.traffic import Traffic
 from fedbandit.client.views import DecodedView
-from fedbandit.client.withholding import Withholding
+from fedbandit.client.withholding import Withholding, restrict_catalogue
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
 from fedbandit.learning.view.model import SegmentModel
@@ -61,7 +61,7 @@ class Decider:
         self._decision_log = decision_log
         self._initial_catalogue = catalogue
         self._blocklist = blocklist
-        self._recalled_ids: frozenset[str] = frozenset()
+        self._latest_catalogue: Catalogue | None = None
         self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
         self._next_learner_save_s = -math.inf
         self._saved_plan = b""
@@ -180,16 +180,16 @@ class Decider:
 
     def set_view(self, view: DecodedView) -> None:
         with self._lock:
-            self.view, self._recalled_ids = view, frozenset()
+            self.view = view
             self._apply_offers()
 
     def recall_offers(self, catalogue: Catalogue) -> None:
-        """Until the next `set_view`, withhold the offers that are inactive in `catalogue`, which is newer."""
+        """Until the next call, serve only what `catalogue` allows too. No view is newer than `catalogue`."""
         with self._lock:
-            campaign_s = self._timeline.get_campaign_s()
-            active_ids = {offer.offer_id for offer in catalogue.offers if offer.is_active(campaign_s)}
-            self._recalled_ids = frozenset(self._offers.keys() - active_ids)
-            self._apply_offers()
+            if catalogue is not self._latest_catalogue:
+                self._latest_catalogue = catalogue
+                if restrict_catalogue(self._get_catalogue(), catalogue) is not self._restricted_catalogue:
+                    self._apply_offers()
 
     def apply_blocklist(self) -> None:
         with self._lock:
@@ -345,12 +345,16 @@ class Decider:
         self._learner.set_clock_offset(self._timeline.campaign_offset_s)
         self._learner.advance(campaign_s)
 
+    def _get_catalogue(self) -> Catalogue:
+        return self._initial_catalogue if self.view is None else self.view.catalogue
+
     def _set_offers(self, campaign_s: float) -> None:
         """Make the learner, the planner and `_windows_s` agree on the offers that are active at `campaign_s`."""
         view, timeline = self.view, self._timeline
-        catalogue, model = (self._initial_catalogue, None) if view is None else (view.catalogue, view.model)
+        catalogue, model = self._get_catalogue(), None if view is None else view.model
+        self._restricted_catalogue = catalogue = restrict_catalogue(catalogue, self._latest_catalogue or catalogue)
         view_time_s = -math.inf if view is None else view.confirmed_s + timeline.campaign_offset_s - timeline.missing_s
-        self._withholding = Withholding(catalogue, view_time_s, self._blocklist, self._recalled_ids)
+        self._withholding = Withholding(catalogue, view_time_s, self._blocklist)
         catalogue = self._withholding.pause_offers(campaign_s)
         is_unchanged = (
             self._applied is not None

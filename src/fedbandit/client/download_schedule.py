@@ -20,6 +20,7 @@ LAUNCH_INTERVAL_S = 300.0
 """A view that suggests a shorter interval expects an update, so estimates are always sent after half of it."""
 MIN_HOLD_LIMIT_REAL_S = 10.0
 HOLD_LIMIT_GROWTH = 1.02
+RECALL_POLL_INTERVAL_REAL_S = 15.0
 
 
 class DownloadSchedule:
@@ -50,9 +51,10 @@ class DownloadSchedule:
     def request_download(self) -> None:
         self._due_s = -math.inf
 
-    def postpone_download(self, until_s: float) -> None:
-        """Call it for a reply whose view the store cannot accept yet, which a held request would only repeat."""
-        self._due_s, self._pause_end_s = max(self._due_s, until_s), math.inf
+    def postpone_download(self, now_s: float) -> None:
+        """Call it for a reply whose view the store cannot accept yet, which a held request would repeat at once."""
+        self._pause_end_s = now_s + max(RECALL_POLL_INTERVAL_REAL_S * self._clock.scale, self._min_interval_s)
+        self._due_s = max(self._due_s, self._pause_end_s)
 
     def build_hold(self, now_s: float) -> Hold | None:
         """Its times are whole seconds, so that they do not show when exactly a step started."""

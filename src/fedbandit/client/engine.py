@@ -37,7 +37,7 @@ from fedbandit.client.synchronizer import Synchronizer
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.transport import HoldingTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
-from fedbandit.client.views import load_view
+from fedbandit.client.views import load_latest_catalogue, load_view
 from fedbandit.learning.store.planner import Seal, StorePlanner
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
@@ -137,10 +137,12 @@ class Engine:
             ),
             timeline=self._timeline,
             view=view,
+            latest_catalogue=load_latest_catalogue(saved, view),
             unsaved=self._unsaved,
             discard_evidence=self._discard_evidence,
         )
         self.exchanger = Exchanger(dependencies.transport, self.synchronizer, self._timeline)
+        self._recall_offers()
 
     def run_step(self, on_wait: Callable[[], None]) -> float:
         """Do the work that is due, and return the campaign seconds until the next step."""
@@ -202,6 +204,7 @@ class Engine:
         errors = (
             self._storage_error,
             self.synchronizer.last_error,
+            None if view is None else view.model_error,
             self._dependencies.blocklist.error,
             *self.decider.describe_withholding(),
             None if decision_log is None else decision_log.error,
@@ -326,6 +329,7 @@ class Engine:
             return
         status, body = result.reply
         self.synchronizer.handle_reply(request, status, body, now_s)
+        self._recall_offers()
         self._padding_real_s = max(self._padding_real_s, self._get_step_padding_real_s())  # For a larger catalogue.
         self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * len(body)
         if self._unsaved.tables:
@@ -333,8 +337,10 @@ class Engine:
         if self._is_commit_outstanding():  # After a restart, the version of an unsaved view would go backward.
             view = self.synchronizer.view
             self._schedule_download(max(request.sent_s, -math.inf if view is None else view.confirmed_s))
-            if view is not None and view is not self.decider.view:
-                self.decider.recall_offers(view.catalogue)
+
+    def _recall_offers(self) -> None:
+        if (latest := self.synchronizer.latest_catalogue) is not None:
+            self.decider.recall_offers(latest.catalogue)
 
     def _advance_plan(self, now_s: float) -> None:
         earliest_seal_s = self._get_earliest_seal_s()

@@ -49,7 +49,7 @@ class Failover:
         """Move to the next replica, and return the delay before the next attempt, with full jitter."""
         self._slow_failure_count += duration_s >= self.timeout_s
         self._replica_urls.append(self._replica_urls.pop(0))
-        limit_s = max(SHORT_OUTAGE_BACKOFF_S, min(self._max_backoff_s, self._outage_s * BACKOFF_PER_OUTAGE_S))
+        limit_s = self.get_backoff_limit_s(self._outage_s)
         limit_s = min(limit_s, FIRST_BACKOFF_S * 2 ** min(self.failure_count, _MAX_DOUBLING_COUNT))
         delay_s = self._random_source.uniform(0, limit_s)
         if self.failure_count + 1 >= len(self._replica_urls):  # Retry-After applies to one replica only.
@@ -57,6 +57,9 @@ class Failover:
         self.failure_count += 1
         self._outage_s += duration_s + delay_s
         return delay_s
+
+    def get_backoff_limit_s(self, outage_s: float) -> float:
+        return max(SHORT_OUTAGE_BACKOFF_S, min(self._max_backoff_s, outage_s * BACKOFF_PER_OUTAGE_S))
 
     def reset_backoff(self) -> None:
         self.failure_count = self._slow_failure_count = 0

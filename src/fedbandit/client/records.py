@@ -39,6 +39,7 @@ class Section(enum.IntEnum):
     OFFER_CODES = 13
     MARKER = 14
     LATE_REDEMPTION_COUNT = 40
+    LATEST_CATALOGUE = 60
 
 
 class Records:

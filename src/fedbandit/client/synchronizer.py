@@ -3,7 +3,8 @@
 Invariants:
 - Requests and their times depend only on replies, the clock, the random source and the sealed bytes.
 - A reply is used only if its version is at least that of every earlier reply.
-- A view is accepted only if it includes every acknowledged increment.
+- A view is accepted only if it includes every acknowledged increment. Its catalogue withholds offers in any case.
+- Uploads delay a download that is due by at most `MAX_DOWNLOAD_DELAY_REAL_S`, one request and its backoff.
 """
 
 import math
@@ -14,11 +15,11 @@ from http import HTTPStatus
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.download_schedule import DownloadSchedule
 from fedbandit.client.failover import Failover
-from fedbandit.client.records import Records
+from fedbandit.client.records import Records, Section
 from fedbandit.client.releases import Release, ReleaseState
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.uploader import Uploader
-from fedbandit.client.views import DecodedView, decode_view, save_view
+from fedbandit.client.views import DecodedView, LatestCatalogue, decode_view, save_view
 from fedbandit.protocol import messages
 from fedbandit.protocol.clock import HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -30,6 +31,7 @@ from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
 MAX_RETRY_AFTER_S = HOUR_S
 MIN_PENDING_POLL_INTERVAL_S = 1.0
+MAX_DOWNLOAD_DELAY_REAL_S = 10.0
 MAX_ERROR_LENGTH = 500
 _FINAL_CODES = (
     RefusalCode.CONFLICT,
@@ -59,6 +61,17 @@ class Request:
     download_hold: messages.Hold | None = None
 
 
+@dataclass(slots=True)
+class _UploadFailure:
+    """Consecutive failures of the requests about one release."""
+
+    sequence: int
+    start_s: float
+    error: str | None = None
+    has_download_succeeded: bool = False
+    """Since the last of them."""
+
+
 class Synchronizer:
     """Times are elapsed times. The caller commits `unsaved` durably before it uses `view` or sends sealed bytes."""
 
@@ -73,6 +86,7 @@ class Synchronizer:
         schedule: DownloadSchedule,
         timeline: Timeline,
         view: DecodedView | None,
+        latest_catalogue: LatestCatalogue | None,
         unsaved: Records,
         discard_evidence: Callable[[], None],
     ) -> None:
@@ -85,11 +99,15 @@ class Synchronizer:
         self._unsaved = unsaved
         self._discard_evidence = discard_evidence
         self.view = view
+        self.latest_catalogue = latest_catalogue
         self.last_error: str | None = None
         self.is_online = False
         """True if this process has accepted a view, and no request has failed since."""
         self.schedule = schedule
         self._next_upload_s = self._backoff_end_s = -math.inf
+        self._download_deadline_s = math.inf
+        """From then on, a download that is due goes before an upload."""
+        self._upload_failure: _UploadFailure | None = None
 
     @property
     def next_upload_request_s(self) -> float:
@@ -108,10 +126,15 @@ class Synchronizer:
         known = KnownSections() if self.view is None else self.view.known
         release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
         hold = self.schedule.build_hold(now_s) if release is None and self.is_online else None
+        if now_s >= max(self._download_deadline_s, self.schedule.next_request_s):
+            release = None
         message: messages.Message
         if release is None:
+            self._download_deadline_s = math.inf
             path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known, VERSION, hold)
         else:
+            deadline_s = now_s + MAX_DOWNLOAD_DELAY_REAL_S * self._timeline.clock.scale
+            self._download_deadline_s = min(self._download_deadline_s, deadline_s)
             message = self._uploader.build_request(release, known)
             path = _PATHS[type(message)]
         failover, can_be_held = self._failover, self._is_masking and path == messages.UPLOAD_PATH
@@ -145,6 +168,31 @@ class Synchronizer:
         self._backoff_end_s = now_s + delay_real_s * clock.scale
         self.is_online = False
         self._report_error(request, reason)
+        if request.release is not None:
+            self._record_upload_failure(request.release, now_s, retry_after_real_s)
+
+    def _record_upload_failure(self, release: Release, now_s: float, retry_after_real_s: float) -> None:
+        """If only uploads fail, they need a backoff of their own, because each download resets the common one."""
+        clock = self._timeline.clock
+        failure = self._upload_failure = self._get_upload_failure() or _UploadFailure(release.sequence, now_s)
+        if failure.has_download_succeeded:
+            delay_real_s = self._failover.get_backoff_limit_s(clock.to_real_s(now_s - failure.start_s))
+            self._next_upload_s = now_s + max(delay_real_s, retry_after_real_s) * clock.scale
+        failure.error, failure.has_download_succeeded = self.last_error, False
+
+    def _get_upload_failure(self) -> _UploadFailure | None:
+        failure, release = self._upload_failure, self._uploader.current
+        return failure if failure and release and failure.sequence == release.sequence else None
+
+    def _decode_view(self, view: View, confirmed_s: float) -> DecodedView:
+        """Call it before anything else that can reject the reply, so that its recalls apply regardless."""
+        decoded_view, previous = decode_view(view, self.view, confirmed_s), self.latest_catalogue
+        if previous is None or view.version >= previous.version:
+            self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
+            self._download_deadline_s = math.inf
+            if previous is None or decoded_view.catalogue != previous.catalogue:
+                self._unsaved.put_section(Section.LATEST_CATALOGUE, self.latest_catalogue)
+        return decoded_view
 
     def _measure_duration_s(self, request: Request, now_s: float) -> float:
         """Return real seconds. The duration of a held download says nothing about the link."""
@@ -153,7 +201,9 @@ class Synchronizer:
     def _handle_view_reply(self, request: Request, body: bytes, now_s: float) -> None:
         reply, previous, hold = decode_message(body, messages.ViewReply), self.view, request.download_hold
         held_s = 0.0 if hold is None else min(reply.held_s * self._timeline.clock.scale, now_s - request.sent_s)
-        view = decode_view(reply.view, previous, request.sent_s + held_s)
+        view = self._decode_view(reply.view, request.sent_s + held_s)
+        if self._upload_failure is not None:
+            self._upload_failure.has_download_succeeded = True
         self._observe_ledger(reply.view.version, reply.ledger)
         self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + len(body))
         if hold is not None and self.view is view and previous is not None and view.known == previous.known:
@@ -170,19 +220,19 @@ class Synchronizer:
     def _handle_upload_reply(
         self, request: Request, release: Release, reply: messages.UploadReply, now_s: float
     ) -> None:
+        view = self._decode_view(reply.view, request.sent_s)
         release.check_answer(reply.acknowledgement)
         _check_view_includes(reply.acknowledgement, reply.view, reply.ledger)
-        view = decode_view(reply.view, self.view, request.sent_s)
         self._observe_ledger(reply.view.version, reply.ledger)
         self._uploader.accept_acknowledgement(release, reply.acknowledgement)
         self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
 
     def _handle_resend_reply(self, request: Request, reply: messages.ResendReply, now_s: float) -> None:
+        view = self._decode_view(reply.view, request.sent_s)
         acknowledgements = {each.digest: each for each in reply.acknowledgements}
         digests = {*acknowledgements, *reply.superseded_digests}
         for acknowledgement in reply.acknowledgements:
             _check_view_includes(acknowledgement, reply.view, reply.ledger)
-        view = decode_view(reply.view, self.view, request.sent_s)
         releases = [each for each in self._uploader.resends[:MAX_INCREMENTS_PER_RESEND] if each.digest in digests]
         if not releases:
             raise ProtocolError("the reply is about none of the increments that were sent again")
@@ -207,7 +257,7 @@ class Synchronizer:
         elif refusal.code is RefusalCode.PENDING:
             self._failover.reset_backoff()
             self._next_upload_s = now_s + max(retry_after_s, MIN_PENDING_POLL_INTERVAL_S)
-            self.last_error = None
+            self.last_error = self._upload_failure = None
         elif refusal.code is RefusalCode.TOO_EARLY:
             self.handle_failure(request, reason, now_s)
             self._next_upload_s = now_s + retry_after_s
@@ -232,15 +282,17 @@ class Synchronizer:
     ) -> None:
         if self._uploader.resends:
             self.last_error = f"epoch {view.version.epoch} lacks acknowledged increments, which are being sent again"
-            self.schedule.postpone_download(self._next_upload_s)
+            self.schedule.postpone_download(now_s)
             return
         if ledger.merged_sequence < self._uploader.confirmed_sequence:
             sequence = self._uploader.confirmed_sequence
             raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {sequence}")
+        self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
         save_view(view, decoded_view.confirmed_s, self._unsaved)
         self.schedule.record_view(byte_count, now_s)
         self._timeline.set_coordinator_time(view.time_s, now_s)
-        self.view, self.is_online, self.last_error = decoded_view, True, None
+        failure = self._get_upload_failure()
+        self.view, self.is_online, self.last_error = decoded_view, True, None if failure is None else failure.error
         if (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:
             self.last_error = f"the coordinator lacks {lost_count} acknowledged increments, and refused them again"
 

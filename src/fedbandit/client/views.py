@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from fedbandit.client.records import Records, Section
+from fedbandit.client.records import Records, Section, Table
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.published import decode_published_model
 from fedbandit.protocol.catalogue import Catalogue
@@ -28,7 +28,15 @@ class DecodedView:
     known: KnownSections
     catalogue: Catalogue
     model: SegmentModel | None
-    """None while the segment has no model."""
+    """None while the segment has no model, or one that does not decode."""
+    model_error: str | None = None
+
+
+class LatestCatalogue(msgspec.Struct, frozen=True, array_like=True):
+    """The catalogue of the newest reply. It withholds offers even if decisions cannot use that reply's view."""
+
+    version: ViewVersion
+    catalogue: Catalogue
 
 
 def decode_view(view: View, previous: DecodedView | None, confirmed_s: float) -> DecodedView:
@@ -40,17 +48,25 @@ def decode_view(view: View, previous: DecodedView | None, confirmed_s: float) ->
     else:
         raise ProtocolError("the first view has no catalogue")
     if view.estimates is not None:
-        estimates_tag, model = compute_tag(view.estimates), decode_published_model(view.estimates)
+        estimates_tag, (model, model_error) = compute_tag(view.estimates), _decode_model(view.estimates)
     elif previous is not None:
-        estimates_tag, model = previous.known.estimates_tag, previous.model
+        estimates_tag, model, model_error = previous.known.estimates_tag, previous.model, previous.model_error
     else:
         raise ProtocolError("the first view has no estimates")
     known = KnownSections(catalogue_tag, estimates_tag)
-    return DecodedView(view.version, confirmed_s, known, catalogue, model)
+    return DecodedView(view.version, confirmed_s, known, catalogue, model, model_error)
+
+
+def _decode_model(estimates: bytes) -> tuple[SegmentModel | None, str | None]:
+    try:
+        return decode_published_model(estimates), None
+    except ProtocolError as error:
+        return None, f"the view's model does not decode, so the store learns alone: {error!s:.200}"
 
 
 def save_view(view: View, confirmed_s: float, unsaved: Records) -> None:
     unsaved.put_section(Section.VIEW, _ViewRecord(view.version, None, confirmed_s))
+    unsaved.delete_row(Table.SECTIONS, Section.LATEST_CATALOGUE)
     if view.catalogue is not None:
         unsaved.put_section(Section.CATALOGUE, view.catalogue)
     if view.estimates is not None:
@@ -65,3 +81,10 @@ def load_view(saved: Records) -> DecodedView | None:
     if estimates is None and (released := saved.decode_section(Section.ESTIMATES, bytes)):
         estimates = extract_released_model(released)
     return decode_view(View(record.version, 0.0, catalogue, estimates), None, record.confirmed_s)
+
+
+def load_latest_catalogue(saved: Records, view: DecodedView | None) -> LatestCatalogue | None:
+    latest = saved.decode_section(Section.LATEST_CATALOGUE, LatestCatalogue)
+    if view is not None and (latest is None or latest.version <= view.version):
+        return LatestCatalogue(view.version, view.catalogue)
+    return latest

@@ -11,13 +11,11 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 class Withholding:
     """Times are campaign times."""
 
-    def __init__(
-        self, catalogue: Catalogue, view_time_s: float, blocklist: Blocklist, recalled_ids: frozenset[str]
-    ) -> None:
+    def __init__(self, catalogue: Catalogue, view_time_s: float, blocklist: Blocklist) -> None:
         """`view_time_s` is when the coordinator last confirmed `catalogue`, or -inf for that of store.toml."""
         self._catalogue = catalogue
-        blocked_ids, self.unmatched_lines = blocklist.match_offers([offer.offer_id for offer in catalogue.offers])
-        self._blocked_ids = blocked_ids | recalled_ids
+        offer_ids = [offer.offer_id for offer in catalogue.offers]
+        self._blocked_ids, self.unmatched_lines = blocklist.match_offers(offer_ids)
         self.expiry_times_s = {
             offer.offer_id: view_time_s + offer.max_view_age_s
             for offer in catalogue.offers
@@ -40,3 +38,26 @@ class Withholding:
         """Return how long `offer` may be served without a newer view, or None if there is no limit."""
         end_s = min(offer.end_s or math.inf, self.expiry_times_s.get(offer.offer_id, math.inf))
         return None if end_s == math.inf else end_s - campaign_s
+
+
+def restrict_catalogue(catalogue: Catalogue, latest: Catalogue) -> Catalogue:
+    """Return `catalogue` with each offer active only at the times at which both catalogues allow it."""
+    if latest is catalogue:
+        return catalogue
+    latest_offers = {offer.offer_id: offer for offer in latest.offers}
+    offers = tuple(_restrict_offer(offer, latest_offers.get(offer.offer_id)) for offer in catalogue.offers)
+    return catalogue if offers == catalogue.offers else replace(catalogue, offers=offers)
+
+
+def _restrict_offer(offer: Offer, latest: Offer | None) -> Offer:
+    if latest is None or latest.is_paused:
+        return replace(offer, is_paused=True)
+    start_s, end_s = max(offer.start_s, latest.start_s), _find_lower_limit(offer.end_s, latest.end_s)
+    if end_s is not None and start_s >= end_s:
+        return replace(offer, is_paused=True)
+    max_view_age_s = _find_lower_limit(offer.max_view_age_s, latest.max_view_age_s)
+    return replace(offer, start_s=start_s, end_s=end_s, max_view_age_s=max_view_age_s)
+
+
+def _find_lower_limit(*limits: float | None) -> float | None:
+    return min((limit for limit in limits if limit is not None), default=None)

@@ -1,0 +1,130 @@
+"""A store that reaches a replica obeys a recall, whatever the state of its uploads, resends, disk or model."""
+
+import random
+from contextlib import nullcontext
+from dataclasses import dataclass
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.client.transport import TransportError
+from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, ViewReply
+from tests.client.harness import START_S, Coordinator, ManualClock, Store, fail_writes
+from tests.client.holding_link import HoldingLink
+
+MAX_RECALL_DELAY_S = 30
+
+
+@dataclass
+class FailingLink(HoldingLink):
+    failing_path: str | None = None
+    failure_count: int = 0
+
+    def post(self, replica_url, path, *arguments):
+        if path == self.failing_path:
+            self.failure_count += 1
+            raise TransportError("a proxy dropped the request")
+        return super().post(replica_url, path, *arguments)
+
+
+@pytest.fixture
+def store(coordinator, tmp_path):
+    return Store(coordinator, tmp_path, link_class=FailingLink)
+
+
+def list_served_ids(store):
+    return sorted(offer.offer_id for offer in store.client.get_ranking())
+
+
+def recall_offer(store, offer_id):
+    store.coordinator.apply_change(UpdateOffers((offer_id,), is_paused=True))
+    store.run_for(MAX_RECALL_DELAY_S)
+
+
+@pytest.mark.parametrize("path", [RESERVE_PATH, UPLOAD_PATH])
+def test_failing_upload_does_not_starve_downloads(store, path):
+    store.link.failing_path = path
+    store.release_increment()
+    recall_offer(store, "bread")
+    assert list_served_ids(store) == ["apple", "cheese"]
+    store.run_for(1_000)
+    failure_count = store.link.failure_count
+    recall_offer(store, "cheese")
+    assert list_served_ids(store) == ["apple"]
+    assert "dropped the request" in store.status.last_error
+    assert store.link.failure_count <= failure_count + 1
+    store.link.failing_path = None
+    store.run_for(120)
+    assert (store.status.acknowledged_sequence, store.status.last_error) == (1, None)
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_recall_applies_while_a_resend_is_open(store, coordinator, is_disk_full):
+    backup = coordinator.create_backup()
+    store.release_increment()
+    version, store.link.failing_path = store.status.view_version, RESEND_PATH
+    coordinator.restore_backup(backup)
+    with fail_writes() if is_disk_full else nullcontext():
+        store.run_for(200)
+        recall_offer(store, "bread")
+        served_ids, status = list_served_ids(store), store.status
+    assert (served_ids, status.view_version) == (["apple", "cheese"], version)
+    assert status.view_age_s > 200
+    store.link.is_down = True
+    store.run_for(1)
+    store.restart_after_crash()
+    assert list_served_ids(store) == ["apple", "cheese"]
+    coordinator.apply_change(UpdateOffers(("bread",), is_paused=False))
+    store.link.is_down, store.link.failing_path = False, None
+    store.run_for(120)
+    assert list_served_ids(store) == ["apple", "bread", "cheese"]
+
+
+@pytest.mark.parametrize("model", [b"\xc1", encode_message([1_000])], ids=["invalid", "later format"])
+def test_model_that_does_not_decode_counts_as_absent(store, coordinator, model):
+    decision, state = store.client.select_offer(), coordinator.machine.state
+    update = SegmentEstimates("all", model)
+    coordinator.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))
+    recall_offer(store, "bread")
+    store.restart_after_crash()
+    assert list_served_ids(store) == ["apple", "cheese"]
+    assert "model does not decode" in store.status.last_error
+    assert store.client.record_outcome(decision.decision_id, True) == "recorded"
+    coordinator.publish_prior([0.1, 0.1, 0.1])
+    store.run_for(61)
+    assert store.status.last_error is None
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_unsaved_catalogue_restricts_dates_and_adds_nothing(tmp_path, seed):
+    generator = random.Random(seed)
+
+    def draw_offer(number):
+        start_s, end_s = sorted(START_S + 1_000 * each for each in generator.sample(range(1, 10), 2))
+        fields = {"start_s": start_s, "end_s": end_s, "max_view_age_s": 1_000.0 * generator.randrange(1, 10)}
+        fields = {name: value for name, value in fields.items() if generator.random() < 0.4}
+        return Offer(f"offer-{number}", number, is_paused=generator.random() < 0.1, **fields)
+
+    saved, latest = (Catalogue(tuple(draw_offer(n) for n in range(40) if generator.random() < 0.9)) for _ in range(2))
+    store = Store(Coordinator(ManualClock(), catalogue=saved), tmp_path)
+
+    def replace_catalogue(path, status, body):
+        reply = decode_message(body, ViewReply)
+        return status, encode_message(replace(reply, view=replace(reply.view, catalogue=encode_message(latest))))
+
+    def find_active_ids(catalogue):
+        now_s = store.clock.true_s
+        offers = [each for each in catalogue.offers if now_s - START_S < (each.max_view_age_s or float("inf"))]
+        return {each.offer_id for each in offers if each.is_active(now_s)}
+
+    store.link.rewrite_reply = replace_catalogue
+    with fail_writes():
+        store.run_for(61)
+    for _ in range(10):
+        served_ids = {each.offer_id for each in store.client.get_ranking()}
+        assert served_ids == find_active_ids(saved) & find_active_ids(latest)
+        store.clock.advance_time(1_000)
