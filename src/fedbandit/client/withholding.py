@@ -52,12 +52,5 @@ def restrict_catalogue(catalogue: Catalogue, latest: Catalogue) -> Catalogue:
 def _restrict_offer(offer: Offer, latest: Offer | None) -> Offer:
     if latest is None or latest.is_paused:
         return replace(offer, is_paused=True)
-    start_s, end_s = max(offer.start_s, latest.start_s), _find_lower_limit(offer.end_s, latest.end_s)
-    if end_s is not None and start_s >= end_s:
-        return replace(offer, is_paused=True)
-    max_view_age_s = _find_lower_limit(offer.max_view_age_s, latest.max_view_age_s)
-    return replace(offer, start_s=start_s, end_s=end_s, max_view_age_s=max_view_age_s)
-
-
-def _find_lower_limit(*limits: float | None) -> float | None:
-    return min((limit for limit in limits if limit is not None), default=None)
+    limits_s = [each.max_view_age_s for each in (offer, latest) if each.max_view_age_s is not None]
+    return replace(offer.limit_period(latest.start_s, latest.end_s), max_view_age_s=min(limits_s, default=None))
