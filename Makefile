@@ -3,7 +3,7 @@ BIN := .venv/bin
 PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist worksteal
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: install install-benchmarks demo test test-slow lint model-check lock
+.PHONY: install install-benchmarks demo test test-slow test-newest-python lint model-check lock
 
 install: .venv/installed
 	@$(BIN)/python tools/install_etcd.py
@@ -24,6 +24,17 @@ test: install
 
 test-slow: install
 	$(PYTEST) -m slow
+
+# The client's tests on conda-forge's newest Python.
+test-newest-python: .venv/newest/installed
+	$(subst $(BIN),.venv/newest/bin,$(PYTEST)) -m 'not slow' tests/client tests/privacy
+
+.venv/newest/installed: .venv/installed
+	$(BIN)/python tools/install_python.py .venv/newest-python 'python >=3.14'
+	.venv/newest-python/bin/python -m venv --clear .venv/newest
+	.venv/newest/bin/python -m pip install --quiet --constraint requirements.lock --editable . \
+		hypothesis pytest pytest-timeout pytest-xdist scipy
+	touch $@
 
 lint: install
 	$(BIN)/ruff check .

@@ -4,7 +4,7 @@ Invariants:
 - Requests and their times depend only on replies, the clock, the random source and the sealed bytes.
 - A reply is used only if its version is at least that of every earlier reply.
 - A view is accepted only if it includes every acknowledged increment. Its catalogue withholds offers in any case.
-- Uploads delay a download that is due by at most `MAX_DOWNLOAD_DELAY_REAL_S`, one request and its backoff.
+- Uploads delay a download that is due by at most `MAX_DOWNLOAD_DELAY_REAL_S`, two requests and a backoff.
 """
 
 import math
@@ -106,7 +106,8 @@ class Synchronizer:
         self.schedule = schedule
         self._next_upload_s = self._backoff_end_s = -math.inf
         self._download_deadline_s = math.inf
-        """From then on, a download that is due goes before an upload."""
+        """From then on, a download that is due goes before an upload, except directly after its grant."""
+        self._is_grant_unused = False
         self._upload_failure: _UploadFailure | None = None
 
     @property
@@ -126,8 +127,9 @@ class Synchronizer:
         known = KnownSections() if self.view is None else self.view.known
         release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
         hold = self.schedule.build_hold(now_s) if release is None and self.is_online else None
-        if now_s >= max(self._download_deadline_s, self.schedule.next_request_s):
+        if not self._is_grant_unused and now_s >= max(self._download_deadline_s, self.schedule.next_request_s):
             release = None
+        self._is_grant_unused = False
         message: messages.Message
         if release is None:
             self._download_deadline_s = math.inf
@@ -216,6 +218,7 @@ class Synchronizer:
             self._refuse_release(release, "the charges exceed a customer's budget", now_s)
         else:
             self._uploader.accept_grant(release, now_s)
+            self._is_grant_unused = True
 
     def _handle_upload_reply(
         self, request: Request, release: Release, reply: messages.UploadReply, now_s: float

@@ -16,7 +16,7 @@ from msgspec import Meta
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.view import demand as demands
 from fedbandit.learning.view import prior as priors
-from fedbandit.learning.view.demand import Demand
+from fedbandit.learning.view.demand import MAX_DEMAND_COUNT, Demand
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, Prior
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -124,7 +124,7 @@ class _WireModel(msgspec.Struct, frozen=True, array_like=True):
     rise_hazard_per_day: _Fraction
     tail_share: _Fraction
     download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
-    demands: Annotated[list[_WireDemand], Meta(max_length=demands.MAX_DEMAND_COUNT)]
+    demands: Annotated[list[_WireDemand], Meta(max_length=MAX_DEMAND_COUNT)]
     offer_count: Annotated[int, Meta(ge=0, le=MAX_OFFER_COUNT)]
     factor_count: Annotated[int, Meta(ge=0, le=priors.MAX_FACTOR_COUNT)]
     cycle_count: Annotated[int, Meta(ge=0, le=priors.MAX_CYCLE_COUNT)]
