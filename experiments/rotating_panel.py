@@ -193,9 +193,9 @@ class PanelLearner(FederatedLearner):
         return tables
 
 
-def compute_panel_trust(table, offers, chain):
+def compute_panel_trust(table, arrival_s, chain):
     """Give each panel row the weight 1. The bounds on faulty stores do not hold with this."""
-    trust, times_s = compute_trust(table, offers, chain)
+    trust, times_s = compute_trust(table, arrival_s, chain)
     return np.where(table["slot_id"] < 0, 1.0, trust), times_s
 
 

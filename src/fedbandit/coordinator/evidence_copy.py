@@ -53,10 +53,12 @@ class EvidenceCopy:
         """Return the rows that the estimator reads, with active indexes as their `segment_index`.
 
         A store's rows follow it to a new segment. A cohort's rows follow their owner only if their segment is empty.
+        After a restore, the table can hold rows of a store that the state lacks. They are left out.
         """
         self.evidence[update.offset :] = update.new_rows
         rows = view_rows(self.evidence)
-        by_owner = np.append(np.frombuffer(update.active_by_store, np.int16), NO_SEGMENT)[rows["owner_index"]]
+        by_store = np.frombuffer(update.active_by_store, np.int16)
+        by_owner = np.append(by_store, NO_SEGMENT)[np.minimum(rows["owner_index"], len(by_store))]
         by_segment = np.array(update.active_by_segment, np.int16)[rows["segment_index"]]
         active = np.where((rows["store_index"] >= 0) | (by_segment == NO_SEGMENT), by_owner, by_segment)
         kept: NDArray[np.void] = rows[active != NO_SEGMENT]

@@ -1,4 +1,4 @@
-"""Aliases for numpy array types, and a grouped sum."""
+"""Aliases for numpy array types, a grouped sum and a selection."""
 
 import math
 from typing import TypeVar
@@ -17,3 +17,9 @@ Number = TypeVar("Number", float, FloatArray)
 def sum_by_index(indexes: IndexArray, values: FloatArray, *shape: int) -> FloatArray:
     """Return the sum of `values` for each flat index into an array of `shape`."""
     return np.bincount(indexes, values, math.prod(shape)).astype(float, copy=False).reshape(shape)
+
+
+def find_largest(values: FloatArray, max_count: int) -> IndexArray:
+    """Return the ascending indexes of at most `max_count` of the largest positive `values`."""
+    indexes = np.argsort(-values, kind="stable")[:max_count]
+    return np.sort(indexes[values[indexes] > 0])

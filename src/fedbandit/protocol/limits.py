@@ -19,6 +19,9 @@ MAX_OUTCOME_WINDOW_S = 180 * 86_400.0
 """Checked where an offer is entered, so that a stored catalogue with a longer window still opens."""
 MIN_VIEW_AGE_LIMIT_S = 60.0
 MAX_HOLD_S = 900
+MIN_OFFER_VALUE = 1e-9
+MIN_PERIOD_LIMIT = 1_000_000
+"""In nanoepsilon. Both minima are checked where a change is entered, so that a stored lower value still opens."""
 MAX_OFFER_VALUE = 1e12
 DIGEST_BYTES = 32
 SALT_BYTES = 16

@@ -146,6 +146,7 @@ def _scan_evidence(state: CoordinatorState) -> tuple[FloatArray, set[str]]:
     rows, accounts = view_rows(state.evidence), list(state.accounts.values())
     excluded_indexes = [account.index for account in accounts if account.is_excluded]
     is_used = (rows["decision_count"] > 0) & ~np.isin(rows["store_index"], excluded_indexes)
+    is_used &= rows["owner_index"] < len(accounts)
     newest_s = np.full(len(state.offer_numbers), -np.inf)
     np.maximum.at(newest_s, rows["offer_number"][is_used].astype(np.intp), rows["time_ms"][is_used] / 1000)
     owners, names = rows["owner_index"][is_used], list(state.segments)

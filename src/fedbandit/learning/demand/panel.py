@@ -25,7 +25,7 @@ from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, MAX_SL
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
+from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MIN_PERIOD_LIMIT
 
 LAUNCH_SLOT_EXPONENT = 12
 DEFAULT_CHECKOUTS_PER_DAY = 3000.0
@@ -83,10 +83,12 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     summary = summarize_revenue(fit, log_rate, supply.is_active, supply.checkouts_per_s * segment_counts)
     rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=segment_counts), 1.0)
     age_bins = delay.get_delay_bins(np.maximum(supply.wait_s, 1 / rate / supply.checkouts_per_s))
-    seen_share = fit.eligible_shares * fit.reported_shares[np.arange(len(rate)), age_bins]
+    eligible_shares = np.average(fit.eligibility.shares, axis=0, weights=segment_counts)
+    seen_share = eligible_shares * fit.reported_shares[np.arange(len(rate)), age_bins]
     # A poor offer's run need only be long enough to show a rise.
     test_rate = np.sqrt(rate * np.maximum(rate, summary.best_revenue.mean() / offers.values))
-    noise_variance = noise_variance_factor * float(compute_noise_variance(float(split_cost(chain.budget_limit)[1])))
+    _, sum_cost = split_cost(max(chain.budget_limit, MIN_PERIOD_LIMIT))
+    noise_variance = noise_variance_factor * float(compute_noise_variance(float(sum_cost)))
     probe_runs, survey_runs = _design_runs(fit, supply, seen_share * rate, seen_share * test_rate, noise_variance)
 
     offer_age_s = np.minimum(supply.age_s, np.abs(now_s - offers.prior.start_s))

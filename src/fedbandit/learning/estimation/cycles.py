@@ -14,6 +14,8 @@ from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT
 from fedbandit.protocol.clock import HOUR_S
 
 DAY_COUNT = 35
+MAX_FITTED_OFFER_COUNT = 600
+"""The cycles are fitted to this many of the best measured offers. Each takes about 0.4 MB."""
 _HOURS_PER_BLOCK = 6
 _BLOCK_COUNT = HOURS_PER_WEEK // _HOURS_PER_BLOCK
 _HOURS = np.arange(HOURS_PER_WEEK)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedbandit.learning.arrays import IntArray
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.view.demand import KeyArray
 from fedbandit.protocol.catalogue import Catalogue
 
@@ -63,6 +63,8 @@ class ChainDescription:
         budget_end_s: The end of the current budget period, or infinity if the budget does not renew.
         is_aggregated: Whether most stores use secure aggregation.
         segment_names: By segment index. Needed only for offers that are limited to some segments.
+        connected_spans_s: By store index, the times at which the store began and ceases to count as part of the chain.
+            Both are infinite for one that never counts. None if the chain has always had `store_count` stores.
     """
 
     now_s: float
@@ -73,7 +75,15 @@ class ChainDescription:
     budget_end_s: float = np.inf
     is_aggregated: bool = False
     segment_names: tuple[str, ...] = ()
+    connected_spans_s: FloatArray | None = None
 
     @property
     def store_count(self) -> int:
         return max(int(self.segment_store_counts.sum()), 1)
+
+    def count_connected_stores(self, times_s: FloatArray) -> IntArray:
+        if self.connected_spans_s is None:
+            return np.full(len(times_s), self.store_count)
+        starts_s, ends_s = np.sort(self.connected_spans_s.T)
+        counts = np.searchsorted(starts_s, times_s, "right") - np.searchsorted(ends_s, times_s)
+        return np.asarray(np.maximum(counts, 1))

@@ -10,15 +10,17 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.arrays import FloatArray, IndexArray, find_largest, sum_by_index
 from fedbandit.learning.estimation import cycles as cycle_fit
-from fedbandit.learning.estimation import reporting
+from fedbandit.learning.estimation import eligibility, reporting
 from fedbandit.learning.estimation.cycles import Cycles
+from fedbandit.learning.estimation.eligibility import Eligibility
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription
 from fedbandit.learning.estimation.misfit import Predictions, limit_misfit, limit_patterns
 from fedbandit.learning.estimation.paths import (
     Counts,
     Paths,
+    center_segments,
     choose_epoch_starts_s,
     create_paths,
     fit_level,
@@ -42,7 +44,7 @@ class Fit:
     paths: Paths
     structure: Structure
     cycles: Cycles
-    eligible_shares: FloatArray
+    eligibility: Eligibility
     reported_shares: FloatArray
     """By offer and bin of age."""
     refit_time_s: float = -np.inf
@@ -62,13 +64,15 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     is_refit_due = growth > constants.REFIT_GROWTH or (
         growth > 0 and chain.now_s - fit.refit_time_s > constants.REFIT_INTERVAL_S
     )
+    if growth > 2:  # Or the first refit of the structure would take stores without eligible customers for zeros.
+        fit = replace(fit, eligibility=eligibility.fit_eligibility(rows, rows.trust, *fit.eligibility.shares.shape))
     for refits_slow_parts in COLD_PASSES if growth > 2 else (is_refit_due,):
-        weighted = _weigh_rows(rows, epochs, fit)
+        weighted = _weigh_rows(rows, epochs, fit, chain.store_count)
         if refits_slow_parts:
             fit = replace(
                 _refit_slow_parts(rows, weighted, fit, chain.now_s), refit_time_s=chain.now_s, refit_row_count=row_count
             )
-            weighted = _weigh_rows(rows, epochs, fit)
+            weighted = _weigh_rows(rows, epochs, fit, chain.store_count)
         fit = replace(fit, paths=_fit_means(rows, epochs, weighted, fit, chain.now_s, is_refit_due))
     return fit
 
@@ -91,7 +95,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         create_paths(offers.prior, segment_count, now_s),
         create_structure(count),
         cycle_fit.create_cycles(count),
-        np.ones(count),
+        Eligibility(np.ones((segment_count, count)), np.zeros(count)),
         shares,
     )
     if previous is None:
@@ -129,7 +133,10 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             previous.cycles.profile,
             carry_over(previous.cycles.loadings, previous.cycles.loadings.mean(axis=1, keepdims=True)),
         ),
-        carry_over(previous.eligible_shares, float(previous.eligible_shares.mean())),
+        Eligibility(
+            carry_over(previous.eligibility.shares, float(previous.eligibility.shares.mean())),
+            carry_over(previous.eligibility.concentration, 0.0),
+        ),
         carry_over(previous.reported_shares.T, shares.T).T,
         refit_row_count=previous.refit_row_count,
         slot_exponents=previous.slot_exponents,
@@ -152,21 +159,24 @@ class _WeightedRows(NamedTuple):
     trust: FloatArray
     """With the limit on each store's misfit."""
     weight: FloatArray
+    eligibility_variance: FloatArray
+    """Of the row's eligible share, over its mean squared."""
 
 
-def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit) -> _WeightedRows:
+def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> _WeightedRows:
     paths, structure, offers = fit.paths, fit.structure, rows.offers
     log_rate = paths.log_rate[epochs, rows.segments, offers]
     cycle_factor = np.exp(fit.cycles.get_log_factors(rows.times_s, offers))
-    rate = np.exp(log_rate) * cycle_factor * (fit.eligible_shares[:, None] * fit.reported_shares)[offers, rows.age_bins]
+    eligible_shares, eligibility_variance = eligibility.predict_row_shares(rows, fit.eligibility)
+    rate = np.exp(log_rate) * cycle_factor * eligible_shares * fit.reported_shares[offers, rows.age_bins]
     expected, dispersion = rate * rows.decisions + 1e-9, np.maximum(1 - rate, constants.STORE.min_dispersion)
     spread = (structure.spread + structure.zero_probability / (1 - structure.zero_probability))[
         offers
     ] / rows.store_counts
-    sampling_variance = dispersion * expected + rows.sum_variance
+    sampling_variance = dispersion * expected + rows.sum_variance + eligibility_variance * expected**2
     error_variance = (paths.offer_variance + structure.level_variance + paths.level_variance)[offers]
     variance = sampling_variance + (spread + error_variance) * expected**2
-    count_misfit = reporting.compute_count_misfit(rows, fit.eligible_shares)
+    count_misfit = eligibility.compute_count_misfit(rows, fit.eligibility)
     trust = limit_misfit(rows.stores, rows.trust, (rows.sums - expected) ** 2 / variance + count_misfit)
     predictions = Predictions(
         expected,
@@ -175,7 +185,13 @@ def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit) -> _WeightedRows:
         (2 * (structure.zero_probability + structure.outlier_probability) + structure.tail_share)[offers],
     )
     honest_probability, observed = limit_patterns(
-        rows.stores, epochs, rows.trust, rows.sums, predictions, structure.level_variance + paths.level_variance
+        rows.stores,
+        epochs,
+        rows.trust,
+        rows.sums,
+        predictions,
+        structure.level_variance + paths.level_variance,
+        store_count,
     )
     trust, limit = trust * honest_probability, constants.RESIDUAL_LIMIT * np.sqrt(variance)
     observed = np.clip(observed, expected - limit, expected + 1.3 * limit)
@@ -190,7 +206,16 @@ def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit) -> _WeightedRows:
     store_level /= np.average(store_level, weights=weight * expected + 1e-12)  # Or it would absorb the chain's level.
     level_weight = 1 / (1 + structure.level_variance * np.minimum(store_information - information, 10 * information))
     return _WeightedRows(
-        log_rate, cycle_factor, expected, dispersion, store_level, level_weight, observed, trust, weight
+        log_rate,
+        cycle_factor,
+        expected,
+        dispersion,
+        store_level,
+        level_weight,
+        observed,
+        trust,
+        weight,
+        eligibility_variance,
     )
 
 
@@ -207,13 +232,14 @@ def _fit_means(
     )
     cells = (epochs * shape[1] + rows.segments) * shape[2] + rows.offers
     exposure = sum_by_index(cells, expected * weighted.store_level, *shape) * np.exp(-fit.paths.log_rate)
-    return fit_paths(paths, Counts(sum_by_index(cells, observed, *shape), exposure), fit.offers.prior, now_s, is_refit)
+    paths = fit_paths(paths, Counts(sum_by_index(cells, observed, *shape), exposure), fit.offers.prior, now_s, is_refit)
+    return center_segments(paths, sum_by_index(cells, expected, *shape).sum(axis=0))
 
 
 def _refit_slow_parts(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -> Fit:
     return replace(
         fit,
-        eligible_shares=reporting.fit_eligible_shares(rows, weighted.trust, len(fit.offers.numbers)),
+        eligibility=eligibility.fit_eligibility(rows, weighted.trust, *fit.eligibility.shares.shape),
         reported_shares=_refit_delays(rows, weighted, fit),
         cycles=_refit_cycles(rows, weighted, fit, now_s),
         structure=_refit_structure(rows, weighted, fit),
@@ -245,11 +271,16 @@ def _refit_delays(rows: Rows, weighted: _WeightedRows, fit: Fit) -> FloatArray:
 
 
 def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -> Cycles:
-    paths, offer_count = fit.paths, len(fit.offers.numbers)
+    total_information = sum_by_index(rows.offers, weighted.weight * weighted.expected, len(fit.offers.numbers))
+    offers = find_largest(total_information, cycle_fit.MAX_FITTED_OFFER_COUNT)
+    if not len(offers):
+        return fit.cycles
+    paths, offer_count = fit.paths, len(offers)
     first_day = int(max(rows.times_s.min() // DAY_S, now_s // DAY_S - cycle_fit.DAY_COUNT + 1))
     shape = (int(now_s // DAY_S) - first_day + 1, 24, offer_count)
     hours = (rows.times_s // HOUR_S).astype(np.intp) - 24 * first_day
-    cells, weight = np.maximum(hours, 0) * offer_count + rows.offers, weighted.weight * (hours >= 0)
+    cells = np.maximum(hours, 0) * offer_count + np.searchsorted(offers[:-1], rows.offers)
+    weight = weighted.weight * (hours >= 0) * np.isin(rows.offers, offers)
     # The fit so far is the point of linearization. Only the segments' effects are taken as known.
     epochs = paths.find_epochs(rows.times_s)
     walk = (paths.level[:, None] + paths.offer - paths.offer[-1])[epochs, rows.offers]
@@ -261,7 +292,10 @@ def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -
     )
 
     step_variance = np.full((shape[0] - 1, offer_count), paths.dynamics.drift_per_day + constants.CELL_VARIANCE / 10)
-    return cycle_fit.fit_cycles(precision, score, first_day, step_variance)
+    cycles = cycle_fit.fit_cycles(precision, score, first_day, step_variance)
+    loadings = np.repeat(cycles.loadings.mean(axis=1, keepdims=True), len(total_information), axis=1)
+    loadings[:, offers] = cycles.loadings
+    return cycles._replace(loadings=loadings)
 
 
 def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure:
@@ -273,6 +307,7 @@ def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure
     is_used = (
         (rows.stores != COHORT_STORE_INDEX)
         & (weighted.trust > 0.3)
+        & (weighted.eligibility_variance < constants.STORE_VARIANCE)
         & ((weighted.expected * best_ratio) ** 2 > constants.MIN_SIGNAL_SHARE * rows.sum_variance)
     )
     if not is_used.any():

@@ -13,6 +13,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX
 from fedbandit.learning.estimation.trust import DECAY_POWER, count_faulty_stores
+from fedbandit.protocol.limits import MAX_STORE_COUNT
 
 _MAX_ROW_MISFIT = 2 * constants.RESIDUAL_LIMIT**2
 _FALSE_ROW_SHARES = (0.12, 0.7)
@@ -48,6 +49,7 @@ def limit_patterns(
     sums: FloatArray,
     predictions: Predictions,
     level_variance: float,
+    store_count: int = MAX_STORE_COUNT,
 ) -> tuple[FloatArray, FloatArray]:
     """Return, by row, the probability that its store is honest, and its sum with the store's residuals shrunk.
 
@@ -77,7 +79,8 @@ def limit_patterns(
     shrinkage = np.sqrt(np.minimum(((sizes - np.log(constants.FAULTY_ROW_SHARE)) / excess)[groups], 1.0))
     votes = trust / (sizes[groups] + 1e-9)
     store_counts = np.bincount(epochs, votes)
-    quorum = min(constants.MIN_PANEL_SIZE / 2, constants.FAULTY_ROW_SHARE * stores.max()) + 1e-9
+    store_count = min(store_count, int(stores.max()))
+    quorum = min(constants.MIN_PANEL_SIZE / 2, constants.FAULTY_ROW_SHARE * store_count) + 1e-9
     quorum_share = np.minimum(store_counts[::-1].cumsum()[::-1] / quorum, 1.0)
     shrinkage *= np.where(misfit < largest[groups], quorum_share[epochs], 1.0)
 
@@ -92,10 +95,12 @@ def limit_patterns(
     widening = 1.5 + 0.6 * mean**2 / variance  # A false row's variance, over an honest one's.
     ratio = np.exp(deviance * (1 - 1 / widening) / 2) / np.sqrt(widening)
     ratio /= 1 + np.minimum(tail_probability + 3 * constants.OUTLIER_PROBABILITY, 1.0) * (ratio - 1)
-    return _compute_honest_probability(stores, trust, ratio)[stores], mean + shrinkage * clipped
+    return _compute_honest_probability(stores, trust, ratio, store_count)[stores], mean + shrinkage * clipped
 
 
-def _compute_honest_probability(stores: IndexArray, trust: FloatArray, ratio: FloatArray) -> FloatArray:
+def _compute_honest_probability(
+    stores: IndexArray, trust: FloatArray, ratio: FloatArray, store_count: int
+) -> FloatArray:
     """`ratio` is a row's likelihood if it is false, over that if it is true. Each store's worst row is left out.
 
     The odds are lowered until no more stores are probably faulty than the chain can have.
@@ -106,7 +111,7 @@ def _compute_honest_probability(stores: IndexArray, trust: FloatArray, ratio: Fl
         np.bincount(stores, trust * np.log1p(share * excess)) - np.log1p(share * worst) for share in _FALSE_ROW_SHARES
     ]
     log_odds = np.logaddexp(*log_ratios) + np.log(constants.FAULTY_ROW_SHARE / len(log_ratios))
-    index = max(len(log_odds) - 1 - count_faulty_stores(len(log_odds)), 0)
+    index = max(len(log_odds) - 1 - int(count_faulty_stores(store_count)), 0)
     log_odds -= max(np.partition(log_odds, index)[index], 0.0)
     return np.asarray(0.5 - 0.5 * np.tanh(log_odds / 2))
 

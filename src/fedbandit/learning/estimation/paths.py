@@ -176,6 +176,8 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
 def _fit_segments(paths: Paths, counts: Counts, offer_days: FloatArray, refits_dynamics: bool) -> Paths:
     """Where an offer's walk jumps, the segments may have moved by different amounts."""
     dynamics, days = paths.dynamics, offer_days[:, None]
+    # A single segment with evidence says nothing about how segments differ.
+    refits_dynamics &= bool(np.count_nonzero(counts.exposure.sum(axis=(0, 2))) > 1)
     totals = [each.sum(axis=(0, 2), keepdims=True) + 1 / constants.SEGMENT_VARIANCE for each in counts]
     # Faulty stores can be the majority of a small segment, so its level stays near the chain's.
     shares = totals[1] / totals[1].sum()
@@ -204,6 +206,18 @@ def _fit_segments(paths: Paths, counts: Counts, offer_days: FloatArray, refits_d
         dynamics = replace(dynamics, segment_variance=variance)
     segment, error = smooth_forward(later, step_variance, 0.0, dynamics.segment_variance)
     return replace(paths, segment=np.clip(segment + level, -6.0, 6.0), segment_variance=error, dynamics=dynamics)
+
+
+def center_segments(paths: Paths, information: FloatArray) -> Paths:
+    """Move the segments' mean effect into the offers' walks. `information` is by segment and offer.
+
+    Evidence fixes only their sum. Repeated passes would shift it into the segments, and so move one without evidence.
+    """
+    reliability = information / (information + 1 / constants.SEGMENT_VARIANCE)
+    weight = information / (information.sum(axis=0) + 1e-12)
+    mean = (weight * paths.segment).sum(axis=1)
+    shift = mean[:, None] * reliability / ((weight * reliability).sum(axis=0) + 1e-12)
+    return replace(paths, offer=paths.offer + mean, segment=paths.segment - shift)
 
 
 def _find_typical_segments(precision: FloatArray, score: FloatArray, shares: FloatArray) -> BoolArray:

@@ -1,10 +1,9 @@
-"""Which share of a row's decisions could show a redemption: eligible customers, whose redemption arrived in time."""
+"""Which share of a row's redemptions arrived before its seal."""
 
 import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
-from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.view import delay
 
 _AGE_S = delay.BIN_END_S * 2 ** (-0.5 / delay.BINS_PER_OCTAVE)
@@ -12,30 +11,6 @@ _GRID_SHARE = delay.compute_reported_share(_AGE_S[:, None], delay.GRID_LOG_MEDIA
 _LEVEL_GRID = np.linspace(-4, 3, 29)
 _AGE_VARIANCE = 0.01
 """What else can differ between rows of different waits, such as their stores' traffic."""
-
-
-def compute_count_misfit(rows: Rows, eligible_shares: FloatArray) -> FloatArray:
-    """Return the squared standardized residuals of the counts. A store's own eligible share may be 0 or 1."""
-    spread = constants.STORE_VARIANCE + np.maximum(eligible_shares * (1 - eligible_shares), 0.0)
-    residual = rows.counts - eligible_shares[rows.offers] * rows.decisions
-    return np.asarray(residual**2 / (rows.count_variance + spread[rows.offers] * rows.decisions**2))
-
-
-def fit_eligible_shares(rows: Rows, trust: FloatArray, offer_count: int) -> FloatArray:
-    """Return the share of each offer's shared decisions that had an eligible customer."""
-    offers, ratio = rows.offers, rows.counts / rows.decisions
-    weight = trust / (rows.count_variance / rows.decisions**2 + constants.STORE_VARIANCE)
-    precision, score = sum_by_index(offers, weight, offer_count), sum_by_index(offers, weight * ratio, offer_count)
-    variances = np.geomspace(1e-6, 0.1, 11)[:, None]
-    retention = 1 / (1 + precision * variances)
-    means = ((retention * score).sum(axis=1, keepdims=True) + 10) / (
-        (retention * precision).sum(axis=1, keepdims=True) + 10
-    )
-    residual = score - precision * means
-    log_evidence = (retention * (score**2 * variances + means * (score + residual)) + np.log(retention)).sum(axis=1) / 2
-    return np.asarray(
-        np.clip(delay.normalize_log_weights(log_evidence) @ (means + retention * variances * residual), 0.01, 1.05)
-    )
 
 
 def fit_delay(

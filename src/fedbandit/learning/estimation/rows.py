@@ -15,6 +15,7 @@ from fedbandit.learning.view.prior import center_log_values, get_initial_log_rat
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.limits import MIN_OFFER_VALUE
 
 MIN_TRUST = 1e-3
 UPCOMING_S = DAY_S
@@ -57,7 +58,7 @@ def select_offers(catalogue: Catalogue, now_s: float) -> Offers:
         (each for each in catalogue.offers if each.start_s < now_s + UPCOMING_S and (each.end_s or np.inf) > now_s),
         key=lambda offer: offer.number,
     )
-    values = np.array([offer.value for offer in offers])
+    values = np.maximum([offer.value for offer in offers], MIN_OFFER_VALUE)
     prior_rates = np.array([offer.prior_rate for offer in offers], float)
     starts_s = np.array([max(offer.start_s, catalogue.campaign_start_s) for offer in offers])
     return Offers(
@@ -79,17 +80,17 @@ class PreparedTable(NamedTuple):
 def prepare_table(
     table: EvidenceTable, offers: Offers, chain: ChainDescription, previous: PreparedTable | None
 ) -> PreparedTable:
-    """Keep the trusted rows of `offers`, so that no other row can affect the fit or its cost.
+    """Keep the trusted rows of `offers`, so that other rows affect only how full their panels are.
 
     If `table` only appends to the previous one, the work is limited to the slots of the new rows. A change inside
     earlier rows, such as a store's new segment, is not detected, so `previous` must then be None.
     """
     if previous is None or not _is_extension(table, offers, previous):
-        return PreparedTable(table, offers, _select_rows(table[_find_expected_rows(table)], offers, chain))
+        return PreparedTable(table, offers, _select_rows(table, np.ones(len(table), bool), offers, chain))
     slot_ids = np.unique(table["slot_id"][len(previous.table) :])
     if not len(slot_ids):
         return PreparedTable(table, offers, previous.rows)
-    changed = _select_rows(table[np.isin(table["slot_id"], slot_ids) & _find_expected_rows(table)], offers, chain)
+    changed = _select_rows(table, np.isin(table["slot_id"], slot_ids), offers, chain)
     is_kept = ~np.isin(previous.rows.slot_ids, slot_ids)
     columns = (np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
     return PreparedTable(table, offers, Rows._make(columns))
@@ -101,14 +102,16 @@ def _find_expected_rows(table: EvidenceTable) -> BoolArray:
     return np.asarray(has_slot | (table["store_index"] == COHORT_STORE_INDEX) | ~np.logical_or.accumulate(has_slot))
 
 
-def _select_rows(table: EvidenceTable, offers: Offers, chain: ChainDescription) -> Rows:
-    numbers, decisions = table["offer_number"], table["decision_count"]
-    indexes = np.searchsorted(offers.numbers[:-1], numbers)
-    is_usable = (offers.numbers[indexes] == numbers) & (decisions > 0)
+def _select_rows(table: EvidenceTable, is_selected: BoolArray, offers: Offers, chain: ChainDescription) -> Rows:
+    decisions = table["decision_count"]
+    is_usable = is_selected & _find_expected_rows(table) & (decisions > 0)
     is_usable &= decisions <= 2 * MAX_RUN_LENGTH * table["effective_store_count"]
-    table, indexes = table[is_usable], indexes[is_usable]
-    trust, times_s = compute_trust(table, indexes, chain)
-    is_trusted = trust > MIN_TRUST
+    # The table is in the order of arrival, and no row's time is after its arrival.
+    table, arrival_s = table[is_usable], np.maximum.accumulate(table["time_s"])[is_usable]
+    table["wait_s"] = np.maximum(table["wait_s"], 0.0)  # It is negative if an increment's two times are reversed.
+    trust, times_s = compute_trust(table, np.minimum(arrival_s, chain.now_s), chain)
+    indexes = np.searchsorted(offers.numbers[:-1], table["offer_number"])
+    is_trusted = (trust > MIN_TRUST) & (offers.numbers[indexes] == table["offer_number"])
     table = table[is_trusted]
     counts, count_variance = _clip_to_possible(table, "noised_count", "count_cost")
     sums, sum_variance = _clip_to_possible(table, "noised_sum", "sum_cost")

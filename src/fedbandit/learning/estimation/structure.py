@@ -10,13 +10,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.arrays import FloatArray, IndexArray, find_largest, sum_by_index
 from fedbandit.learning.estimation.misfit import confirm_factors
 from fedbandit.learning.view.delay import normalize_log_weights
 from fedbandit.learning.view.prior import MAX_FACTOR_COUNT
 
 MAX_CELL_COUNT = 1_000_000
 """The factors are fitted to the best measured stores that fill a table of this size."""
+MAX_FACTOR_OFFER_COUNT = 1_000
+"""And to this many of the best measured offers, because the time grows with the cube of their number."""
 _NODES, _NODE_WEIGHTS = np.polynomial.hermite_e.hermegauss(5)
 _TAIL_PROBABILITIES = np.array([1e-3, 4e-3, 0.015, 0.05, 0.15, 0.3, 0.5])
 _OUTLIER_RATIOS = np.array([0.7, 1.0, 1.4])
@@ -95,18 +97,8 @@ def fit_structure(previous: Structure, cells: Cells, may_be_faulty: bool) -> Str
     information = sum_by_index(offers, diagonal**2, offer_count) / 2
     excess = sum_by_index(offers, score**2 / (weight + 1e-9) - diagonal, offer_count) / (2 * information + 1e-9)
 
-    store_count = min(MAX_CELL_COUNT // offer_count, len(store_precision))
-    ranks = np.empty(len(store_precision), np.intp)
-    ranks[np.argsort(np.bincount(cells.stores, precision**2) - store_precision**2)] = np.arange(len(ranks))
-    is_used = ranks[cells.stores] < store_count
-    tables = np.zeros((3, store_count, offer_count), np.float32)
-    tables[:, ranks[cells.stores[is_used]], offers[is_used]] = np.array([score, precision * retention**0.5, diagonal])[
-        :, is_used
-    ]
-    scores, couplings, pair_information = ((each.T @ each).astype(float) for each in tables)
-    # The stores per pair of offers. While they are few, each one's own deviations look like a factor.
-    sample_size = float((pair_information**2).sum() / (((tables[2] ** 2).sum(axis=1) ** 2).sum() + 1e-9))
-    loadings = _fit_loadings(scores + couplings, pair_information, sample_size, tables)
+    columns = np.array([score, precision * retention**0.5, diagonal])
+    loadings = _fit_factors(cells, precision, columns, information)
 
     level_variance = _fit_level_variance(cells.stores, precision, residual, previous.level_variance)
     loadings /= np.sqrt(1 + level_variance)
@@ -123,6 +115,27 @@ def fit_structure(previous: Structure, cells: Cells, may_be_faulty: bool) -> Str
         information=sum_by_index(offers, precision * others / (1 + others), offer_count),
     )
     return _limit_niches(structure, previous, cells, outlier_likelihood_ratio) if may_be_faulty else structure
+
+
+def _fit_factors(cells: Cells, precision: FloatArray, columns: FloatArray, information: FloatArray) -> FloatArray:
+    """Return the loadings. `columns` holds the cells' scores, couplings through the level, and information."""
+    offers = find_largest(information, MAX_FACTOR_OFFER_COUNT)
+    if not len(offers):
+        return np.zeros((0, len(information)))
+    store_precision = np.bincount(cells.stores, precision)
+    store_count = min(MAX_CELL_COUNT // len(offers), len(store_precision))
+    ranks = np.empty(len(store_precision), np.intp)
+    ranks[np.argsort(np.bincount(cells.stores, precision**2) - store_precision**2)] = np.arange(len(ranks))
+    is_used = (ranks[cells.stores] < store_count) & np.isin(cells.offers, offers)
+    tables = np.zeros((3, store_count, len(offers)), np.float32)
+    tables[:, ranks[cells.stores[is_used]], np.searchsorted(offers, cells.offers[is_used])] = columns[:, is_used]
+    scores, couplings, pair_information = ((each.T @ each).astype(float) for each in tables)
+    # The stores per pair of offers. While they are few, each one's own deviations look like a factor.
+    sample_size = float((pair_information**2).sum() / (((tables[2] ** 2).sum(axis=1) ** 2).sum() + 1e-9))
+    fitted = _fit_loadings(scores + couplings, pair_information, sample_size, tables)
+    loadings = np.zeros((len(fitted), len(information)))
+    loadings[:, offers] = fitted
+    return loadings
 
 
 def _predict_levels(

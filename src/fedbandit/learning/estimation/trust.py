@@ -3,12 +3,17 @@
 Honest stores report where the lottery of `view.demand` sends them, so their draws crowd below the demand's probability.
 Other draws are uniform, and a minority cannot make them dense. A slot's panel then shows which times, waits, run
 lengths and costs the demand asked for, so no past demand is needed.
+
+A panel is judged by the stores that were connected when its rows arrived. Later growth cannot lower its weight, and a
+faulty store cannot backdate a row to a time at which the chain was small.
 """
+
+from collections.abc import Iterator
 
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
 from fedbandit.learning.view import demand as lottery
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -28,32 +33,60 @@ def number_groups(*columns: IndexArray) -> tuple[IndexArray, IndexArray]:
     return groups, members
 
 
-def compute_trust(rows: EvidenceTable, offers: IndexArray, chain: ChainDescription) -> tuple[FloatArray, FloatArray]:
+def compute_trust(rows: EvidenceTable, arrival_s: FloatArray, chain: ChainDescription) -> tuple[FloatArray, FloatArray]:
     """Return weights from 0 to 1, judged from public fields alone, and the rows' times within their panel's range.
 
-    `rows` must hold all rows of the slots in it, and `offers` indexes their offers.
+    `rows` must hold all rows of the slots in it, also those of retired offers. `arrival_s` is a lower bound on the
+    time at which each was merged.
     """
+    offers, connected_s = np.unique(rows["offer_number"], return_inverse=True)[1], arrival_s
+    if chain.connected_spans_s is not None:
+        connected_s = chain.connected_spans_s[rows["store_index"], 0]
+        connected_s = np.where(np.isfinite(connected_s), connected_s, arrival_s)
+        arrival_s = np.maximum(arrival_s, connected_s)
+    store_counts = chain.count_connected_stores(arrival_s)
     is_single, slot_ids, times_s = rows["store_index"] != COHORT_STORE_INDEX, rows["slot_id"], rows["time_s"].copy()
     trust = 1.0 - is_single
     if len(unassigned := np.flatnonzero(is_single & (slot_ids == 0))):
-        trust[unassigned] = _weigh_unassigned_rows(rows[unassigned], offers[unassigned], chain.store_count)
+        trust[unassigned] = _weigh_unassigned_rows(rows[unassigned], offers[unassigned], store_counts[unassigned])
     start_s, end_s = lottery.get_slot_spans_s(slot_ids)
     is_in_slot = (start_s - HOUR_S <= times_s) & (times_s <= 2 * end_s - start_s + DAY_S)
     is_valid_slot = (slot_ids > 0) & (slot_ids % 2**lottery.MIN_SLOT_EXPONENT == 0)
-    if len(assigned := np.flatnonzero(is_single & is_valid_slot & is_in_slot)):
-        trust[assigned], times_s[assigned] = _weigh_assigned_rows(rows[assigned], offers[assigned], chain)
-    return trust, times_s
+    assigned = np.flatnonzero(is_single & is_valid_slot & is_in_slot)
+    columns = slot_ids[assigned], connected_s[assigned], arrival_s[assigned], store_counts[assigned]
+    for is_judged, slot_store_counts in _iterate_chain_sizes(*columns):
+        judged = assigned[is_judged]
+        weight, clipped_s = _weigh_assigned_rows(rows[judged], offers[judged], slot_store_counts, chain)
+        times_s[judged] = np.where(weight >= trust[judged], clipped_s, times_s[judged])
+        trust[judged] = np.maximum(weight, trust[judged])
+    return np.clip(trust, 0.0, 1.0), times_s
+
+
+def _iterate_chain_sizes(
+    slot_ids: IntArray, connected_s: FloatArray, arrival_s: FloatArray, store_counts: IntArray
+) -> Iterator[tuple[BoolArray, IntArray]]:
+    """For each power of two of `store_counts`, select the slots that got a row at that size of the chain.
+
+    Yield a mask of their rows from the stores that had connected by then, and the chain's size by selected slot.
+    """
+    unique_ids, slots = np.unique(slot_ids, return_inverse=True)
+    exponents = np.frexp(store_counts)[1]
+    for exponent in np.unique(exponents):
+        selected = np.flatnonzero(exponents == exponent)
+        latest_s, slot_store_counts = np.full(len(unique_ids), -np.inf), np.zeros(len(unique_ids), np.int64)
+        np.maximum.at(latest_s, slots[selected], arrival_s[selected])
+        np.maximum.at(slot_store_counts, slots[selected], store_counts[selected])
+        yield connected_s <= latest_s[slots], slot_store_counts[slot_store_counts > 0]
 
 
 def _weigh_assigned_rows(
-    rows: EvidenceTable, offers: IndexArray, chain: ChainDescription
+    rows: EvidenceTable, offers: IndexArray, store_counts: IntArray, chain: ChainDescription
 ) -> tuple[FloatArray, FloatArray]:
     slot_ids, slots = np.unique(rows["slot_id"], return_inverse=True)
     members, member_rows = number_groups(slots, rows["store_index"])
     member_slots, keys = slots[member_rows], chain.store_keys[rows["store_index"]]
     draws = lottery.draw_panel_numbers(keys[member_rows], slot_ids[member_slots])
-    member_weight, faulty_share = _weigh_panel_members(member_slots, draws, chain.store_count)
-    panel_size = np.bincount(member_slots, member_weight) + 1e-9
+    member_weight, faulty_share = _weigh_panel_members(member_slots, draws, store_counts)
 
     runs, _ = number_groups(members, offers)
     weight = 1 / np.bincount(runs)[runs]
@@ -71,9 +104,11 @@ def _weigh_assigned_rows(
         weight *= np.minimum(constants.PANEL_RANGE_SLACK * ratio, 1.0) ** 2
     weight *= member_weight[members]
 
-    cells, _ = number_groups(slots, offers)
+    cells, cell_rows = number_groups(slots, offers)
     offer_draws = lottery.draw_offer_numbers(keys, rows["slot_id"], rows["offer_number"])
-    serving_count = panel_size[slots] * _compute_serving_shares(rows["offer_number"], chain)
+    panel_sizes = np.zeros((len(slot_ids), len(chain.segment_store_counts)))
+    np.add.at(panel_sizes, (member_slots, rows["segment_index"][member_rows]), member_weight)
+    serving_count = _count_serving_members(panel_sizes, slots[cell_rows], rows["offer_number"][cell_rows], chain)[cells]
     trust = weight
     for _ in range(2):  # Rows that fail the first pass do not make their offer look frequent in the second.
         frequency = np.bincount(cells, trust)[cells] / serving_count
@@ -84,14 +119,14 @@ def _weigh_assigned_rows(
     return trust, np.clip(rows["time_s"], first_s, np.maximum(earlier_s, last_s - HOUR_S / 2))
 
 
-def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_count: int) -> tuple[FloatArray, FloatArray]:
+def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_counts: IntArray) -> tuple[FloatArray, FloatArray]:
     """Return each member's weight, and the share of each slot's panel that may be faulty.
 
     The density is the share of the stores up to a draw that answered. The panel ends where it falls below
     `MIN_PANEL_DENSITY`.
     """
     order = np.argsort(slots + draws)
-    slots, expected_count = slots[order], draws[order] * store_count
+    slots, expected_count = slots[order], draws[order] * store_counts[slots[order]]
     starts = np.flatnonzero(np.diff(slots, prepend=-1))
     rank = np.arange(1, len(slots) + 1) - starts[slots]
     gain = rank - constants.MIN_PANEL_DENSITY * expected_count
@@ -99,12 +134,12 @@ def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_count: int)
     faulty_count = constants.FAULTY_SHARE * expected_count[starts + size - 1]
     # A Chernoff bound on the log probability that faulty stores alone have so many low draws.
     ratio = np.maximum(size / faulty_count, 1.0)
-    is_proven = (size * (np.log(ratio) - 1 + 1 / ratio) > _MIN_SURPRISE) | (size > count_faulty_stores(store_count))
+    is_proven = (size * (np.log(ratio) - 1 + 1 / ratio) > _MIN_SURPRISE) | (size > count_faulty_stores(store_counts))
     density = size / (expected_count[starts + size - 1] + 1)
     slot_weight = is_proven * np.clip(density / constants.MIN_PANEL_DENSITY - 1, 0.0, 1.0)
     weight = np.empty(len(slots))
     weight[order] = slot_weight[slots] * (rank <= size[slots])
-    faulty_count = np.minimum(faulty_count + 3 * np.sqrt(faulty_count) + 0.5, count_faulty_stores(store_count))
+    faulty_count = np.minimum(faulty_count + 3 * np.sqrt(faulty_count) + 0.5, count_faulty_stores(store_counts))
     return weight, np.minimum(faulty_count / size, 0.5)
 
 
@@ -124,24 +159,29 @@ def _find_honest_range(
     return np.minimum(values[lower], values[upper])[slots], values[upper][slots]
 
 
-def _compute_serving_shares(offer_numbers: IntArray, chain: ChainDescription) -> FloatArray:
-    """Return the share of the stores whose segment serves each offer."""
-    numbers, indexes = np.unique(offer_numbers, return_inverse=True)
-    counts = dict(zip(chain.segment_names, chain.segment_store_counts.tolist(), strict=False))
-    segments = {offer.number: offer.segments for offer in chain.catalogue.offers}
-    serving_counts = [sum(counts.get(name, 0) for name in segments[number]) for number in numbers.tolist()]
-    return np.array([count / chain.store_count or 1.0 for count in serving_counts])[indexes]
+def _count_serving_members(
+    panel_sizes: FloatArray, slots: IndexArray, offer_numbers: IntArray, chain: ChainDescription
+) -> FloatArray:
+    """Return, for each slot and offer, the members whose segment serves it. `panel_sizes` is by slot and segment."""
+    counts = panel_sizes.sum(axis=1)[slots]
+    order = np.argsort(offer_numbers)
+    sorted_numbers = offer_numbers[order]
+    for offer in chain.catalogue.offers:
+        if offer.segments and any(is_served := list(map(offer.is_in_segment, chain.segment_names))):
+            indexes = order[slice(*np.searchsorted(sorted_numbers, [offer.number, offer.number + 1]))]
+            counts[indexes] = panel_sizes[slots[indexes]] @ is_served
+    return np.asarray(counts + 1e-9)
 
 
-def count_faulty_stores(store_count: int) -> int:
-    return max(int(constants.FAULTY_SHARE * store_count), 1)
+def count_faulty_stores(store_counts: IntArray | int) -> IntArray:
+    return np.asarray(np.maximum(constants.FAULTY_SHARE * store_counts, 1), np.int64)
 
 
-def _weigh_unassigned_rows(rows: EvidenceTable, offers: IndexArray, store_count: int) -> FloatArray:
+def _weigh_unassigned_rows(rows: EvidenceTable, offers: IndexArray, store_counts: IntArray) -> FloatArray:
     """Stores of an earlier release know no lottery. Their rows count as far as many stores send them on one day."""
     days, hours = np.divmod(((rows["time_s"] - rows["time_s"].min()) // HOUR_S).astype(np.intp), 24)
     _, members = number_groups(days, rows["store_index"])
-    store_share = np.maximum(np.bincount(days[members]) - count_faulty_stores(store_count), 0)[days] / store_count
+    store_share = np.clip((np.bincount(days[members])[days] - count_faulty_stores(store_counts)) / store_counts, 0, 1)
     runs, _ = number_groups(days, rows["store_index"], offers)
     weight = 1 / np.bincount(runs)[runs]
     cells, _ = number_groups(days, hours, offers)

@@ -1,0 +1,113 @@
+"""What the chain learned does not depend on stores and offers that have no part in the evidence."""
+
+import tracemalloc
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.view import demand as lottery
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.learning.samples import START_S, create_catalogue, describe_chain, draw_evidence
+
+PILOT_S, ROLLOUT_S = START_S + HOUR_S, START_S + DAY_S
+
+
+@pytest.fixture
+def rng():
+    return np.random.default_rng(0)
+
+
+def draw_single_runs(chain, rates, time_s, rng):
+    """Return each store's run of the first offer that the lottery assigns to it."""
+    table = draw_evidence(chain, rates, time_s, rng)
+    draws = lottery.draw_offer_numbers(chain.store_keys[table["store_index"]], table["slot_id"], table["offer_number"])
+    return table.reshape(rates.shape)[np.arange(len(rates)), draws.reshape(rates.shape).argmin(axis=1)]
+
+
+def describe_rollout():
+    """The first 100 of 4,000 stores connect a day before the others."""
+    starts_s = np.where(np.arange(4000) < 100, START_S, ROLLOUT_S)
+    spans_s = np.column_stack([starts_s, np.full(4000, np.inf)])
+    return replace(describe_chain(4000, 2, ROLLOUT_S + HOUR_S), connected_spans_s=spans_s)
+
+
+def get_trusted_rows(table, chain):
+    return estimate_models(table, chain, None).fit.prepared.rows
+
+
+def test_pilot_keeps_its_weight_after_the_rollout_also_in_rows_that_arrive_late(rng):
+    chain = describe_rollout()
+    pilot = draw_single_runs(chain, np.full((100, 2), 0.3), PILOT_S, rng)
+    rollout = draw_single_runs(chain, np.full((4000, 2), 0.3), chain.now_s, rng)
+    rows = get_trusted_rows(np.concatenate([pilot[:50], rollout, pilot[50:]]), chain)
+    assert rows.trust[rows.times_s == PILOT_S].sum() > 95
+
+
+@pytest.mark.parametrize(("first_store", "time_s"), [(100, PILOT_S), (0, PILOT_S + 5 * HOUR_S)])
+def test_faulty_stores_cannot_backdate_rows_into_the_pilot(rng, first_store, time_s):
+    chain = describe_rollout()
+    pilot = draw_single_runs(chain, np.full((100, 2), 0.3), PILOT_S, rng)
+    rollout = draw_single_runs(chain, np.full((4000, 2), 0.3), chain.now_s, rng)
+    faulty = draw_single_runs(chain, np.zeros((140, 2)), time_s, rng)[first_store : first_store + 40]
+    assert get_trusted_rows(np.concatenate([pilot, rollout, faulty]), chain).sums.min() > 30
+
+
+def test_retiring_most_offers_keeps_the_evidence_of_the_others(rng):
+    chain = describe_chain(300, 60, PILOT_S)
+    table = draw_single_runs(chain, np.full((300, 60), 0.4), PILOT_S, rng)
+    before = get_trusted_rows(table, chain)
+    after = estimate_models(table, replace(chain, catalogue=create_catalogue(2)), None)
+    assert after.fit.prepared.rows.trust.tolist() == before.trust[before.offers < 2].tolist()
+    assert after.models[0].prior.mean_rate == pytest.approx(0.4, rel=0.3)
+
+
+@pytest.mark.parametrize("wait_s", [-1.0, -2.0, -50 * DAY_S])
+def test_negative_wait_gives_a_row_no_more_weight(rng, wait_s):
+    chain = describe_chain(30, 2, PILOT_S)
+    table = draw_evidence(chain, np.full((30, 2), 0.3), PILOT_S, rng, wait_s=60.0)
+    table["wait_s"][:2], table["noised_sum"][:2] = wait_s, 0
+    estimate = estimate_models(table, chain, None)
+    assert estimate.fit.prepared.rows.trust.max() <= 1
+    assert estimate.models[0].prior.mean_rate == pytest.approx(0.3, rel=0.25)
+
+
+@pytest.mark.parametrize("decision_count", [60, 300])
+@pytest.mark.parametrize("has_own_segment", [True, False])
+def test_offer_that_a_fifth_of_the_stores_sell_has_its_rate_there(rng, has_own_segment, decision_count):
+    rates, is_seller = np.array([0.12, 0.2, 0.16, 0.1]), np.arange(600) % 5 == 0
+    is_eligible = is_seller[:, None] | (np.arange(4) > 0)
+    chain = describe_chain(600, 4, PILOT_S)
+    table = draw_evidence(chain, rates * is_eligible, PILOT_S, rng, decision_count)
+    table["noised_count"] -= decision_count * ~is_eligible.ravel()
+    if has_own_segment:
+        chain = replace(chain, segment_store_counts=np.array([480, 120]))
+        table["segment_index"] = is_seller[table["store_index"]]
+    prior = estimate_models(table, chain, None).models[-1].prior
+    assert np.exp(prior.log_path[-1]) == pytest.approx(rates, rel=0.2)
+
+
+def test_warm_fit_agrees_with_a_cold_one_in_a_segment_without_evidence(rng):
+    chain = replace(describe_chain(180, 5, PILOT_S), segment_store_counts=np.array([60, 60, 60, 180]))
+    rates = 0.1 * rng.lognormal(0, 0.15, (180, 5)) * rng.lognormal(0, 0.3, (3, 5))[np.arange(180) % 3]
+    table = draw_evidence(chain, rates[:60], PILOT_S, rng, 100, wait_s=60.0)
+    table["segment_index"] = table["store_index"] % 3
+    warm = cold = estimate_models(table, chain, None)
+    for _ in range(200):
+        warm = estimate_models(table, chain, warm.fit)
+    for actual, expected in zip(warm.models, cold.models, strict=True):
+        assert actual.prior.mean_rate == pytest.approx(expected.prior.mean_rate, rel=0.03)
+
+
+def test_memory_does_not_grow_with_the_square_of_the_catalogue(rng):
+    chain = describe_chain(24, 3000, START_S + 30 * DAY_S)
+    tables = [draw_evidence(chain, np.full((24, 10), 0.05), time_s, rng) for time_s in (PILOT_S, chain.now_s)]
+    tracemalloc.start()
+    try:
+        estimate = estimate_models(np.concatenate(tables), chain, None)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert estimate.models[0].prior.mean_rate[:10] == pytest.approx(0.05, rel=0.25)
+    assert peak_bytes < 8 * 3000**2
