@@ -1,12 +1,13 @@
 """Real replica processes on loopback ports."""
 
+import asyncio
 import random
 import secrets
 import shutil
 import socket
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import chdir, suppress
 from pathlib import Path
 
 import msgspec
@@ -16,6 +17,8 @@ import pytest
 from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.certificates import create_authority, issue_peer_certificate, write_bundle
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, find_etcd
+from fedbandit.replication.etcd.client import EtcdClient
+from fedbandit.replication.etcd.process import SOCKET_NAME
 from fedbandit.replication.etcd.wal import read_raft_state
 from fedbandit.replication.lifecycle import initialize_data_directory
 from fedbandit.replication.log import LogUnavailableError
@@ -146,6 +149,23 @@ class Cluster(Deployment):
             record = f"record-{secrets.token_hex(8)}"
             position = retry_until(lambda record=record: self.call(name, "append", record), self.describe)
             assert self.acknowledged.setdefault(position, record) == record, f"position {position} was reused"
+
+    def append_padding(self, name, count):
+        retry_until(lambda: self.call(name, "append_padding", count, 1) is None, self.describe)
+
+    def run_etcd_client(self, name, use_client):
+        """Run the coroutine function `use_client` with a client of this replica's etcd member."""
+
+        async def run_client():
+            client = EtcdClient(SOCKET_NAME, 60)
+            async with asyncio.timeout(TIMEOUT_S):
+                while not client.leader_id:
+                    await asyncio.sleep(0.01)
+                await use_client(client)
+            await client.close()
+
+        with chdir(self.directory / name / "etcd-socket"):  # The absolute path can exceed a socket's limit.
+            asyncio.run(run_client())
 
     def save_snapshot(self, name, state_bytes=0):
         retry_until(lambda: self.call(name, "save_snapshot", state_bytes) is None, self.describe)

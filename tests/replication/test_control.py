@@ -20,7 +20,7 @@ from fedbandit.replication.configuration import ReplicationConfiguration, find_e
 from fedbandit.replication.etcd.process import get_peer_listen_address
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.control import MAX_MESSAGE_BYTES, ControlTransport
-from fedbandit.replication.supervisor.messages import Done, GetFingerprint, Propose
+from fedbandit.replication.supervisor.messages import Done, Propose, Start
 from tests.replication.cluster import Deployment
 
 
@@ -36,7 +36,7 @@ def send_request(deployment, sender_configuration, name="b"):
     async def run():
         with closing(await ControlTransport(deployment.get_configuration("a")).listen(handle_request, pytest.fail)):
             return await ControlTransport(sender_configuration).send(
-                deployment.members["a"], 1, GetFingerprint(name), 30
+                deployment.members["a"], 1, Start(name), 30
             )
 
     return asyncio.run(run())

@@ -1,13 +1,8 @@
 """A second fault while one of three replicas is down."""
 
-import asyncio
-import contextlib
-
 import pytest
 
 from fedbandit.replication.etcd import store
-from fedbandit.replication.etcd.client import EtcdClient
-from fedbandit.replication.etcd.process import SOCKET_NAME
 from tests.waiting import wait_until
 
 
@@ -78,16 +73,7 @@ def test_disk_without_the_fence_waits_for_the_third_replica(cluster, disk):
 def test_interrupted_fence_of_a_member_that_returned_is_finished_while_all_work(create_cluster):
     cluster = create_cluster(3)
     member_id = cluster.read_state("c").member_id
-
-    async def record_removal():
-        client = EtcdClient(SOCKET_NAME, 60)
-        while not client.leader_id:
-            await asyncio.sleep(0.01)
-        await client.put(store.REMOVAL_KEY, b"%d" % member_id)
-        await client.close()
-
-    with contextlib.chdir(cluster.directory / "a/etcd-socket"):  # The absolute path can exceed a socket's limit.
-        asyncio.run(record_removal())
+    cluster.run_etcd_client("a", lambda client: client.put(store.REMOVAL_KEY, b"%d" % member_id))
     cluster.kill(*"abc")
     cluster.start(*"abc")
     wait_until(lambda: member_id not in cluster.read_state("a").latest_voter_ids, cluster.describe)

@@ -1,7 +1,9 @@
+import random
 from itertools import combinations
 
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedbandit.replication.data_directory import BootstrapMarker
 from fedbandit.replication.etcd.wal import RaftState
@@ -9,6 +11,7 @@ from fedbandit.replication.supervisor.messages import Report
 from fedbandit.replication.supervisor.start_rules import (
     TERM_STRIDE,
     CoordinateColdStart,
+    CopyEntries,
     RejoinVoter,
     RequestAdmission,
     StartMembers,
@@ -19,7 +22,9 @@ from fedbandit.replication.supervisor.start_rules import (
 )
 
 
-def create_report(name, index, members="abc", voters=None, latest_voters=None, previous_voters="", **fields):
+def create_report(
+    name, index, members="abc", voters=None, latest_voters=None, previous_voters="", snapshot_index=None, **fields
+):
     """A member's ID is the code point of its name. An `index` of None is an empty disk."""
     state = RaftState(
         member_id=ord(name),
@@ -30,6 +35,7 @@ def create_report(name, index, members="abc", voters=None, latest_voters=None, p
         latest_voter_ids=frozenset(map(ord, latest_voters or voters or members)),
         previous_voter_ids=frozenset(map(ord, previous_voters)),
         is_removed=name not in (latest_voters or members) and name in (voters or members),
+        snapshot_entry=None if snapshot_index is None else (2, snapshot_index),
     )
     fields.setdefault("reachable_names", frozenset(members) - {name})
     fields.setdefault("epoch", 1)
@@ -85,12 +91,16 @@ def test_one_log_of_three_is_not_enough():
 
 
 def test_learner_removed_member_and_uncommitted_promotion_are_not_chosen():
-    for latest_voters in ("ab", "abc"):
-        reports = [
-            create_report(name, index, voters="ab", latest_voters=latest_voters)
-            for name, index in [("a", 8), ("b", 5), ("c", 9)]
+    def create_reports(latest_voters, voter_index):
+        return [
+            create_report(name, index, voters="ab", latest_voters=latest_voters, snapshot_index=0)
+            for name, index in [("a", voter_index), ("b", 5), ("c", 9)]
         ]
-        assert choose_members(*reports) == StartMembers(("a", "b"))
+
+    assert choose_members(*create_reports("ab", 8)) == StartMembers(("a", "b"))
+    assert choose_members(*create_reports("abc", 9)) == StartMembers(("a", "b"))
+    # With its promotion in its log, c may have committed entry 9 together with b, whose disk is old.
+    assert choose_members(*create_reports("abc", 8)) == CopyEntries("c", ("a",))
 
 
 def test_two_replicas_start_alone_only_if_both_logs_prove_the_fence():
@@ -164,4 +174,96 @@ def test_every_quorum_of_running_members_holds_the_committed_entry(data, members
     started = choose_members(*reports).names
     assert len(started) == majority
     for quorum in combinations({*started, *unreachable}, majority):
+        assert max(indexes[name] for name in quorum) >= committed_index
+
+
+def test_best_log_of_a_failing_member_is_copied_or_started_but_never_ignored():
+    others = [create_report(name, index, snapshot_index=0) for name, index in [("a", 3), ("b", 5)]]
+    failing = create_report("c", 9, snapshot_index=4, is_failing=True)
+    assert choose_members(*others, failing) == CopyEntries("c", ("b",))
+    failing = create_report("c", 9, snapshot_index=7, is_failing=True)
+    assert choose_members(*others, failing) == StartMembers(("c", "b"))
+    assert "Force a start from c" in choose_members(*others, replace(failing, is_damaged=True)).reason
+
+
+def test_failing_voter_of_a_fenced_pair_rejoins_only_after_its_entries_are_copied():
+    def plan_with(index):
+        failing = create_report("a", 9, voters="ab", snapshot_index=0, is_failing=True)
+        return choose_members(failing, create_report("b", index, voters="ab", snapshot_index=0), create_report("c", 2))
+
+    assert plan_with(8) == CopyEntries("a", ("b",))
+    assert plan_with(9) == RejoinVoter("b", ord("a"))
+
+
+def test_log_that_was_set_aside_for_a_copy_is_not_taken_for_an_empty_disk():
+    reports = create_report("a", 5), create_report("b", 4)
+    assert choose_members(*reports, create_report("c", None, replaced_entry=(2, 5))) == StartMembers(("a", "b"))
+    assert "Force a start from c" in choose_members(*reports, create_report("c", None, replaced_entry=(2, 6))).reason
+
+
+def test_forced_genesis_starts_only_with_the_partner_in_its_marker():
+    restored = create_report("a", 0, marker=BootstrapMarker(is_forced=True, partner_names=("c",)))
+    other, partner = create_report("b", None), create_report("c", None)
+    assert "Start or replace c" in choose_members(restored, other).reason
+    assert choose_members(restored, other, partner) == choose_members(restored, partner) == StartMembers(("a", "c"))
+    assert isinstance(choose_members(restored, replace(partner, replaced_entry=(2, 5))), Wait)
+
+
+def test_leader_of_the_latest_term_admits_the_member():
+    leaders = [
+        create_report(name, None, "abcde", is_running=True, voter_id=ord(name), is_leader=True, term=term)
+        for name, term in [("b", 3), ("c", 4), ("d", 2)]
+    ]
+    assert plan_first(create_report("a", 5, "abcde"), *leaders) == RequestAdmission("c")
+
+
+def execute_copy(reports):
+    """Return the plan that follows any `CopyEntries`, and the reports by name at that time."""
+    reports = {report.name: report for report in reports}
+    if isinstance(plan := choose_members(*reports.values()), CopyEntries):
+        for name in plan.target_names:
+            state = replace(reports[plan.source_name].raft_state, member_id=ord(name))
+            reports[name] = replace(reports[name], raft_state=state)
+    return choose_members(*reports.values()), reports
+
+
+@given(st.data(), st.sampled_from(["abc", "abcde"]))
+def test_repeated_cold_starts_reach_a_majority_without_the_members_that_hang(data, members):
+    hanging_names = data.draw(st.sets(st.sampled_from(members), max_size=len(members) // 2))
+    reports = [create_report(name, data.draw(st.integers(1, 3)), members, snapshot_index=0) for name in members]
+    generator = random.Random(0)
+    for _ in range(3 if len(members) == 3 else 100):
+        plan, reports_by_name = execute_copy(reports)
+        if hanging_names.isdisjoint(plan.names):
+            return
+        reports = [
+            replace(
+                item, cold_start_count=item.cold_start_count + (name in plan.names), start_token=str(generator.random())
+            )
+            for name, item in reports_by_name.items()
+        ]
+    raise AssertionError(f"every start included one of {hanging_names}")
+
+
+@given(st.data(), st.sampled_from(["abc", "abcde"]))
+def test_failures_never_hide_the_committed_entry(data, members):
+    majority = len(members) // 2 + 1
+    indexes = {name: data.draw(st.integers(1, 6)) for name in members}
+    committed_index = sorted(indexes.values())[-majority]
+    indexes[data.draw(st.sampled_from(members))] = 1
+    unreachable = data.draw(st.sets(st.sampled_from(members), max_size=majority - 2))
+    plan, reports = execute_copy(
+        create_report(
+            name,
+            index,
+            members,
+            snapshot_index=data.draw(st.integers(0, index)),
+            is_failing=data.draw(st.booleans()),
+            cold_start_count=data.draw(st.integers(0, 2)),
+        )
+        for name, index in indexes.items()
+        if name not in unreachable
+    )
+    indexes |= {name: report.raft_state.last_entry[1] for name, report in reports.items()}
+    for quorum in combinations({*plan.names, *unreachable}, majority):
         assert max(indexes[name] for name in quorum) >= committed_index

@@ -206,7 +206,7 @@ def test_replica_of_another_cluster_is_refused(create_cluster):
     cluster.wipe_disk("c")
     cluster.settings["cluster_id"] = "other"
     cluster.start("c")
-    cluster.wait_for_detail("c", "a refused: its (protocol version, cluster_id, name) is (2, 'test', 'a')")
+    cluster.wait_for_detail("c", "a refused: its (protocol version, cluster_id, name) is (3, 'test', 'a')")
     assert cluster.get_etcd_processes("c") == []
 
 

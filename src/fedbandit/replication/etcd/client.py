@@ -13,6 +13,7 @@ from typing import Any
 from aetcd import rpc
 from grpclib.client import Channel, StreamStreamMethod, UnaryUnaryMethod
 from grpclib.exceptions import GRPCError, StreamTerminatedError
+from h2.exceptions import H2Error, NoAvailableStreamIDError
 
 from fedbandit.replication.log import LogUnavailableError
 
@@ -21,8 +22,11 @@ IDLE_POLL_INTERVAL_S = 0.5
 # Longer than etcd's internal request timeout at the default election timeout.
 READ_INDEX_RECOVERY_S = 10.0
 
-_CALL_ERRORS = (GRPCError, StreamTerminatedError, OSError)
+# grpclib raises AttributeError if etcd closes a connection before its first stream opens.
+_CALL_ERRORS = (GRPCError, StreamTerminatedError, H2Error, OSError, AttributeError)
 _EMPTY_WRITE = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=b"absent"))
+_CONFLICT_WRITE = rpc.RequestOp(request_put=rpc.PutRequest(key=b"conflict"))
+"""A failed comparison takes a revision too. Otherwise one damaged key would shift that member's later positions."""
 
 
 class EtcdClient:
@@ -43,12 +47,18 @@ class EtcdClient:
         self.has_space_alarm = False
         self.has_applied_all = False
         """Whether the member has applied every entry that it knows to be committed."""
+        self.applied_index = 0
         self.last_slow_call_s = -math.inf
         self._monitor_task = asyncio.create_task(self._monitor_leader())
 
     @property
     def is_leader(self) -> bool:
         return self.leader_id == self.member_id != 0
+
+    def check_monitor(self) -> None:
+        """Raise the exception that ended the task which updates `leader_id`, if there is one."""
+        if self._monitor_task.done() and not self._is_closed:
+            self._monitor_task.result()
 
     async def close(self) -> None:
         self._is_closed = True
@@ -76,6 +86,12 @@ class EtcdClient:
         response = await self._call_method("KV/Range", rpc.RangeRequest(key=key, revision=revision, serializable=True))
         return response.kvs[0] if response.kvs else None
 
+    async def list_local_keys(self, key_range: tuple[bytes, bytes], revision: int) -> list[Any]:
+        """Return this member's key-value pairs as of `revision`, without their values."""
+        start, end = key_range
+        request = rpc.RangeRequest(key=start, range_end=end, revision=revision, serializable=True, keys_only=True)
+        return list((await self._call_method("KV/Range", request)).kvs)
+
     async def compare_and_put(
         self, key: bytes, previous: Any | None, value: bytes, deleted_ranges: Sequence[tuple[bytes, bytes]] = ()
     ) -> bool:
@@ -85,7 +101,8 @@ class EtcdClient:
             rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start, range_end=end))
             for start, end in deleted_ranges
         ]
-        response = await self._call_method("KV/Txn", rpc.TxnRequest(compare=[comparison], success=operations))
+        transaction = rpc.TxnRequest(compare=[comparison], success=operations, failure=[_CONFLICT_WRITE])
+        response = await self._call_method("KV/Txn", transaction)
         return bool(response.succeeded)
 
     async def compact(self, revision: int) -> None:
@@ -98,10 +115,10 @@ class EtcdClient:
             await self._call_method("Maintenance/Alarm", request)
         await self.refresh_status()
 
-    def watch(self, key: bytes, start_revision: int) -> "Watch":
+    def watch(self, key: bytes, start_revision: int, range_end: bytes = b"") -> "Watch":
         self._require_open()
-        request = rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=key, start_revision=start_revision))
-        return Watch(self._channel, request)
+        request = rpc.WatchCreateRequest(key=key, range_end=range_end, start_revision=start_revision)
+        return Watch(self._channel, rpc.WatchRequest(create_request=request))
 
     async def list_members(self) -> list[Any]:
         """Return the membership that this member has applied. It is current after a `read`."""
@@ -133,7 +150,14 @@ class EtcdClient:
         self._require_open()
         reply_type = getattr(rpc, type(request).__name__.replace("Request", "Response"))
         method = UnaryUnaryMethod(self._channel, f"/etcdserverpb.{name}", type(request), reply_type)
-        return asyncio.create_task(method(request, timeout=self.timeout_s))
+        return asyncio.create_task(self._send_request(method, request))
+
+    async def _send_request(self, method: UnaryUnaryMethod[Any, Any], request: Any) -> Any:
+        try:
+            return await method(request, timeout=self.timeout_s)
+        except NoAvailableStreamIDError:
+            self._channel.close()  # An HTTP/2 connection carries 2**30 requests. The next call opens another.
+            raise
 
     async def _call_method(self, name: str, request: Any) -> Any:
         call = self._start_call(name, request)
@@ -173,6 +197,7 @@ class EtcdClient:
         else:
             self.member_id, self.is_learner = status.header.member_id, status.isLearner
             self.leader_id, self.term = status.leader, status.raftTerm
+            self.applied_index = status.raftAppliedIndex
             self.has_applied_all = status.raftAppliedIndex >= status.raftIndex
             self.has_space_alarm = any("NOSPACE" in error for error in status.errors)
         if (self.leader_id, self.term) != previous:
@@ -189,8 +214,8 @@ class Watch:
 
     async def read(self) -> Any:
         response = await self._responses.get()
-        if response is None:
-            raise LogUnavailableError("etcd closed the watch")
+        if isinstance(response, Exception):
+            raise response
         return response
 
     def close(self) -> None:
@@ -199,12 +224,16 @@ class Watch:
 
     async def _receive_responses(self, channel: Channel, request: Any) -> None:
         method = StreamStreamMethod(channel, "/etcdserverpb.Watch/Watch", rpc.WatchRequest, rpc.WatchResponse)
-        with contextlib.suppress(*_CALL_ERRORS):
-            async with method.open() as stream:
-                await stream.send_message(request, end=True)
-                async for response in stream:
-                    await self._responses.put(response)
-        await self._responses.put(None)
+        failure: Exception = LogUnavailableError("etcd closed the watch")
+        try:
+            with contextlib.suppress(*_CALL_ERRORS):
+                async with method.open() as stream:
+                    await stream.send_message(request, end=True)
+                    async for response in stream:
+                        await self._responses.put(response)
+        except Exception as error:
+            failure = error
+        await self._responses.put(failure)
 
 
 async def _await_reply(call: Awaitable[Any]) -> Any:

@@ -10,11 +10,11 @@ from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import DataDirectory
-from fedbandit.replication.etcd import store
+from fedbandit.replication.etcd import integrity, store
 from fedbandit.replication.etcd.client import BUSY_POLL_INTERVAL_S, EtcdClient
 from fedbandit.replication.etcd.process import EtcdProcess
 from fedbandit.replication.etcd.versions import read_etcd_version, validate_upgrade
-from fedbandit.replication.etcd.wal import advance_hard_state, append_promotion, read_raft_state
+from fedbandit.replication.etcd.wal import RaftState, advance_hard_state, append_promotion, read_raft_state
 from fedbandit.replication.log import Entry, LogUnavailableError, Snapshot, read_until
 
 TIMEOUT_S = 120.0
@@ -31,31 +31,51 @@ _ISOLATED_SETTINGS = {
 async def read_stopped_member(
     configuration: ReplicationConfiguration, directory: DataDirectory
 ) -> list[Snapshot | Entry]:
-    try:
-        state = read_raft_state(directory.etcd_directory)
-        if state is not None:
-            executable = find_etcd(configuration.etcd_path)
-            validate_upgrade(directory.read_etcd_version(), read_etcd_version(executable))
-            with tempfile.TemporaryDirectory(prefix="offline-", dir=directory.path) as temporary_directory:
-                copy = Path(shutil.copytree(directory.etcd_directory, Path(temporary_directory) / "etcd"))
-                last_index = state.last_entry[1]
-                if state.member_id not in state.latest_voter_ids:
-                    # A forced new cluster removes the other voters, and etcd panics if none is left.
-                    append_promotion(copy, state)
-                    last_index += 1
-                # It also discards the entries after the commit index, which etcd does not fsync.
-                advance_hard_state(copy, commit_index=last_index)
-                if items := await _read_copy(executable, copy):
-                    return items
-    except (DamagedDataError, LogUnavailableError, TimeoutError) as error:
-        raise StorageError(f"cannot read the log in {directory.path} ({error}); use another replica") from error
+    """A member whose copy of the log is incomplete still has the log that the copy replaces."""
+    errors = []
+    for etcd_directory in (directory.etcd_directory, directory.replaced_directory):
+        try:
+            if items := await read_etcd_directory(configuration, directory, etcd_directory, compare_with_wal=False):
+                return items
+        except (DamagedDataError, LogUnavailableError, TimeoutError) as error:
+            errors.append(error)
+    if errors:
+        raise StorageError(f"cannot read the log in {directory.path} ({errors[0]}); use another replica") from errors[0]
     genesis_state = directory.read_genesis()
     if genesis_state is None:
         raise StorageError(f"data_directory {directory.path} holds no log; use another replica or a backup")
     return [Snapshot(0, genesis_state)]
 
 
-async def _read_copy(executable: Path, etcd_directory: Path) -> list[Snapshot | Entry]:
+async def read_etcd_directory(
+    configuration: ReplicationConfiguration, directory: DataDirectory, etcd_directory: Path, *, compare_with_wal: bool
+) -> list[Snapshot | Entry]:
+    """Return the verified snapshot and entries, or nothing if there is no snapshot."""
+    state = await asyncio.to_thread(read_raft_state, etcd_directory)
+    if state is None:
+        return []
+    executable = find_etcd(configuration.etcd_path)
+    validate_upgrade(directory.read_etcd_version(), read_etcd_version(executable))
+    for abandoned_directory in directory.path.glob("offline-*"):
+        await asyncio.to_thread(shutil.rmtree, abandoned_directory)
+    with tempfile.TemporaryDirectory(prefix="offline-", dir=directory.path) as temporary_directory:
+        copy = Path(temporary_directory) / "etcd"
+        await asyncio.to_thread(_prepare_copy, etcd_directory, copy, state)
+        return await _read_copy(executable, copy, compare_with_wal)
+
+
+def _prepare_copy(etcd_directory: Path, copy: Path, state: RaftState) -> None:
+    shutil.copytree(etcd_directory, copy, ignore=shutil.ignore_patterns("*.tmp"))
+    last_index = state.last_entry[1]
+    if state.member_id not in state.latest_voter_ids:
+        # A forced new cluster removes the other voters, and etcd panics if none is left.
+        append_promotion(copy, state)
+        last_index += 1
+    # It also discards the entries after the commit index, which etcd does not fsync.
+    advance_hard_state(copy, commit_index=last_index)
+
+
+async def _read_copy(executable: Path, etcd_directory: Path, compare_with_wal: bool) -> list[Snapshot | Entry]:
     process = EtcdProcess(executable, etcd_directory, etcd_directory.parent, _ISOLATED_SETTINGS)
     client = EtcdClient(process.socket_path, TIMEOUT_S)
     try:
@@ -70,6 +90,9 @@ async def _read_copy(executable: Path, etcd_directory: Path) -> list[Snapshot | 
                 await asyncio.sleep(BUSY_POLL_INTERVAL_S)
             if not await store.has_snapshot(client):
                 return []
+            if compare_with_wal:
+                barrier, revision = await integrity.write_unique_barrier(client, "@offline")
+                await integrity.verify_against_wal(client, etcd_directory, barrier, revision)
             commit_position = await store.read_commit_position(client)
             async with aclosing(store.follow(client, store.Cursor())) as items:
                 return await read_until(items, commit_position)

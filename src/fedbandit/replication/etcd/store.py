@@ -26,6 +26,9 @@ MANIFEST_KEY = b"1/manifest"
 CHUNK_PREFIX = b"1/chunk/"
 BARRIER_PREFIX = b"1/barrier/"
 REMOVAL_KEY = b"1/removal"
+CONDITIONAL_KEYS = (MANIFEST_KEY, REMOVAL_KEY)
+"""Written by `compare_and_put`."""
+KEY_RANGE = (b"1/", b"10")
 
 # etcd keeps its last 5,000 to 7,000 writes in memory, whatever their size.
 CHUNK_BYTES = 64 * 1024
@@ -102,23 +105,6 @@ async def follow(client: EtcdClient, cursor: Cursor) -> AsyncGenerator[Snapshot 
 async def write_barrier(client: EtcdClient, name: str) -> int:
     """Commit a write on behalf of the replica `name`, and return the term in which it was applied."""
     return int((await client.put(BARRIER_PREFIX + name.encode(), b"")).raft_term)
-
-
-async def read_fingerprint(client: EtcdClient, name: str) -> tuple[int, ...]:
-    """Summarize the database as of the last barrier of `name`. Members that applied the same writes agree on it."""
-    return await _summarize_database(client, await client.read(BARRIER_PREFIX + name.encode()))
-
-
-async def read_local_fingerprint(client: EtcdClient, name: str) -> tuple[int, ...]:
-    """Like `read_fingerprint`, as of the last barrier that this member has applied."""
-    return await _summarize_database(client, await client.read_local(BARRIER_PREFIX + name.encode()))
-
-
-async def _summarize_database(client: EtcdClient, barrier: Any | None) -> tuple[int, ...]:
-    if barrier is None:
-        return ()
-    pairs = [await client.read_local(key, barrier.mod_revision) for key in (ENTRY_KEY, MANIFEST_KEY)]
-    return tuple(number for pair in (barrier, *pairs) if pair for number in (pair.mod_revision, pair.version))
 
 
 def _decode_entry(pair: Any, current_revision: int, cursor: Cursor) -> Entry:

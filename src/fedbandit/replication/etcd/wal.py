@@ -19,6 +19,7 @@ from google.protobuf.message import DecodeError
 
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.etcd.protobuf import define_message
+from fedbandit.replication.log import LogUnavailableError
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
@@ -42,6 +43,11 @@ _ConfChange = define_message("ConfChange", id=int, type=int, member_id=int, cont
 _SnapshotFile = define_message("SnapshotFile", crc=int, data=bytes)
 _Snapshot = define_message("Snapshot", data=bytes, metadata=bytes)
 _SnapshotMetadata = define_message("SnapshotMetadata", conf_state=bytes)
+_Request = define_message(
+    "InternalRaftRequest",
+    id=int,
+    **dict.fromkeys(("v2", "range", "put", "delete", "txn", "compaction", "grant", "revoke", "alarm"), bytes),
+)
 _ConfState = define_message("ConfState", voters=list)
 
 
@@ -58,6 +64,17 @@ class RaftState(msgspec.Struct, frozen=True, kw_only=True):
     """The voters before the last committed change since the snapshot. Empty in a report of an earlier release."""
     is_removed: bool = False
     """Whether this log holds the removal of its own member."""
+    snapshot_entry: tuple[int, int] | None = None
+    """The WAL holds every entry after this one. None if the member has never started."""
+
+
+class EntryBatch(msgspec.Struct, frozen=True):
+    """Consecutive Raft entries, as in an AppendEntries message."""
+
+    previous_entry: tuple[int, int]
+    entries: list[bytes]
+    term: int
+    commit_index: int
 
 
 @dataclass(slots=True)
@@ -103,15 +120,24 @@ class _Replay:
 
     def list_changes(self, snapshot_index: int) -> tuple[list[tuple[int, Any]], bool]:
         """Return the membership changes after the snapshot, and whether no earlier file can have more."""
-        changes, end_index = [], math.inf
+        entries, is_complete = self.list_entries(snapshot_index)
+        entries = [entry for entry in entries if entry.type == _CONF_CHANGE_ENTRY]
+        return [(entry.index, _decode_record(_ConfChange, entry.data)) for entry in entries], is_complete
+
+    def list_entries(self, after_index: int) -> tuple[list[Any], bool]:
+        """Return the last consecutive entries after `after_index`, and whether no earlier file can have more."""
+        entries: list[Any] = []
+        end_index = math.inf
         for data in reversed(self.records[_ENTRY_RECORD]):
             entry = _decode_record(_Entry, data)
-            if snapshot_index < entry.index < end_index and entry.type == _CONF_CHANGE_ENTRY:
-                changes.append((entry.index, _decode_record(_ConfChange, entry.data)))
+            if entry.index + 1 < end_index < math.inf:
+                return entries[::-1], True  # The member received a snapshot in place of the missing entries.
+            if after_index < entry.index < end_index:
+                entries.append(entry)
             end_index = min(end_index, entry.index)  # An entry replaces those at and after its index.
-            if end_index <= snapshot_index + 1:
-                return changes[::-1], True
-        return changes[::-1], False
+            if end_index <= after_index + 1:
+                return entries[::-1], True
+        return entries[::-1], False
 
 
 def list_wal_files(etcd_directory: Path) -> list[Path]:
@@ -123,15 +149,9 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
 
     Files before the last snapshot are skipped: etcd exits on damage in them, and truncates only its last file.
     """
-    paths = list_wal_files(etcd_directory)
-    for start in reversed(range(len(paths) or 1)):
-        replay = _replay_wal(paths[start:])
-        hard_state = replay.decode_last(_STATE_RECORD, _HardState)
-        snapshot = replay.find_snapshot(commit_index := hard_state.commit)
-        changes, is_complete = replay.list_changes(snapshot[1]) if snapshot else ([], False)
-        if is_complete:
-            break
-    if commit_index == 0:
+    replay, snapshot, changes = _replay_since_snapshot(etcd_directory)
+    hard_state = replay.decode_last(_STATE_RECORD, _HardState)
+    if (commit_index := hard_state.commit) == 0:
         return None
     if snapshot is None:
         raise DamagedDataError("the WAL has no snapshot record")
@@ -148,7 +168,70 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
         latest_voter_ids=_compute_voters(conf_state, [change for _, change in changes]),
         previous_voter_ids=_compute_voters(conf_state, committed_changes[:-1]),
         is_removed=any((change.type, change.member_id) == (_ChangeType.REMOVE, member_id) for _, change in changes),
+        snapshot_entry=snapshot,
     )
+
+
+def find_snapshot_index(etcd_directory: Path) -> int:
+    """Return the index of the newest Raft snapshot file, or 0."""
+    paths = (etcd_directory / "member" / "snap").glob(f"*-{'[0-9a-f]' * 16}.snap")
+    return max((int(path.stem[-16:], 16) for path in paths), default=0)
+
+
+def read_put_requests(etcd_directory: Path) -> list[bytes]:
+    """Return the last unconditional writes in the WAL, which follow the last alarm: a space alarm voids writes."""
+    requests: list[bytes] = []
+    replay = _replay_wal(list_wal_files(etcd_directory))
+    snapshots = (_decode_record(_SnapshotRecord, data) for data in replay.records[_SNAPSHOT_RECORD])
+    snapshot_terms = {snapshot.index: snapshot.term for snapshot in snapshots}
+    for entry in replay.list_entries(0)[0]:
+        if snapshot_terms.get(entry.index, entry.term) != entry.term:
+            requests.clear()  # A received snapshot replaced this entry, which never committed.
+        elif entry.type != _CONF_CHANGE_ENTRY:
+            request = _decode_record(_Request, entry.data)
+            if request.v2:
+                continue  # This field is the method of a version 2 request, whose other fields have other meanings.
+            if request.HasField("alarm"):
+                requests.clear()
+            elif request.put:
+                requests.append(request.put)
+    return requests
+
+
+def read_entry_batch(etcd_directory: Path, state: RaftState, after_index: int, max_bytes: int) -> EntryBatch:
+    """Return entries after `after_index` and after the snapshot. Only the last one can exceed `max_bytes`."""
+    terms, entries = _read_tail(etcd_directory, state)
+    previous_index = min(max(after_index, min(terms)), max(terms))
+    batch = EntryBatch((terms[previous_index], previous_index), [], state.term, state.commit_index)
+    for entry in entries:
+        if entry.index > previous_index and max_bytes > 0:
+            batch.entries.append(entry.SerializeToString())
+            max_bytes -= len(batch.entries[-1])
+    return batch
+
+
+def append_entry_batch(etcd_directory: Path, state: RaftState, batch: EntryBatch) -> None:
+    """Apply Raft's rule for AppendEntries to a stopped member. The batch must come from the best log."""
+    terms, _ = _read_tail(etcd_directory, state)
+
+    def has_entry(term: int, index: int) -> bool:
+        return index < min(terms) or terms.get(index) == term
+
+    entries = [_decode_record(_Entry, data) for data in batch.entries]
+    missing_entries = [entry for entry in entries if not has_entry(entry.term, entry.index)]
+    if not has_entry(*batch.previous_entry) or any(entry.index <= state.commit_index for entry in missing_entries):
+        raise LogUnavailableError(f"its log does not match the entries after (term, index) {batch.previous_entry}")
+    advance_hard_state(etcd_directory, term=batch.term)
+    path = list_wal_files(etcd_directory)[-1]
+    _append_records(path, _replay_wal([path]), _ENTRY_RECORD, [entry.SerializeToString() for entry in missing_entries])
+    advance_hard_state(etcd_directory, commit_index=min(batch.commit_index, batch.previous_entry[1] + len(entries)))
+
+
+def _read_tail(etcd_directory: Path, state: RaftState) -> tuple[dict[int, int], list[Any]]:
+    """Return the term at each index from the snapshot on, and the entries after the snapshot."""
+    term, index = state.snapshot_entry or (0, 0)
+    entries, _ = _replay_since_snapshot(etcd_directory)[0].list_entries(index)
+    return {index: term} | {entry.index: entry.term for entry in entries}, entries
 
 
 def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int = 0) -> None:
@@ -164,7 +247,7 @@ def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int
         vote=0 if term > previous.term else previous.vote,
         commit=max(commit_index, previous.commit),
     ).SerializeToString()
-    _append_record(paths[-1], replay, _STATE_RECORD, data)
+    _append_records(paths[-1], replay, _STATE_RECORD, [data])
 
 
 def append_promotion(etcd_directory: Path, state: RaftState) -> None:
@@ -174,19 +257,34 @@ def append_promotion(etcd_directory: Path, state: RaftState) -> None:
     change = _ConfChange(type=_ChangeType.ADD_VOTER, member_id=state.member_id, context=context)
     term, index = state.last_entry
     entry = _Entry(type=_CONF_CHANGE_ENTRY, term=term, index=index + 1, data=change.SerializeToString())
-    _append_record(paths[-1], _replay_wal(paths[-1:]), _ENTRY_RECORD, entry.SerializeToString())
+    _append_records(paths[-1], _replay_wal(paths[-1:]), _ENTRY_RECORD, [entry.SerializeToString()])
 
 
-def _append_record(path: Path, replay: _Replay, record_type: int, data: bytes) -> None:
-    record = _Record(type=record_type, crc=google_crc32c.extend(replay.crc, data), data=data).SerializeToString()
-    padding = -len(record) % 8
-    header = len(record) | ((_PADDING_FLAG | padding) << _LENGTH_BITS if padding else 0)
+def _append_records(path: Path, replay: _Replay, record_type: int, payloads: list[bytes]) -> None:
+    crc = replay.crc
     with path.open("r+b") as file:
         file.truncate(replay.end_offset)
         file.seek(replay.end_offset)
-        file.write(_FRAME_HEADER.pack(header) + record + bytes(padding))
+        for data in payloads:
+            crc = google_crc32c.extend(crc, data)
+            record = _Record(type=record_type, crc=crc, data=data).SerializeToString()
+            padding = -len(record) % 8
+            header = len(record) | ((_PADDING_FLAG | padding) << _LENGTH_BITS if padding else 0)
+            file.write(_FRAME_HEADER.pack(header) + record + bytes(padding))
         file.flush()
         os.fsync(file.fileno())
+
+
+def _replay_since_snapshot(etcd_directory: Path) -> tuple[_Replay, tuple[int, int] | None, list[tuple[int, Any]]]:
+    """Return the replay of the fewest files that reach the snapshot, the snapshot, and the later membership changes."""
+    paths = list_wal_files(etcd_directory)
+    for start in reversed(range(len(paths) or 1)):
+        replay = _replay_wal(paths[start:])
+        snapshot = replay.find_snapshot(replay.decode_last(_STATE_RECORD, _HardState).commit)
+        changes, is_complete = replay.list_changes(snapshot[1]) if snapshot else ([], False)
+        if is_complete:
+            break
+    return replay, snapshot, changes
 
 
 def _replay_wal(paths: list[Path]) -> _Replay:

@@ -11,7 +11,7 @@ from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor import messages
 from fedbandit.replication.supervisor.membership import name_peer_urls
 from fedbandit.replication.supervisor.messages import Done, Members, Message, Report, Request
-from fedbandit.replication.supervisor.start_rules import FORCE_ADVICE, RejoinVoter, StartMembers
+from fedbandit.replication.supervisor.start_rules import FORCE_ADVICE, CopyEntries, RejoinVoter, StartMembers
 
 logger = logging.getLogger(__name__)
 
@@ -29,12 +29,7 @@ class ColdStart:
     async def stop_members(self, names: Sequence[str]) -> list[Report]:
         reports: list[Report] = await self._send_to_all(names, lambda _: messages.Stop(), Report)
         self._reports = {report.name: report for report in reports}
-        # Unchanged tokens prove that all were stopped at the same time, and that no other coordinator's `Start` can
-        # still succeed on any of them.
-        confirmations = await self._send_to_all(names, lambda _: messages.GetReport(), Report)
-        if any(item.start_token != self._get_token(item.name) or item.is_running for item in confirmations):
-            raise LogUnavailableError("another replica began a start at the same time")
-        return reports
+        return await self._confirm_reports()
 
     async def start_members(self, plan: StartMembers) -> None:
         logger.info("%s: no quorum is running; starting %s", self._configuration.name, ", ".join(plan.names))
@@ -43,7 +38,26 @@ class ColdStart:
         await self._send_to_all(plan.names, lambda name: messages.Start(self._get_token(name)), Done)
         await self._start_election(plan.names, plan.raised_terms)
 
+    async def copy_entries(self, plan: CopyEntries) -> list[Report]:
+        """Return all reports after the copy."""
+        source = plan.source_name
+        logger.info("%s: copying the last entries of %s to %s", self._configuration.name, source, plan.target_names)
+        for term in plan.raised_terms:
+            await self._raise_term(term)
+        for name in plan.target_names:
+            state = self._reports[name].raft_state
+            index = state.commit_index if state else 0
+            while True:
+                request = messages.ReadEntries(self._get_token(source), index)
+                batch = (await self._send_request(source, request, messages.Entries)).batch
+                if not batch.entries:
+                    break
+                await self._send_request(name, messages.AppendEntries(self._get_token(name), batch), Done)
+                index = batch.previous_entry[1] + len(batch.entries)
+        return await self._confirm_reports()
+
     async def rejoin_voter(self, plan: RejoinVoter) -> None:
+        await self._send_request(plan.name, messages.VerifyStoppedLog(self._get_token(plan.name)), Done)
         await self._send_request(plan.name, messages.Start(self._get_token(plan.name)), Done)
         members = (await self._send_request(plan.name, messages.GetMembers(), Members)).members
         lost_url = next(member.peer_urls[0] for member in members if member.id == plan.lost_id)
@@ -57,6 +71,15 @@ class ColdStart:
         peer_urls = name_peer_urls(self._configuration.members, {item.id: item.peer_urls[0] for item in members})
         await self._send_request(names[0], messages.Rejoin(self._get_token(names[0]), peer_urls), Done)
         await self._start_election((plan.name, names[0]), ())
+
+    async def _confirm_reports(self) -> list[Report]:
+        """Unchanged tokens prove that all were stopped at the same time, and that no other coordinator's `Start` can
+        still succeed on any of them."""
+        reports: list[Report] = await self._send_to_all(self._reports, lambda _: messages.GetReport(), Report)
+        if any(item.start_token != self._get_token(item.name) or item.is_running for item in reports):
+            raise LogUnavailableError("another replica began a start at the same time")
+        self._reports = {report.name: report for report in reports}
+        return reports
 
     async def _raise_term(self, term: int) -> None:
         await self._send_to_all(self._reports, lambda name: messages.RaiseTerm(self._get_token(name), term), Done)

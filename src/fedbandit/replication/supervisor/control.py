@@ -16,7 +16,8 @@ from fedbandit.replication.etcd.http_api import Connection
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.messages import PROTOCOL_VERSION, Envelope, Propose, Refusal, Reply, Request
 
-MAX_MESSAGE_BYTES = 262_144
+MAX_MESSAGE_BYTES = 4_000_000
+"""Fits `MAX_ENTRY_BATCH_BYTES` and one more of etcd's largest entries."""
 LENGTH_BYTES = 4
 RECONNECT_DELAY_S = 1.0
 MAX_IDLE_S = 2.0

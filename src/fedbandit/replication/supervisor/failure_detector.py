@@ -1,7 +1,9 @@
-"""Starts an election as soon as the leader's etcd process stops answering.
+"""Starts an election as soon as the leader's etcd process stops answering, or once its core process hangs.
 
 etcd sends heartbeats from the loop that waits for fsync, so its own timer cannot tell a slow disk from a failure, and
 is set long. The probes here need no disk. A wrong suspicion costs only an election.
+
+Snapshots, estimates and admissions need the leader's core. Load delays its answers, so it has a much longer timeout.
 """
 
 import asyncio
@@ -19,6 +21,10 @@ from fedbandit.replication.supervisor.peers import Peers
 
 logger = logging.getLogger(__name__)
 
+CORE_PROBE_INTERVAL_S = 0.5
+CORE_TIMEOUT_FACTOR = 5
+"""The leader's core is suspected after this many consecutive probes of `probe_timeout_s` each."""
+
 
 class FailureDetector:
     def __init__(self, local: LocalMember, peers: Peers) -> None:
@@ -28,6 +34,7 @@ class FailureDetector:
         self._timeout_s = local.configuration.election_timeout_s / 2
         self._deadline_s = math.inf
         """The leader is suspected from this time on, unless it answers."""
+        self._core_deadline_s = math.inf
         self._has_campaigned_since_answer = False
 
     async def run(self) -> None:
@@ -38,29 +45,54 @@ class FailureDetector:
             await asyncio.sleep(self._interval_s)
 
     async def _watch_leader(self, client: EtcdClient) -> None:
-        """Return when another member leads. The followers campaign in turn, each once, so that a slow election ends."""
-        local, leader_id, has_campaigned = self._local, client.leader_id, False
+        """Return when another member leads."""
+        local, leader_id = self._local, client.leader_id
         urls = [url for member in await client.list_members() if leader_id == member.ID for url in member.peerURLs]
         names = sorted(member.name for member in local.configuration.members if member.peer_url not in urls)
         leader = next((member for member in local.configuration.members if member.peer_url in urls), None)
         if leader is None or local.configuration.name not in names:
             return
-        rank = names.index(local.configuration.name)
-        self._deadline_s = math.inf
-        probes = asyncio.create_task(self._send_probes(PeerPort(leader.host, leader.peer_port, leader.host, local.tls)))
-        try:
-            while client is local.client and client.leader_id in (0, leader_id):
-                overdue_s = time.monotonic() - self._deadline_s
-                local.suspected_leader_id = leader_id if overdue_s >= 0 else 0
-                if overdue_s < 0:
-                    has_campaigned = False
-                elif overdue_s >= rank * self._timeout_s and not has_campaigned:
-                    with suppress(LogUnavailableError):
-                        has_campaigned = await self._start_campaign(client, leader_id, rank)
-                await asyncio.sleep(self._interval_s / 2 if overdue_s >= 0 else self._interval_s)
-        finally:
-            local.suspected_leader_id = 0
-            probes.cancel()
+        self._deadline_s = self._core_deadline_s = math.inf
+        async with asyncio.TaskGroup() as task_group:
+            peer_port = PeerPort(leader.host, leader.peer_port, leader.host, local.tls)
+            probes = list(map(task_group.create_task, (self._send_probes(peer_port), self._probe_core(leader.name))))
+            try:
+                await self._campaign_when_overdue(client, leader_id, names.index(local.configuration.name))
+            finally:
+                local.suspected_leader_id = 0
+                for probe in probes:
+                    probe.cancel()
+
+    async def _campaign_when_overdue(self, client: EtcdClient, leader_id: int, rank: int) -> None:
+        """The followers campaign in turn, each once, so that a slow election ends."""
+        local, has_campaigned = self._local, False
+        while client is local.client and client.leader_id in (0, leader_id):
+            overdue_s = self._get_overdue_s()
+            local.suspected_leader_id = leader_id if overdue_s >= 0 else 0
+            if overdue_s < 0:
+                has_campaigned = False
+            elif overdue_s >= rank * self._timeout_s and not has_campaigned:
+                with suppress(LogUnavailableError):
+                    has_campaigned = await self._start_campaign(client, leader_id, rank)
+            await asyncio.sleep(self._interval_s / 2 if overdue_s >= 0 else self._interval_s)
+
+    def _get_overdue_s(self) -> float:
+        return time.monotonic() - min(self._deadline_s, self._core_deadline_s)
+
+    async def _probe_core(self, leader_name: str) -> None:
+        """Failures are counted, not timed, so that a pause of this process raises no suspicion."""
+        failure_count = 0
+        while True:
+            retry_s = time.monotonic() + self._local.configuration.probe_timeout_s
+            try:
+                await self._peers.send(leader_name, GetReport(), Report)
+            except LogUnavailableError:
+                await asyncio.sleep(retry_s - time.monotonic())
+                if (failure_count := failure_count + 1) == CORE_TIMEOUT_FACTOR:
+                    self._core_deadline_s = time.monotonic()
+            else:
+                failure_count, self._core_deadline_s = 0, math.inf
+                await asyncio.sleep(CORE_PROBE_INTERVAL_S)
 
     async def _send_probes(self, leader: PeerPort) -> None:
         """Before the first answer, only a refusal is suspicious, since another error may affect the probes alone."""
@@ -90,13 +122,15 @@ class FailureDetector:
         peer_count = len(local.configuration.members) // 2
 
         def count_leaderless(reports: list[Report]) -> int:
-            return sum(item.is_running and not item.voter_id and item.epoch == local.epoch for item in reports)
+            # If only the leader's core hangs, its etcd member supplies the vote that a stopped peer cannot.
+            items = [item for item in reports if item.is_running or time.monotonic() < self._deadline_s]
+            return sum(not item.voter_id and item.epoch == local.epoch for item in items)
 
         reports = await self._peers.collect_replies(
             GetReport(), Report, lambda items: count_leaderless(items) >= peer_count or any(x.voter_id for x in items)
         )
         await client.refresh_status()
-        is_suspected = client.leader_id in (0, leader_id) and time.monotonic() >= self._deadline_s
+        is_suspected = client.leader_id in (0, leader_id) and self._get_overdue_s() >= 0
         if not (is_suspected and count_leaderless(reports) >= peer_count and client.has_applied_all):
             return False
         logger.info("%s: the leader does not answer; starting an election", local.configuration.name)

@@ -10,7 +10,7 @@ from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.etcd.http_api import read_fsync_totals
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.local_member import LocalMember
-from fedbandit.replication.supervisor.messages import DiskLatency, GetReport, MeasureDisk, Report
+from fedbandit.replication.supervisor.messages import DiskLatency, Done, GetReport, MeasureDisk, Report, VerifySource
 from fedbandit.replication.supervisor.peers import Peers
 
 logger = logging.getLogger(__name__)
@@ -21,6 +21,8 @@ SLOW_FSYNC_S = 0.05
 SLOW_FSYNC_RATIO = 2
 """The leader's disk is slow if its mean fsync exceeds this multiple of a follower's by `SLOW_FSYNC_S`."""
 TRANSFER_PAUSE_S = 10.0
+LATE_REPORT_S = 0.1
+"""How long a transfer waits for other voters after the first has replied."""
 
 
 def choose_faster_voter(leader: DiskLatency, followers: Sequence[DiskLatency]) -> DiskLatency | None:
@@ -28,16 +30,20 @@ def choose_faster_voter(leader: DiskLatency, followers: Sequence[DiskLatency]) -
     return fastest if leader.fsync_s > SLOW_FSYNC_RATIO * fastest.fsync_s + SLOW_FSYNC_S else None
 
 
-async def transfer_leadership(local: LocalMember, peers: Peers) -> None:
+async def transfer_leadership(local: LocalMember, peers: Peers, verification: VerifySource | None = None) -> None:
+    """Choose the voter that has applied the most, since one with a slow disk lags. It must pass `verification`."""
     client = local.get_leader_client()
 
-    def find_voter_ids(reports: Iterable[Report]) -> list[int]:
-        return [report.voter_id for report in reports if report.voter_id and report.epoch == local.epoch]
+    def find_voters(reports: Iterable[Report]) -> list[Report]:
+        return [item for item in reports if item.voter_id and not item.is_leader and item.epoch == local.epoch]
 
-    reports = await peers.collect_replies(GetReport(), Report, lambda replies: bool(find_voter_ids(replies)))
-    if not (voter_ids := find_voter_ids(reports)):
+    reports = await peers.collect_replies(GetReport(), Report, lambda items: bool(find_voters(items)), LATE_REPORT_S)
+    if not (voters := find_voters(reports)):
         raise LogUnavailableError("no other voter is ready to become the leader")
-    await client.move_leader(voter_ids[0])
+    target = max(voters, key=lambda voter: voter.applied_index)
+    if verification:
+        await peers.send(target.name, verification, Done)
+    await client.move_leader(target.voter_id)
 
 
 async def measure_disk(local: LocalMember) -> DiskLatency:

@@ -21,8 +21,10 @@ from fedbandit.replication.certificates import read_validity
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
+from fedbandit.replication.etcd import wal
 from fedbandit.replication.etcd.client import BUSY_POLL_INTERVAL_S, EtcdClient
 from fedbandit.replication.etcd.http_api import EtcdMember, PeerPort
+from fedbandit.replication.etcd.offline import read_etcd_directory
 from fedbandit.replication.etcd.process import (
     EtcdProcess,
     build_member_settings,
@@ -43,6 +45,7 @@ MIN_FREE_BYTES = 140_000_000
 MAX_FAILURE_COUNT = 2
 # A failure may have another cause than the disk, so a disk that could not be replaced is tried again.
 FAILURE_MEMORY_S = 60.0
+MAX_ENTRY_BATCH_BYTES = 2_000_000
 
 
 class LocalMember:
@@ -58,7 +61,11 @@ class LocalMember:
         self.suspected_leader_id = 0
         self.has_served = False
         self.failure_count = 0
+        self.cold_start_count = 0
+        self.last_progress_s = time.monotonic()
+        """When the member last worked, or had no leader to follow."""
         self.last_failure = ""
+        self._is_damaged = False
         self._last_failure_s = 0.0
         self._process: EtcdProcess | None = None
         self._is_verified = False
@@ -68,7 +75,9 @@ class LocalMember:
         self._start_state: RaftState | None = None
         """Of the running member, when it started. None if it joined."""
         self._marker: BootstrapMarker | None = None
+        self._replaced_entry: tuple[int, int] | None = None
         self._wal_signature: object = None
+        self._verified_wal_signature: object = None
         self._host_problem = "the data directory has not been read yet"
         self._listen_ip = ""
         self._etcd_version = EtcdVersion(0, 0)
@@ -86,7 +95,6 @@ class LocalMember:
 
     def get_report(self, reachable_names: frozenset[str]) -> Report:
         client = self.client
-        is_usable = client is None and self.failure_count < MAX_FAILURE_COUNT
         has_leader = client is not None and client.leader_id not in (0, self.suspected_leader_id)
         return Report(
             name=self.configuration.name,
@@ -97,14 +105,25 @@ class LocalMember:
             is_running=client is not None,
             voter_id=client.member_id if client and has_leader and not client.is_learner else 0,
             is_leader=client is not None and client.is_leader,
-            raft_state=self._raft_state if is_usable else None,
-            marker=self._marker if is_usable else None,
+            term=client.term if client else 0,
+            applied_index=client.applied_index if client else 0,
+            raft_state=None if client else self._raft_state,
+            replaced_entry=None if client else self._replaced_entry,
+            is_failing=self.failure_count >= MAX_FAILURE_COUNT,
+            is_damaged=self._is_damaged,
+            cold_start_count=self.cold_start_count,
+            marker=None if client else self._marker,
             host_problem=self._host_problem,
         )
 
     def get_leader_client(self) -> EtcdClient:
         if self.client is None or not self.client.is_leader:
             raise LogUnavailableError("it is not the leader")
+        return self.client
+
+    def get_follower_client(self) -> EtcdClient:
+        if self.client is None or not self.client.leader_id:
+            raise LogUnavailableError("it knows no leader")
         return self.client
 
     async def wait_for_members(self) -> list[EtcdMember]:
@@ -143,28 +162,30 @@ class LocalMember:
 
     async def mark_verified(self, client: EtcdClient) -> None:
         async with self._lock:
-            if client is self.client:
+            if client is self.client and not self._must_stop:
                 await asyncio.to_thread(self.directory.write_etcd_version, self._etcd_version)
+                await asyncio.to_thread(self.directory.remove_replaced_log)
         if client is self.client and not self._must_stop:
             self._is_verified = self.has_served = True
+            self.cold_start_count = 0
             self.notify_change()
 
     def record_failure(self, client: EtcdClient, cause: str, *, is_damage: bool) -> None:
         """Stop serving from the process behind `client`. Damage, or repeated failure, leads to a replacement."""
         if client is self.client and not self._must_stop:
-            logger.warning("%s: %s", self.configuration.name, cause)
-            self.failure_count += MAX_FAILURE_COUNT if is_damage else 1
-            self.last_failure, self._last_failure_s = cause, time.monotonic()
+            self._count_failure(cause, is_damage=is_damage)
             self._is_verified, self._must_stop = False, True
 
     async def refresh(self) -> None:
         """Notice an exited or failed process, and read the disk of a stopped member."""
         async with self._lock:
+            if self.client:
+                self.client.check_monitor()
             if self._process and self.client and (exit_code := self._process.get_exit_code()) is not None:
                 cause = f"etcd exited with code {exit_code}: {self._process.last_error}"
                 if self._process.version_error:
                     self._version_errors[self._etcd_version] = self._process.version_error
-                elif exit_code > 0 and not self._check_free_space():
+                elif (exit_code > 0 or not self._is_verified) and not self._check_free_space():
                     self.record_failure(self.client, cause, is_damage=False)
                 else:
                     logger.warning("%s: %s", self.configuration.name, cause)
@@ -176,7 +197,7 @@ class LocalMember:
             if (
                 self._process is None or self.is_available
             ) and time.monotonic() > self._last_failure_s + FAILURE_MEMORY_S:
-                self.failure_count = 0
+                self.failure_count, self._is_damaged = 0, False
 
     async def stop(self) -> None:
         async with self._lock:
@@ -194,6 +215,32 @@ class LocalMember:
                 await asyncio.to_thread(advance_hard_state, self.directory.etcd_directory, term=term)
                 self._raft_state = replace(self._raft_state, term=max(term, self._raft_state.term))
                 self._wal_signature = self._get_wal_signature()
+
+    async def read_entries(self, start_token: str, after_index: int) -> wal.EntryBatch:
+        async with self._lock:
+            state, directory = await self._require_log(start_token), self.directory.etcd_directory
+            return await asyncio.to_thread(wal.read_entry_batch, directory, state, after_index, MAX_ENTRY_BATCH_BYTES)
+
+    async def append_entries(self, start_token: str, batch: wal.EntryBatch) -> None:
+        async with self._lock:
+            state = await self._require_log(start_token)
+            await asyncio.to_thread(wal.append_entry_batch, self.directory.etcd_directory, state, batch)
+            self._raft_state = await asyncio.to_thread(read_raft_state, self.directory.etcd_directory)
+            self._wal_signature = self._get_wal_signature()
+
+    async def verify_stopped_log(self, start_token: str) -> None:
+        """The result is remembered, because a large log takes longer than one request may."""
+        async with self._lock:
+            await self._require_log(start_token)
+            if self._verified_wal_signature == self._wal_signature:
+                return
+            path = self.directory.etcd_directory
+            try:
+                await read_etcd_directory(self.configuration, self.directory, path, compare_with_wal=True)
+            except DamagedDataError as error:
+                self._count_failure(f"the disk is damaged: {error}", is_damage=True)
+                raise
+            self._verified_wal_signature = self._wal_signature
 
     async def start(self, start_token: str, joined_peer_urls: Mapping[str, str] | None = None) -> None:
         async with self._lock:
@@ -217,6 +264,18 @@ class LocalMember:
             await asyncio.to_thread(self._reset_directory, epoch)
             self.epoch = epoch
 
+    def _count_failure(self, cause: str, *, is_damage: bool) -> None:
+        logger.warning("%s: %s", self.configuration.name, cause)
+        self.failure_count += MAX_FAILURE_COUNT if is_damage else 1
+        self._is_damaged |= is_damage
+        self.last_failure, self._last_failure_s = cause, time.monotonic()
+
+    async def _require_log(self, start_token: str) -> RaftState:
+        await self._require_token(start_token)
+        if self._raft_state is None or self._marker:
+            raise LogUnavailableError("it has no log")
+        return self._raft_state
+
     def _get_peer_port(self) -> PeerPort:
         _, port = get_peer_listen_address(self.configuration)
         return PeerPort(self._listen_ip, port, self.configuration.local_member.host, self.tls)
@@ -237,7 +296,8 @@ class LocalMember:
             await asyncio.gather(process.kill(), client.close())
 
     def _reset_directory(self, epoch: int) -> None:
-        self._raft_state = self._marker = self._wal_signature = None
+        self._raft_state = self._marker = self._replaced_entry = self._wal_signature = None
+        self.failure_count, self._is_damaged = 0, False
         self.directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.directory.archive_log()
         self.directory.write_identity(Identity(cluster_id=self.configuration.cluster_id, epoch=epoch))
@@ -245,8 +305,9 @@ class LocalMember:
     def _prepare_disk(self, is_joining: bool) -> None:
         if is_joining:
             self.directory.remove_marker()
-            self.failure_count = 0
-        if is_joining or self._marker or self._raft_state is None:
+            self.failure_count, self._is_damaged = 0, False
+            self.directory.retain_etcd_data()
+        elif self._marker or self._raft_state is None:
             self.directory.remove_etcd_data()
 
     def _inspect_host(self) -> None:
@@ -281,6 +342,10 @@ class LocalMember:
         if marker is None:
             self.directory.remove_marker()
         self._raft_state = self._get_founder_state() if marker else state
+        self._replaced_entry = None
+        with suppress(DamagedDataError):
+            if replaced_state := read_raft_state(self.directory.replaced_directory):
+                self._replaced_entry = replaced_state.last_entry
         self._marker, self._wal_signature = marker, signature
 
     def _get_wal_signature(self) -> object:

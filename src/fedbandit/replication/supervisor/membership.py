@@ -21,7 +21,11 @@ ADMISSION_BARRIER_NAME = "@admission"
 
 
 async def admit_member(
-    client: EtcdClient, members: Sequence[Member], request: Admit, transfer_leadership: Callable[[], Awaitable[None]]
+    client: EtcdClient,
+    members: Sequence[Member],
+    request: Admit,
+    transfer_leadership: Callable[[], Awaitable[None]],
+    verify_database: Callable[[], Awaitable[None]],
 ) -> Resume | Join:
     """Let the member resume if its ID is still valid, and otherwise replace it with a learner."""
     if request.member not in members:
@@ -30,6 +34,7 @@ async def admit_member(
     previous_term = await store.write_barrier(client, ADMISSION_BARRIER_NAME)
     etcd_members = await client.list_members()
     if not any(request.member_id == item.ID and request.member.peer_url in item.peerURLs for item in etcd_members):
+        await verify_database()
         return await _replace_member(client, members, request.member)
     # A leader remembers how much of the log each follower had. A new one asks again.
     await transfer_leadership()
@@ -73,9 +78,11 @@ async def _replace_member(client: EtcdClient, members: Sequence[Member], member:
         if client.member_id == previous.ID:
             raise LogUnavailableError("its own address is not among its members; restart it")
         voter_count = sum(not item.isLearner for item in etcd_members)
-        if not previous.isLearner and voter_count % 2 == 0:
+        if previous.isLearner or voter_count % 2:
+            await _remove_member(client, removal, previous.ID)
+        elif member.peer_url in previous.peerURLs:
             raise LogUnavailableError("another replica is being replaced or added, and must finish first")
-        await _remove_member(client, removal, previous.ID)
+        # Otherwise the member fills the vacancy of an interrupted replacement, and the next one removes `previous`.
     etcd_members = await client.add_learner(member.peer_url)
     return Join(name_peer_urls(members, {item.ID: item.peerURLs[0] for item in etcd_members}))
 

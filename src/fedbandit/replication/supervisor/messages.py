@@ -4,10 +4,11 @@ import msgspec
 
 from fedbandit.replication.configuration import Member
 from fedbandit.replication.data_directory import BootstrapMarker
+from fedbandit.replication.etcd import integrity
 from fedbandit.replication.etcd.http_api import EtcdMember
-from fedbandit.replication.etcd.wal import RaftState
+from fedbandit.replication.etcd.wal import EntryBatch, RaftState
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -28,8 +29,19 @@ class Report(Message, frozen=True, kw_only=True):
     voter_id: int = 0
     """The member's ID while it is a running voter that knows a leader and does not suspect it; otherwise 0."""
     is_leader: bool = False
+    term: int = 0
+    applied_index: int = 0
+    """Both are of a running member."""
     raft_state: RaftState | None = None
-    """Of a stopped member. None if its disk is empty or damaged."""
+    """Of a stopped member, even if it fails to start. None only if its WAL is missing or fails its checksums."""
+    replaced_entry: tuple[int, int] | None = None
+    """The last entry of the log that the member has set aside for a copy."""
+    is_failing: bool = False
+    """Whether etcd has repeatedly exited or stalled. The log may be intact."""
+    is_damaged: bool = False
+    """Whether the database has failed a verification. The WAL may be intact."""
+    cold_start_count: int = 0
+    """How often a cold start has chosen the member since it last served."""
     marker: BootstrapMarker | None = None
     """Present if the member has a genesis and has never started."""
     host_problem: str = ""
@@ -47,6 +59,26 @@ class Stop(Message, frozen=True):
 class RaiseTerm(Message, frozen=True):
     start_token: str
     term: int
+
+
+class ReadEntries(Message, frozen=True):
+    """The reply is `Entries`."""
+
+    start_token: str
+    after_index: int
+
+
+class Entries(Message, frozen=True):
+    batch: EntryBatch
+
+
+class AppendEntries(Message, frozen=True):
+    start_token: str
+    batch: EntryBatch
+
+
+class VerifyStoppedLog(Message, frozen=True):
+    start_token: str
 
 
 class Start(Message, frozen=True):
@@ -89,6 +121,13 @@ class Admit(Message, frozen=True):
     member: Member
     member_id: int | None
     """None if the disk is empty or damaged."""
+    last_index: int = 0
+
+
+class VerifySource(Message, frozen=True):
+    """Asks the next leader to verify its database, if a member whose log ends at `last_index` may receive it."""
+
+    last_index: int
 
 
 class Resume(Message, frozen=True):
@@ -109,11 +148,11 @@ class Promote(Message, frozen=True):
 
 
 class GetFingerprint(Message, frozen=True):
-    name: str
+    barrier: integrity.Barrier
 
 
 class Fingerprint(Message, frozen=True):
-    value: tuple[int, ...]
+    value: integrity.Fingerprint
 
 
 class Propose(Message, frozen=True):
@@ -135,16 +174,20 @@ Request = (
     GetReport
     | Stop
     | RaiseTerm
+    | ReadEntries
+    | AppendEntries
+    | VerifyStoppedLog
     | Start
     | Rejoin
     | GetMembers
     | Campaign
     | MeasureDisk
     | Admit
+    | VerifySource
     | Promote
     | GetFingerprint
 )
-Reply = Report | Members | DiskLatency | Resume | Join | Fingerprint | Done | Refusal
+Reply = Report | Entries | Members | DiskLatency | Resume | Join | Fingerprint | Done | Refusal
 
 
 class Envelope(msgspec.Struct, frozen=True, kw_only=True):

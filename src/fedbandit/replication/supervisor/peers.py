@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TypeVar
 
 from fedbandit.replication.configuration import Member
@@ -62,19 +63,24 @@ class Peers:
         return member is not None and self._transport.post(member, self._local.epoch, proposal)
 
     async def collect_replies(
-        self, request: Request, reply_type: type[ReplyType], is_complete: Callable[[list[ReplyType]], bool]
+        self,
+        request: Request,
+        reply_type: type[ReplyType],
+        is_complete: Callable[[list[ReplyType]], bool],
+        extra_wait_s: float = 0.0,
     ) -> list[ReplyType]:
-        """Send `request` to all peers. Return their replies once `is_complete` accepts them or all have finished."""
+        """Send `request` to all peers. Return their replies once all have finished, or `extra_wait_s` after
+        `is_complete` has accepted them."""
         replies: list[ReplyType] = []
         tasks = [asyncio.create_task(self.send(name, request, reply_type)) for name in self.names]
         try:
-            for reply in asyncio.as_completed(tasks):
-                try:
-                    replies.append(await reply)
-                except LogUnavailableError:
-                    continue
-                if is_complete(replies):
-                    break
+            with suppress(TimeoutError):
+                async with asyncio.timeout(None) as timeout:
+                    for reply in asyncio.as_completed(tasks):
+                        with suppress(LogUnavailableError):
+                            replies.append(await reply)
+                            if timeout.when() is None and is_complete(replies):
+                                timeout.reschedule(asyncio.get_running_loop().time() + extra_wait_s)
         finally:
             for task in tasks:
                 task.cancel()

@@ -16,9 +16,11 @@ from fedbandit.replication.supervisor.failure_detector import FailureDetector
 from fedbandit.replication.supervisor.leadership import avoid_slow_leader, transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.peers import Peers
+from fedbandit.replication.supervisor.progress import track_progress
 from fedbandit.replication.supervisor.replicated_log import ReplicatedLog
 from fedbandit.replication.supervisor.shared_writes import SharedWrites
 from fedbandit.replication.supervisor.supervisor import Supervisor
+from fedbandit.replication.supervisor.verification import Verifier
 
 logger = logging.getLogger(__name__)
 
@@ -39,13 +41,20 @@ async def open_supervised_log(
     transport = ControlTransport(configuration)
     local = LocalMember(configuration, directory)
     peers = Peers(local, transport)
-    supervisor = Supervisor(local, peers)
+    verifier = Verifier(local, peers)
+    supervisor = Supervisor(local, peers, verifier)
     shared_writes = SharedWrites(local, peers)
     server = await transport.listen(supervisor.handle_request, shared_writes.handle_proposal)
     try:
         # If the supervisor fails, the task group cancels the caller: an unsupervised replica must not keep running.
         async with asyncio.TaskGroup() as task_group:
-            loops = (supervisor.run(), FailureDetector(local, peers).run(), avoid_slow_leader(local, peers))
+            loops = (
+                supervisor.run(),
+                FailureDetector(local, peers).run(),
+                avoid_slow_leader(local, peers),
+                track_progress(local),
+                verifier.run_scrubs(),
+            )
             tasks = list(map(task_group.create_task, loops))
             if load_members:
                 tasks.append(task_group.create_task(_reload_members(local, load_members)))

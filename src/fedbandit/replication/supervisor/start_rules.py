@@ -5,12 +5,14 @@ entry. A rolled-back disk looks like a lagging one, so no member starts on the e
 
 - A quorum is running: the others commit a barrier in a new term (see `membership`). Start in that term.
 - No quorum: stop the members and compare their logs. Start only a bare majority that includes the best logs, and
-  admit the others by the first rule.
+  admit the others by the first rule. A log counts even if its member cannot start or vote: its last entries are first
+  copied to the members that start.
 - One of three stays down: fence it, so that the other two hold every commit. They can then start without it, and
   either can rebuild the other's log.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+import zlib
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import combinations
 
@@ -46,8 +48,17 @@ class StartMembers:
 
 
 @dataclass(frozen=True, slots=True)
+class CopyEntries:
+    """Extend the stopped targets' logs to the best log, and then plan again."""
+
+    source_name: str
+    target_names: tuple[str, ...]
+    raised_terms: tuple[int, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
 class RejoinVoter:
-    """Start `name`, and then the only other voter with an empty log under its old ID."""
+    """Verify and start `name`, and then the only other voter with an empty log under its old ID."""
 
     name: str
     lost_id: int
@@ -55,6 +66,12 @@ class RejoinVoter:
 
 def get_majority(count: int) -> int:
     return count // 2 + 1
+
+
+def find_leader_name(peers: Iterable[Report]) -> str | None:
+    """A deposed leader whose disk hangs still claims to lead, in an earlier term."""
+    leader = max((peer for peer in peers if peer.is_leader), key=lambda peer: peer.term, default=None)
+    return leader.name if leader else None
 
 
 def find_fence_partner(local: Report, peers: Sequence[Report]) -> Report | None:
@@ -74,8 +91,8 @@ def plan_start(
     if local.host_problem:
         return Wait(local.host_problem)
     peers = [peer for peer in peers if peer.epoch == local.epoch]
-    if leaders := [peer.name for peer in peers if peer.is_leader]:
-        return RequestAdmission(leaders[0])
+    if leader_name := find_leader_name(peers):
+        return RequestAdmission(leader_name)
     if any(peer.voter_id for peer in peers):
         return Wait("a quorum is running; waiting for its leader to become reachable")
     reports = [local, *peers]
@@ -103,50 +120,127 @@ def plan_start(
 
 def plan_cold_start(
     local: Report, reports: Sequence[Report], *, has_grace_period_elapsed: bool
-) -> Wait | StartMembers | RejoinVoter:
+) -> Wait | StartMembers | CopyEntries | RejoinVoter:
     """Choose the members to start, given the `reports` of replicas that were all stopped at the same time."""
     if wait := _check_report_count(local, reports, has_grace_period_elapsed):
         return wait
     reports = _select_participants(local, reports)
     if _is_bootstrap(reports):
-        return StartMembers(tuple(report.name for report in sorted(reports, key=lambda report: not report.marker)))
+        all_names = tuple(report.name for report in sorted(reports, key=lambda report: not report.marker))
+        return StartMembers(_list_forced_founders(reports) or all_names)
     states = {report.name: report.raft_state for report in reports if report.raft_state}
     voter_names, quorum_size = _find_voters(states)
     if quorum_size > get_majority(len(local.member_names)):
         return Wait("the log has more voters than the configuration has members; list all replicas in members")
-    best_name = max(states, key=lambda name: (states[name].last_entry, name in voter_names), default=None)
-    if best_name and states[best_name].is_removed:
-        # A member that is fenced while it runs can still be one of the two that commit a record.
-        return Wait(
-            f"no quorum: {best_name} was being fenced, and has records that no voter has. Force a start from "
-            f"{best_name} (`fedbandit replicas force-start`)"
-        )
-    if len(voter_names) == 1 and len(reports) == len(local.member_names):
-        # The fenced member must be stopped too, since an empty member would vote for it.
-        state = states[voter_names[0]]
+    holder_names = _find_record_holders(states, voter_names)
+    for report in reports:
+        if report.replaced_entry and all(states[name].last_entry < report.replaced_entry for name in holder_names):
+            return Wait(
+                f"no quorum: {report.name} was being replaced, and its previous log has records that no voter has. "
+                f"Force a start from {report.name} (`fedbandit replicas force-start`)"
+            )
+    is_complete = len(reports) == len(local.member_names)
+    failing_names = {report.name for report in reports if report.is_failing or report.is_damaged}
+    working_names = [name for name in voter_names if name not in failing_names]
+    usable_names = [name for name in voter_names if name not in {item.name for item in reports if item.is_damaged}]
+    # The fenced member must be stopped too, since an empty member would vote for it.
+    if is_complete and len(sole_names := working_names or usable_names) == 1:
+        state = states[sole_names[0]]
         if len(state.committed_voter_ids) == 2 and state.committed_voter_ids == state.latest_voter_ids:
-            return RejoinVoter(voter_names[0], *(state.committed_voter_ids - {state.member_id}))
-    if len(voter_names) < quorum_size:
+            if state.last_entry == states[holder_names[0]].last_entry:
+                return RejoinVoter(sole_names[0], *(state.committed_voter_ids - {state.member_id}))
+            if _can_copy_entries(states[holder_names[0]], state):
+                return CopyEntries(holder_names[0], (sole_names[0],))
+    if len(usable_names) < quorum_size:
         return Wait(
-            f"no quorum: {quorum_size} voters with a log are required, but only {_format_names(voter_names)} qualify. "
-            f"Reconnect or repair {_format_names(local.member_names - set(voter_names))}. {FORCE_ADVICE}"
+            f"no quorum: {quorum_size} voters with a log are required, but only {_format_names(usable_names)} qualify. "
+            f"Reconnect or repair {_format_names(local.member_names - set(usable_names))}. {FORCE_ADVICE}"
         )
-    # An unreachable member may be running, which makes one of the started members dispensable for a quorum.
-    # Therefore all but one of them must have the best logs.
-    best_entries = [states[name].last_entry for name in voter_names[: quorum_size - 1]]
-    safe_choices = [
-        names
-        for names in combinations(voter_names, quorum_size)
-        if [states[name].last_entry for name in names[:-1]] == best_entries
+    choices = _list_safe_choices(states, holder_names, combinations(usable_names, quorum_size))
+    if not choices:
+        return Wait(
+            f"no quorum: {holder_names[0]} was being fenced or is damaged, and has records that no voter has. Force a "
+            f"start from {holder_names[0]} (`fedbandit replicas force-start`) or restore a backup"
+        )
+    names = min(choices, key=lambda choice: _rank_choice(reports, choice, needs_copy=bool(choices[choice])))
+    raised_terms = () if is_complete else _list_skipped_terms(states.values())
+    if choices[names]:
+        return CopyEntries(holder_names[0], choices[names], raised_terms)
+    return StartMembers(names, raised_terms)
+
+
+def _find_record_holders(states: Mapping[str, RaftState], voter_names: Sequence[str]) -> list[str]:
+    """Return the replicas that may have been part of the last commit's quorum, best log first.
+
+    Besides the voters, that is a member which is fenced while it runs, or a learner whose promotion is in its log.
+    """
+    best_entry = states[voter_names[0]].last_entry if voter_names else (0, 0)
+    pending_ids = states[voter_names[0]].latest_voter_ids if voter_names else frozenset()
+    other_names = [
+        name
+        for name, state in states.items()
+        if name not in voter_names
+        and (state.is_removed or state.member_id in state.latest_voter_ids)
+        and (state.last_entry > best_entry or state.member_id in pending_ids)
     ]
-    names = max(safe_choices, key=lambda choice: _count_links(reports, choice))
-    if len(reports) == len(local.member_names):
-        return StartMembers(names)
-    # The unreachable member may be a candidate or leader by a vote that a rolled-back member has forgotten, in a term
-    # that nobody reported. It is less than two strides ahead: only a second step exceeds that, and every second step
-    # follows a first step that a majority plus one have stored.
-    stride_count = max(state.term for state in states.values()) // TERM_STRIDE
-    return StartMembers(names, ((stride_count + 1) * TERM_STRIDE, (stride_count + 2) * TERM_STRIDE))
+    return sorted([*voter_names, *other_names], key=lambda name: states[name].last_entry, reverse=True)
+
+
+def _list_safe_choices(
+    states: Mapping[str, RaftState], holder_names: Sequence[str], quorums: Iterable[tuple[str, ...]]
+) -> dict[tuple[str, ...], tuple[str, ...]]:
+    """Map each quorum that may start to those of its members that first need the best log's entries.
+
+    An unreachable member may be running, which makes one of the started members dispensable for a quorum. Therefore
+    all but one of them must have the best logs.
+    """
+    choices: dict[tuple[str, ...], tuple[str, ...]] = {}
+    best = states[holder_names[0]]
+    for names in quorums:
+        pairs = zip(names[:-1], holder_names, strict=False)
+        lagging_names = tuple(name for name in names[:-1] if states[name].last_entry < best.last_entry)
+        if all(states[name].last_entry >= states[holder].last_entry for name, holder in pairs):
+            choices[names] = ()
+        elif all(_can_copy_entries(best, states[name]) for name in lagging_names):
+            choices[names] = lagging_names
+    return choices
+
+
+def _can_copy_entries(source: RaftState, target: RaftState) -> bool:
+    return bool(source.snapshot_entry and target.snapshot_entry and source.snapshot_entry <= target.last_entry)
+
+
+def _rank_choice(reports: Sequence[Report], names: Collection[str], *, needs_copy: bool) -> tuple[int, ...]:
+    """Lower is better. Failed attempts rotate the members, and the random tokens then break ties differently."""
+    chosen = [report for report in reports if report.name in names]
+    has_failed = any(report.cold_start_count for report in reports)
+    return (
+        -_count_links(reports, names),
+        sum(report.is_failing for report in chosen),
+        sum(report.cold_start_count for report in chosen),
+        needs_copy,
+        zlib.crc32("".join(report.start_token for report in chosen).encode()) * has_failed,
+    )
+
+
+def _list_skipped_terms(states: Iterable[RaftState]) -> tuple[int, ...]:
+    """The unreachable member may be a candidate or leader by a vote that a rolled-back member has forgotten, in a term
+    that nobody reported. It is less than two strides ahead: only a second step exceeds that, and every second step
+    follows a first step that a majority plus one have stored."""
+    stride_count = max(state.term for state in states) // TERM_STRIDE
+    return (stride_count + 1) * TERM_STRIDE, (stride_count + 2) * TERM_STRIDE
+
+
+def _list_forced_founders(reports: Iterable[Report]) -> tuple[str, ...]:
+    """Return the one majority that may start a forced genesis, or nothing without such a genesis.
+
+    Its first commit is on all of their disks, so an old copy of one disk cannot start the same epoch again.
+    """
+    for report in reports:
+        if report.marker and report.marker.is_forced:
+            default_names = sorted(report.member_names - {report.name})[: len(report.member_names) // 2]
+            return report.name, *(report.marker.partner_names or default_names)
+    return ()
 
 
 def _select_participants(local: Report, reports: Iterable[Report]) -> list[Report]:
@@ -160,7 +254,7 @@ def _select_participants(local: Report, reports: Iterable[Report]) -> list[Repor
 def _is_bootstrap(reports: Sequence[Report]) -> bool:
     """True if a genesis exists and no member has ever started."""
     return any(report.marker for report in reports) and not any(
-        report.is_running or (report.raft_state and not report.marker) for report in reports
+        report.is_running or report.replaced_entry or (report.raft_state and not report.marker) for report in reports
     )
 
 
@@ -189,8 +283,14 @@ def _check_report_count(local: Report, reports: Sequence[Report], has_grace_peri
     majority = get_majority(len(local.member_names))
     missing_names = local.member_names - {report.name for report in participants}
     log_names = [report.name for report in participants if report.is_running or report.raft_state]
-    if _is_bootstrap(participants) and any(report.marker and report.marker.is_forced for report in participants):
-        has_enough_reports = len(participants) >= majority
+    if _is_bootstrap(participants) and (founder_names := _list_forced_founders(participants)):
+        if absent_names := missing_names.intersection(founder_names):
+            return Wait(
+                f"no quorum: epoch {local.epoch} can begin only on {_format_names(founder_names)}, so that an old disk "
+                f"cannot begin it twice. Start or replace {_format_names(absent_names)}, or list the available "
+                f"replicas first in members of {founder_names[0]} and repeat the restore or forced start"
+            )
+        has_enough_reports = True
     elif not missing_names and (not log_names or (_is_bootstrap(participants) and len(log_names) < majority)):
         return Wait(
             f"the disks of {_format_names(local.member_names - set(log_names))} are empty or damaged, and a cluster "

@@ -8,9 +8,9 @@ from functools import partial
 from typing import cast
 
 from fedbandit.protocol.errors import FedbanditError
-from fedbandit.replication.etcd import store
+from fedbandit.replication.etcd import integrity
 from fedbandit.replication.etcd.client import EtcdClient
-from fedbandit.replication.log import LogUnavailableError, Snapshot
+from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor import messages, start_rules
 from fedbandit.replication.supervisor.cold_start import ColdStart
 from fedbandit.replication.supervisor.fence import Fence
@@ -19,6 +19,8 @@ from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.membership import admit_member
 from fedbandit.replication.supervisor.messages import Done, Reply, Report, Request
 from fedbandit.replication.supervisor.peers import Peers, ReplyType
+from fedbandit.replication.supervisor.progress import probe_progress
+from fedbandit.replication.supervisor.verification import Verifier
 
 logger = logging.getLogger(__name__)
 
@@ -37,16 +39,15 @@ NO_LEADER_REASON = "the local etcd member is starting, or is cut off from a majo
 
 
 class Supervisor:
-    def __init__(self, local: LocalMember, peers: Peers) -> None:
+    def __init__(self, local: LocalMember, peers: Peers, verifier: Verifier) -> None:
         self._local = local
         self._peers = peers
+        self._verifier = verifier
         self._wait_reason = "starting"
         self._membership_lock = asyncio.Lock()
         self._fence = Fence(local, peers, self._membership_lock)
         self._last_quorum_s = time.monotonic()
         """When this replica or a peer last knew a leader."""
-        self._last_progress_s = time.monotonic()
-        """When this member last worked, or had no leader to follow."""
         self._last_cold_start_s = float("-inf")
         self._cold_start_count = 0
         self._stall_count = 0
@@ -82,8 +83,15 @@ class Supervisor:
             case messages.RaiseTerm():
                 await local.raise_term(request.start_token, request.term)
                 self._last_cold_start_s = time.monotonic()
+            case messages.ReadEntries():
+                return messages.Entries(await local.read_entries(request.start_token, request.after_index))
+            case messages.AppendEntries():
+                await local.append_entries(request.start_token, request.batch)
+            case messages.VerifyStoppedLog():
+                await local.verify_stopped_log(request.start_token)
             case messages.Start():
                 await local.start(request.start_token)
+                local.cold_start_count += 1
                 self._last_cold_start_s = time.monotonic()
             case messages.Rejoin():
                 await local.start(request.start_token, request.peer_urls)
@@ -95,17 +103,29 @@ class Supervisor:
             case messages.MeasureDisk():
                 return await measure_disk(local)
             case messages.Admit():
-                self._fence.reset_timer()
-                async with self._membership_lock:
-                    transfer = partial(transfer_leadership, local, self._peers)
-                    return await admit_member(local.get_leader_client(), local.configuration.members, request, transfer)
+                return await self._admit_member(request)
+            case messages.VerifySource():
+                await self._verifier.verify_source(local.get_follower_client(), request.last_index)
             case messages.Promote():
                 await local.get_leader_client().promote_learner(request.member_id)
             case messages.GetFingerprint():
-                if local.client is None or not local.client.leader_id:
-                    raise LogUnavailableError("it knows no leader")
-                return messages.Fingerprint(await store.read_fingerprint(local.client, request.name))
+                client = local.get_follower_client()
+                revision = await integrity.find_barrier_revision(client, request.barrier)
+                return messages.Fingerprint(await integrity.compute_fingerprint(client, revision))
         return Done()
+
+    async def _admit_member(self, request: messages.Admit) -> Reply:
+        local = self._local
+        self._fence.reset_timer()
+        async with self._membership_lock:
+            client = local.get_leader_client()
+            return await admit_member(
+                client,
+                local.configuration.members,
+                request,
+                partial(transfer_leadership, local, self._peers, messages.VerifySource(request.last_index)),
+                partial(self._verifier.verify_database, client),
+            )
 
     def _get_report(self) -> Report:
         return self._local.get_report(frozenset(self._peers.reports))
@@ -134,9 +154,9 @@ class Supervisor:
                 delay_s = 2 * (now_s - self._last_cold_start_s)
                 self._next_admission_s = now_s + min(delay_s, MAX_FIRST_ADMISSION_DELAY_S)
             self._last_quorum_s, self._cold_start_count = now_s, 0
-        leader_name = next((peer.name for peer in peers if peer.is_leader), None)
-        if client is None or local.is_available or not (client.leader_id or leader_name):
-            self._last_progress_s = now_s
+        leader_name = start_rules.find_leader_name(peers)
+        if client is None or not (client.leader_id or leader_name):
+            local.last_progress_s = now_s
         if client is None:
             return await self._advance_stopped_member(peers)
         if wait_reason := await self._advance_running_member(client, leader_name):
@@ -173,9 +193,11 @@ class Supervisor:
 
     async def _advance_running_member(self, client: EtcdClient, leader_name: str | None) -> str:
         stall_timeout_s = _compute_backoff_s(INITIAL_STALL_TIMEOUT_S, self._stall_count)
-        if time.monotonic() > self._last_progress_s + stall_timeout_s:
+        if time.monotonic() > self._local.last_progress_s + stall_timeout_s:
+            await probe_progress(self._local)  # This process may have been paused, rather than etcd.
+        if time.monotonic() > self._local.last_progress_s + stall_timeout_s:
             self._stall_count += 1
-            cause = f"etcd did not catch up with a running quorum in {stall_timeout_s:.0f} s"
+            cause = f"etcd made no progress under a leader for {stall_timeout_s:.0f} s"
             self._local.record_failure(client, cause, is_damage=False)
             return cause
         if not client.leader_id:
@@ -188,7 +210,7 @@ class Supervisor:
         if client.has_space_alarm:
             await client.clear_space_alarms()
         if not self._local.is_verified:
-            await self._verify_member(client)
+            await self._verifier.verify_start(client)
             self._stall_count = self._admission_count = 0
         return ""
 
@@ -196,8 +218,9 @@ class Supervisor:
         return time.monotonic() > self._last_quorum_s + self._local.configuration.grace_period_s
 
     async def _request_admission(self, report: Report, leader_name: str) -> None:
-        member_id = report.raft_state.member_id if report.raft_state and not report.marker else None
-        request = messages.Admit(self._local.configuration.local_member, member_id)
+        request = messages.Admit(self._local.configuration.local_member, None)
+        if (state := report.raft_state) and not (report.marker or report.is_failing):
+            request = messages.Admit(request.member, state.member_id, state.last_entry[1])
         reply = await self._peers.send(leader_name, request, messages.Message)
         if isinstance(reply, messages.Join):
             logger.warning("%s: joining as a new member, with an empty log", report.name)
@@ -209,9 +232,10 @@ class Supervisor:
     async def _coordinate_cold_start(self, names: tuple[str, ...]) -> None:
         cold_start = ColdStart(self._local.configuration, self._send_request)
         reports = await cold_start.stop_members(names)
-        plan = start_rules.plan_cold_start(
-            self._get_report(), reports, has_grace_period_elapsed=self._has_grace_period_elapsed()
-        )
+        plan_start = partial(start_rules.plan_cold_start, has_grace_period_elapsed=self._has_grace_period_elapsed())
+        plan = plan_start(self._get_report(), reports)
+        if isinstance(plan, start_rules.CopyEntries):
+            plan = plan_start(self._get_report(), await cold_start.copy_entries(plan))
         match plan:
             case start_rules.Wait():
                 raise LogUnavailableError(plan.reason)
@@ -234,32 +258,6 @@ class Supervisor:
         await self._local.stop()
         await self._local.refresh()
         return self._get_report()
-
-    async def _verify_member(self, client: EtcdClient) -> None:
-        """Before it serves, a member must have a snapshot and a database that agrees with a majority's."""
-        directory, name = self._local.directory, self._local.configuration.name
-        await asyncio.to_thread(directory.remove_marker)
-        genesis_state = await asyncio.to_thread(directory.read_genesis)
-        if genesis_state is not None and await store.read_commit_position(client) == 0:
-            await store.save_snapshot(client, Snapshot(0, genesis_state))
-        await store.write_barrier(client, name)
-        self._last_progress_s = time.monotonic()
-        # The member has applied its own barrier, so these reads need no round trip.
-        expected = messages.Fingerprint(await store.read_local_fingerprint(client, name))
-        majority = start_rules.get_majority(sum(not member.isLearner for member in await client.list_members()))
-        replies = await self._peers.collect_replies(
-            messages.GetFingerprint(name), messages.Fingerprint, lambda items: items.count(expected) + 1 >= majority
-        )
-        if replies.count(expected) + 1 < majority:
-            # A barrier that timed out earlier may have committed since, so the local value is read again.
-            is_stable = expected.value == await store.read_fingerprint(client, name)
-            if is_stable and any(replies.count(reply) >= majority for reply in replies):
-                self._local.record_failure(client, "the database differs from a majority's", is_damage=True)
-            raise LogUnavailableError("waiting for a majority to confirm the local database")
-        if not await store.has_snapshot(client):
-            raise LogUnavailableError("waiting for the replica that has the genesis to store it")
-        await asyncio.to_thread(directory.remove_genesis)
-        await self._local.mark_verified(client)
 
 
 def _compute_backoff_s(initial_s: float, attempt_count: int) -> float:

@@ -1,0 +1,40 @@
+"""Measures whether the running member advances. etcd keeps naming its last leader while its disk hangs."""
+
+import asyncio
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from fedbandit.replication.etcd import store
+from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor.local_member import LocalMember
+
+POLL_INTERVAL_S = 2.0
+
+
+async def track_progress(local: LocalMember) -> None:
+    """An available member must apply entries or answer a quorum read. Any other must receive part of a database."""
+    applied_index = received_bytes = 0
+    while True:
+        await asyncio.sleep(POLL_INTERVAL_S)
+        if (client := local.client) and local.is_available and client.applied_index != applied_index:
+            applied_index, local.last_progress_s = client.applied_index, time.monotonic()
+            continue
+        await probe_progress(local)
+        previous_bytes = received_bytes
+        with suppress(OSError):
+            received_bytes = await asyncio.to_thread(_count_received_bytes, local.directory.etcd_directory)
+        if received_bytes != previous_bytes:
+            local.last_progress_s = time.monotonic()
+
+
+async def probe_progress(local: LocalMember) -> None:
+    if local.client and local.is_available:
+        with suppress(LogUnavailableError):
+            await store.read_commit_position(local.client)
+            local.last_progress_s = time.monotonic()
+
+
+def _count_received_bytes(etcd_directory: Path) -> int:
+    """etcd writes a database that it receives to a temporary file."""
+    return sum(path.stat().st_size for path in (etcd_directory / "member" / "snap").glob("tmp*"))

@@ -1,0 +1,159 @@
+"""One damaged, old or failing disk, combined with crashes and fences, loses no acknowledged record."""
+
+import asyncio
+import os
+import re
+import signal
+
+import msgspec
+import pytest
+
+from fedbandit.replication.etcd import store
+from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
+from tests.replication.cluster import write_etcd_wrapper
+from tests.waiting import wait_until
+
+RAFT_SNAPSHOT_COUNT = 2_000
+
+
+def get_database_path(cluster, name):
+    return cluster.directory / name / "etcd/member/snap/db"
+
+
+def replace_in_place(path, old, new):
+    """bbolt keeps stale copies in free pages, which are replaced too."""
+    wait_until(lambda: old in path.read_bytes())
+    with path.open("r+b") as file:
+        for match in re.finditer(re.escape(old), path.read_bytes()):
+            os.pwrite(file.fileno(), new, match.start())
+
+
+def fence_member(cluster, name):
+    def count_fences():
+        return sum(cluster.read_output(other).count("the third replica is fenced") for other in cluster.members)
+
+    fence_count = count_fences()
+    cluster.kill(name)
+    wait_until(lambda: count_fences() > fence_count, cluster.describe)
+
+
+def take_raft_snapshot(cluster, name):
+    """From then on, a new member receives the leader's database file."""
+    while not all(list(get_database_path(cluster, item).parent.glob("*.snap")) for item in cluster.processes):
+        cluster.append_padding(name, RAFT_SNAPSHOT_COUNT // 10)
+
+
+def break_etcd(directory, name, shell_command):
+    """Replace every later start of the member `name` by `shell_command`."""
+    return str(write_etcd_wrapper(directory, f'[ "$ETCD_NAME" = {name} ] && {shell_command}'))
+
+
+@pytest.mark.parametrize("shell_command", ["exit 2", pytest.param("exec sleep 600", marks=pytest.mark.slow)])
+def test_newest_log_counts_although_its_etcd_does_not_start(create_cluster, tmp_path, shell_command):
+    cluster = create_cluster(3, etcd_path=str(write_etcd_wrapper(tmp_path, "")))
+    cluster.kill("a")
+    restore_disk = cluster.save_disk("a")
+    cluster.start("a")
+    cluster.assert_acknowledged_records()
+    cluster.kill("b")
+    cluster.append("c", 5)
+    break_etcd(tmp_path, "c", shell_command)
+    cluster.get_etcd_processes("c")[0].send_signal(signal.SIGABRT)
+    cluster.kill("a")
+    restore_disk()
+    cluster.start("a", "b")
+    cluster.assert_acknowledged_records("a", "b")
+
+
+def test_replaced_log_is_kept_until_its_copy_is_verified(create_cluster, tmp_path):
+    cluster = create_cluster(3, etcd_path=str(write_etcd_wrapper(tmp_path, "")))
+    break_etcd(tmp_path, "c", "exit 2")
+    cluster.get_etcd_processes("c")[0].kill()
+    wait_until(lambda: cluster.read_output("c").count("joining as a new member") >= 2, cluster.describe)
+    cluster.kill("c")
+    write_etcd_wrapper(tmp_path, "")
+    _, *entries = asyncio.run(read_log_offline(cluster.get_configuration("c")))
+    assert cluster.acknowledged.items() <= {entry.position: entry.record.decode() for entry in entries}.items()
+    cluster.start("c")
+    cluster.assert_acknowledged_records()
+    assert not (tmp_path / "c/etcd.replaced").exists()
+
+
+def test_damaged_leader_is_replaced_instead_of_copied(create_cluster):
+    cluster = create_cluster(3, fence_delay_s=1.0)
+    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+    take_raft_snapshot(cluster, "a")
+    fence_member(cluster, "c")
+    leader = cluster.wait_for_leader()
+    replace_in_place(get_database_path(cluster, leader), record, record.upper())
+    cluster.start("c")
+    cluster.assert_acknowledged_records("c")
+    assert "the disk is damaged" in cluster.read_output(leader)
+    assert "the disk is damaged" not in cluster.read_output("c").replace("refused: the disk is damaged", "")
+    cluster.kill(*"abc")
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+
+
+@pytest.mark.parametrize("role", ["leader", pytest.param("follower", marks=pytest.mark.slow)])
+def test_voter_of_a_fenced_pair_that_skips_writes_is_not_confirmed_by_its_own_copy(create_cluster, role):
+    cluster = create_cluster(3, fence_delay_s=1.0)
+    take_raft_snapshot(cluster, "a")
+    fence_member(cluster, "c")
+    damaged, intact = sorted("ab", key=lambda name: (name == cluster.wait_for_leader()) != (role == "leader"))
+    path = get_database_path(cluster, damaged)
+    while True:
+        cluster.append(damaged, 20)
+        cluster.kill(intact, damaged)
+        index = max(map(int.from_bytes, re.findall(rb"(?s)consistent_index(\0{4}.{4})", path.read_bytes())))
+        if index + 15 < (commit_index := cluster.read_state(damaged).commit_index):
+            break
+        cluster.start("a", "b")  # etcd had just committed its database, and has too few writes to replay.
+    replace_in_place(path, *(b"consistent_index" + value.to_bytes(8) for value in (index, commit_index - 5)))
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+    assert "the database differs from the writes in its WAL" in cluster.read_output(damaged)
+
+
+@pytest.mark.slow
+def test_damaged_removal_key_is_found_before_the_member_serves(create_cluster):
+    cluster = create_cluster(3, fence_delay_s=1.0)
+    fence_member(cluster, "c")
+    cluster.settings["fence_delay_s"] = 3600.0
+    cluster.kill("a", "b")
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+    path = get_database_path(cluster, "b")
+    wait_until(lambda: store.REMOVAL_KEY in path.read_bytes())
+    cluster.append("b")
+    cluster.kill("b")
+    member_id = cluster.read_state("b").member_id
+    replace_in_place(path, store.REMOVAL_KEY, b"0/removal")
+    cluster.start("b")
+    cluster.assert_acknowledged_records()
+    assert cluster.read_state("b").member_id != member_id
+
+
+@pytest.mark.slow
+def test_scrub_replaces_a_running_member_with_a_damaged_entry(create_cluster):
+    cluster = create_cluster(3)
+    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+    replace_in_place(get_database_path(cluster, "b"), record, record.upper())
+    wait_until(lambda: "joining as a new member" in cluster.read_output("b"), cluster.describe)
+    cluster.assert_acknowledged_records()
+
+
+def test_old_disk_does_not_repeat_a_forced_start(create_cluster):
+    cluster = create_cluster(3)
+    cluster.kill(*"abc")
+    initialize_data_directory(cluster.get_configuration("a"), msgspec.json.encode([]), epoch=2, force=True)
+    cluster.acknowledged, restore_disk = {}, cluster.save_disk("a")
+    cluster.start("a", "b")
+    cluster.append("b", 3)
+    cluster.kill("a", "b")
+    restore_disk()
+    cluster.start("a", "c")
+    cluster.wait_for_detail("c", "can begin only on a, b")
+    cluster.assert_unavailable("a")
+    cluster.start("b")
+    cluster.assert_acknowledged_records()

@@ -1,0 +1,91 @@
+"""One replica that hangs, is slow or fails to join does not stop the others."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from fedbandit.replication.etcd import store
+from fedbandit.replication.log import LogUnavailableError
+from tests.replication.test_leadership import delay_fsync, needs_strace
+from tests.waiting import wait_until
+
+
+def test_leader_whose_core_hangs_is_replaced(create_cluster):
+    cluster = create_cluster(3)
+    leader = cluster.wait_for_leader()
+    followers = [name for name in cluster.members if name != leader]
+    cluster.processes[leader].suspend()
+    wait_until(lambda: any(cluster.call(name, "get_status")["is_leader"] for name in followers), cluster.describe)
+    cluster.append(followers[0])
+    cluster.processes[leader].resume()
+    cluster.assert_acknowledged_records()
+
+
+@pytest.mark.slow
+@needs_strace
+@pytest.mark.parametrize("delay_ms", [700, 1_500, 3_000])
+def test_replica_restarts_while_another_has_a_slow_disk(create_cluster, delay_ms):
+    cluster = create_cluster(3)
+    leader = cluster.wait_for_leader()
+    restarted, slow = (name for name in cluster.members if name != leader)
+    with delay_fsync(cluster, [slow], delay_ms, includes_supervisor=True):
+        cluster.append(leader, 200)
+        cluster.terminate(restarted)
+        cluster.start(restarted)
+        cluster.append(restarted)
+        cluster.assert_acknowledged_records(leader, restarted)
+    cluster.assert_acknowledged_records()
+
+
+@pytest.mark.slow
+@needs_strace
+def test_four_replicas_restart_while_the_disk_of_the_former_leader_hangs(create_cluster):
+    cluster = create_cluster(5)
+    leader = cluster.wait_for_leader()
+    others = [name for name in cluster.members if name != leader]
+
+    def has_new_leader():
+        cluster.append(others[0])
+        return any(cluster.call(name, "get_status")["is_leader"] for name in others)
+
+    with delay_fsync(cluster, [leader], 900_000):
+        wait_until(has_new_leader, cluster.describe)
+        cluster.kill(*others)
+        cluster.start(*others)
+        cluster.assert_acknowledged_records(*others)
+
+
+def test_two_replacements_at_new_addresses_join_after_an_interrupted_one(create_cluster):
+    cluster = create_cluster(5)
+    cluster.kill("d", "e")
+    cluster.append("a")
+    member_id = cluster.read_state("d").member_id
+
+    async def remove_member(client):
+        while member_id in [member.ID for member in await client.list_members()]:
+            with contextlib.suppress(LogUnavailableError):
+                await client.remove_member(member_id)
+
+    cluster.run_etcd_client("a", remove_member)
+    for name in "de":
+        cluster.wipe_disk(name)
+        cluster.members[name] = cluster.create_member(name)
+    cluster.start("d", "e")
+    cluster.assert_acknowledged_records()
+    assert cluster.read_state("a").latest_voter_ids == {cluster.read_state(name).member_id for name in "abcde"}
+
+
+def test_client_reconnects_after_its_last_stream_id_and_a_failed_comparison_takes_a_revision(create_cluster):
+    async def exhaust_stream_ids(client):
+        client._channel._protocol.connection._connection.highest_outbound_stream_id = 2**31 - 1
+        with contextlib.suppress(LogUnavailableError):
+            await client.read_local(store.ENTRY_KEY)
+        await client.refresh_status()
+        while not client.leader_id:
+            await asyncio.sleep(0.01)
+        revision = (await client.put(store.REMOVAL_KEY, b"0")).revision
+        assert not await client.compare_and_put(store.REMOVAL_KEY, None, b"1")
+        assert (await client.put(store.REMOVAL_KEY, b"0")).revision >= revision + 2
+
+    create_cluster(3).run_etcd_client("a", exhaust_stream_ids)
