@@ -35,9 +35,7 @@ def send_request(deployment, sender_configuration, name="b"):
 
     async def run():
         with closing(await ControlTransport(deployment.get_configuration("a")).listen(handle_request, pytest.fail)):
-            return await ControlTransport(sender_configuration).send(
-                deployment.members["a"], 1, Start(name), 30
-            )
+            return await ControlTransport(sender_configuration).send(deployment.members["a"], 1, Start(name), 30)
 
     return asyncio.run(run())
 

@@ -267,3 +267,9 @@ def test_failures_never_hide_the_committed_entry(data, members):
     indexes |= {name: report.raft_state.last_entry[1] for name, report in reports.items()}
     for quorum in combinations({*plan.names, *unreachable}, majority):
         assert max(indexes[name] for name in quorum) >= committed_index
+
+
+def test_cold_start_avoids_a_slow_disk_and_has_one_coordinator():
+    reports = create_report("a", 9), create_report("b", 5), create_report("c", 9, has_slow_disk=True)
+    assert choose_members(*reports) == StartMembers(("a", "b"))
+    assert "waiting for c" in plan_first(*reports[:2], replace(reports[2], is_coordinating=True)).reason

@@ -45,6 +45,7 @@ MIN_FREE_BYTES = 140_000_000
 MAX_FAILURE_COUNT = 2
 # A failure may have another cause than the disk, so a disk that could not be replaced is tried again.
 FAILURE_MEMORY_S = 60.0
+SLOW_SYNC_S = 0.25
 MAX_ENTRY_BATCH_BYTES = 2_000_000
 
 
@@ -62,6 +63,8 @@ class LocalMember:
         self.has_served = False
         self.failure_count = 0
         self.cold_start_count = 0
+        self.is_coordinating = False
+        self._has_slow_disk = False
         self.last_progress_s = time.monotonic()
         """When the member last worked, or had no leader to follow."""
         self.last_failure = ""
@@ -111,6 +114,8 @@ class LocalMember:
             replaced_entry=None if client else self._replaced_entry,
             is_failing=self.failure_count >= MAX_FAILURE_COUNT,
             is_damaged=self._is_damaged,
+            has_slow_disk=self._has_slow_disk,
+            is_coordinating=self.is_coordinating,
             cold_start_count=self.cold_start_count,
             marker=None if client else self._marker,
             host_problem=self._host_problem,
@@ -340,7 +345,9 @@ class LocalMember:
             logger.warning("%s: the disk is damaged: %s", self.configuration.name, error)
             state = marker = None
         if marker is None:
-            self.directory.remove_marker()
+            start_s = time.monotonic()
+            self.directory.remove_marker()  # This always syncs the directory.
+            self._has_slow_disk = time.monotonic() > start_s + SLOW_SYNC_S
         self._raft_state = self._get_founder_state() if marker else state
         self._replaced_entry = None
         with suppress(DamagedDataError):

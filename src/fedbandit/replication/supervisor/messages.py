@@ -40,6 +40,9 @@ class Report(Message, frozen=True, kw_only=True):
     """Whether etcd has repeatedly exited or stalled. The log may be intact."""
     is_damaged: bool = False
     """Whether the database has failed a verification. The WAL may be intact."""
+    has_slow_disk: bool = False
+    is_coordinating: bool = False
+    """Whether it is executing a cold start."""
     cold_start_count: int = 0
     """How often a cold start has chosen the member since it last served."""
     marker: BootstrapMarker | None = None

@@ -36,6 +36,10 @@ class Peers:
         return [member.name for member in configuration.members if member.name != configuration.name]
 
     @property
+    def operation_timeout_s(self) -> float:
+        return self._local.configuration.request_timeout_s * OPERATION_TIMEOUT_FACTOR
+
+    @property
     def leader_name(self) -> str | None:
         """The replica whose member the local member follows, which can be this one."""
         client = self._local.client
@@ -50,8 +54,7 @@ class Peers:
         member = self._find_member(name)
         if member is None:
             raise LogUnavailableError(f"{name} is no longer a member")
-        operation_timeout_s = configuration.request_timeout_s * OPERATION_TIMEOUT_FACTOR
-        timeout_s = configuration.probe_timeout_s if isinstance(request, GetReport) else operation_timeout_s
+        timeout_s = configuration.probe_timeout_s if isinstance(request, GetReport) else self.operation_timeout_s
         reply = await self._transport.send(member, self._local.epoch, request, timeout_s)
         if not isinstance(reply, reply_type):
             raise LogUnavailableError(f"{name} replied with {type(reply).__name__}; expected {reply_type.__name__}")

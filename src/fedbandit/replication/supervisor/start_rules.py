@@ -21,6 +21,8 @@ from fedbandit.replication.supervisor.messages import Report
 
 # More terms than elections can ever use up.
 TERM_STRIDE = 2**32
+SLOW_DISK_PENALTY = 2
+"""In the choice of members, a slow disk counts as this many failed starts."""
 FORCE_ADVICE = "If they are lost for good, force a start (`fedbandit replicas force-start`) or restore a backup"
 
 
@@ -107,6 +109,8 @@ def plan_start(
         wait = plan if isinstance(plan, Wait) else None
     if wait:
         return wait
+    if names := [peer.name for peer in peers if peer.is_coordinating]:
+        return Wait(f"waiting for {names[0]} to compare the logs and start a majority")
     participants = _select_participants(local, reports)
     # Concurrent coordinators are safe, but abort each other. Just after a start, they disagree on reachability.
     coordinator = min(
@@ -217,7 +221,7 @@ def _rank_choice(reports: Sequence[Report], names: Collection[str], *, needs_cop
     return (
         -_count_links(reports, names),
         sum(report.is_failing for report in chosen),
-        sum(report.cold_start_count for report in chosen),
+        sum(report.cold_start_count + SLOW_DISK_PENALTY * report.has_slow_disk for report in chosen),
         needs_copy,
         zlib.crc32("".join(report.start_token for report in chosen).encode()) * has_failed,
     )

@@ -35,6 +35,8 @@ INITIAL_ELECTION_WAIT_TIMEOUTS = 3
 INITIAL_STALL_TIMEOUT_S = 20.0
 MAX_DOUBLING_COUNT = 5
 MAX_FIRST_ADMISSION_DELAY_S = 3.0
+MAX_REFUSAL_COUNT = 2
+"""A quorum that loses its leader after failing this many admissions gets no time for another election."""
 NO_LEADER_REASON = "the local etcd member is starting, or is cut off from a majority of the replicas"
 
 
@@ -52,6 +54,7 @@ class Supervisor:
         self._cold_start_count = 0
         self._stall_count = 0
         self._admission_count = 0
+        self._refusal_count = 0
         self._next_admission_s = 0.0
 
     def get_wait_reason(self) -> str:
@@ -169,6 +172,8 @@ class Supervisor:
         now_s, report = time.monotonic(), self._get_report()
         initial_wait_s = INITIAL_ELECTION_WAIT_TIMEOUTS * self._local.configuration.raft_timeout_s
         election_wait_s = _compute_backoff_s(initial_wait_s, self._cold_start_count)
+        if self._refusal_count >= MAX_REFUSAL_COUNT:
+            election_wait_s = 0.0
         cold_start_interval_s = _compute_backoff_s(INITIAL_COLD_START_INTERVAL_S, self._cold_start_count)
         step = start_rules.plan_start(
             report,
@@ -184,11 +189,17 @@ class Supervisor:
                     return self._wait_reason
                 self._next_admission_s = now_s + _compute_backoff_s(INITIAL_ADMISSION_INTERVAL_S, self._admission_count)
                 self._admission_count += 1
+                self._refusal_count += 1
                 await self._request_admission(report, step.leader_name)
+                self._refusal_count = 0
             case start_rules.CoordinateColdStart():
                 if now_s < self._last_cold_start_s + cold_start_interval_s:
                     return self._wait_reason
-                await self._coordinate_cold_start(step.names)
+                self._local.is_coordinating = True
+                try:
+                    await self._coordinate_cold_start(step.names)
+                finally:
+                    self._local.is_coordinating = False
         return "starting"
 
     async def _advance_running_member(self, client: EtcdClient, leader_name: str | None) -> str:
@@ -248,13 +259,19 @@ class Supervisor:
     async def _send_request(self, name: str, request: Request, reply_type: type[ReplyType]) -> ReplyType:
         if name != self._local.configuration.name:
             return await self._peers.send(name, request, reply_type)
-        return cast(ReplyType, await self.handle_request(self._local.epoch, request))
+        # The others wait for a coordinator, so a hung local disk must end its turn. The operation keeps its lock.
+        operation = asyncio.shield(self.handle_request(self._local.epoch, request))
+        try:
+            return cast(ReplyType, await asyncio.wait_for(operation, self._peers.operation_timeout_s))
+        except TimeoutError:
+            raise LogUnavailableError(f"the local disk did not complete {type(request).__name__} in time") from None
 
     async def _stop_for_cold_start(self) -> Report:
         if self._get_report().voter_id:
             raise LogUnavailableError("a quorum is running")
         self._last_cold_start_s = time.monotonic()
         self._cold_start_count += 1
+        self._refusal_count = 0
         await self._local.stop()
         await self._local.refresh()
         return self._get_report()
