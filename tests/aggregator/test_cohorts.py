@@ -173,11 +173,13 @@ def test_garbage_vector_leaves_only_its_cohort_out():
         return replace(MASK(increment), noised_values=os.urandom(8))
 
     coordinator = InMemoryCoordinator(budget=10**9)
-    for store_id, mask in (("a", mask_with_garbage), ("b", MASK), ("c", MASK)):
-        upload_masked(coordinator, store_id, mask=mask, cost=10**9)
+    masks = {"a": mask_with_garbage, "b": MASK, "c": MASK}
+    sealed = [upload_masked(coordinator, store_id, mask=mask, cost=10**9) for store_id, mask in masks.items()]
     merge_pending(coordinator, InMemoryAggregator())
+    assert all("not counted" in coordinator.upload(item).message for item in sealed[:2])
+    assert coordinator.state.merged_count == 1
     assert coordinator.state.aggregation.out_of_range_cohort_count == 1
-    assert (get_totals(coordinator), get_totals(coordinator, "rural")) == ({TEA: (2, 0, 0, 0)}, {TEA: (1, 12, 10, 3)})
+    assert (get_totals(coordinator), get_totals(coordinator, "rural")) == ({}, {TEA: (1, 12, 10, 3)})
     assert np.frombuffer(coordinator.state.evidence, EVIDENCE_ROW_DTYPE)["segment_index"].tolist() == [1]
 
 
@@ -240,7 +242,8 @@ def test_arbitrary_reply_is_interpreted_or_raises_protocol_error(memo, mask_sums
     for reply in (BatchReply(memo, tuple(mask_sums), tuple(indexes)), BatchReply(real_memo, tuple(mask_sums))):
         with contextlib.suppress(ProtocolError):
             coordinator.apply(interpret_reply(batch, reply, MEMO_KEY))
-    assert coordinator.state.merged_count + len(coordinator.state.aggregation.pending) == 2
+    rejected_count = 2 * coordinator.state.aggregation.out_of_range_cohort_count
+    assert coordinator.state.merged_count + len(coordinator.state.aggregation.pending) + rejected_count == 2
 
 
 @given(st.binary(max_size=128))

@@ -15,6 +15,7 @@ from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import ResendReply, UploadReply
 from fedbandit.protocol.refusals import RefusalCode, RefusedError
+from fedbandit.replication.log import Snapshot
 from fedbandit.replication.state_machine import encode_genesis
 from tests.aggregator.harness import MASK, MEMO_KEY, InMemoryAggregator, InMemoryDriver, add_no_noise, close_batch
 from tests.aggregator.test_cohorts import TEA, add_noise, get_totals, upload_masked
@@ -174,3 +175,33 @@ def run_history(steps, random_source):
     assert sum(len(store.acknowledged) + len(store.resends) for store in stores.values()) == count
     assert coordinator.state.merged_count == count
     assert get_totals(coordinator).get(TEA, (0, 0, 0, 0)) == (count, 12 * count, 2**count - 1, count)
+
+
+@pytest.mark.parametrize("checkpoint_interval", [1, 1_000])
+def test_resend_of_a_batch_that_the_aggregator_lost_is_refused(checkpoint_interval):
+    coordinator, aggregator = create_parties()
+    backup = coordinator.create_backup()
+    with set_checkpoint_interval(checkpoint_interval):
+        sealed = merge_increments(coordinator, aggregator, range(1, 6))
+        snapshot = Snapshot(0, encode_genesis(aggregator.replicated.machine))
+        sealed += merge_increments(coordinator, aggregator, [6])
+    aggregator.replicated.restore_snapshot(snapshot)
+    coordinator.restore_backup(backup)
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert [each.sequence for each in coordinator.resend(*sealed).acknowledgements] == [1, 2, 3, 4, 5]
+    refusal = coordinator.resend(sealed[-1])
+    assert (refusal.code, refusal.ledger.lifetime_cost) == (RefusalCode.CONFLICT, 600)
+    assert coordinator.state.merged_count == get_totals(coordinator)[TEA][0] == 5
+    assert coordinator.state.aggregation.uncounted_resend_count == 1
+
+
+def test_out_of_range_increment_is_not_acknowledged_as_used_after_a_restore():
+    coordinator, aggregator = create_parties()
+    backup = coordinator.create_backup()
+    sealed = upload_masked(coordinator, "a", values={"tea": (10, 500)}, cost=10**9)
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    coordinator.restore_backup(backup)
+    coordinator.exchange(sealed, granted_epoch=1)
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert (coordinator.state.merged_count, get_totals(coordinator)) == (0, {})
+    assert coordinator.upload(sealed).code is RefusalCode.MALFORMED

@@ -145,7 +145,7 @@ class Coordinator:
     def restore_backup(self, backup):
         epoch = self.machine.state.version.epoch
         state = genesis.decode_state(backup)
-        genesis.start_epoch(state, time_s=self.clock.true_s, unix_time_s=epoch + 1)
+        genesis.start_epoch(state, unix_time_s=epoch + 1)
         self.machine = CoordinatorMachine(state)
 
 

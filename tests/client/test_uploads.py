@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from fedbandit import StoreClient
 from fedbandit.client.audit import read_releases
 from fedbandit.client.releases import Release, ReleaseState
-from fedbandit.coordinator.changes import Enrolment, SetStoreToken, UpsertStores
+from fedbandit.coordinator.changes import SetStoreToken
+from fedbandit.coordinator.commands import Reserve
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, Grant, UploadReply, ViewReply
@@ -277,14 +278,19 @@ def test_new_epoch_is_not_adopted_while_the_releases_are_unreadable(store, coord
     assert "row 1 of releases has a wrong checksum" in store.status.last_error
 
 
-def test_refused_resend_is_reported(store, coordinator):
+def test_refused_resend_is_reported_and_is_sent_to_the_next_epoch(store, coordinator):
     backup = coordinator.create_backup()
     store.release_increment()
     coordinator.restore_backup(backup)
-    coordinator.apply_change(UpsertStores((Enrolment(STORE_ID, "all", None, period_limit=1),)))
+    coordinator.apply_command(Reserve(STORE_ID, hash_token(TOKEN), 1, bytes(32), INCREMENT_COST, 0, 0, True))
     store.run_for(130)
     assert store.status.view_version.epoch == 2
     assert "lacks 1 acknowledged" in store.status.last_error
+    store.restart_after_crash()
+    coordinator.restore_backup(backup)
+    store.run_for(130)
+    assert (coordinator.account.merged_count, store.status.last_error) == (1, None)
+    assert list_paths(store).count(RESEND_PATH) == 2
 
 
 def test_stale_view_is_rejected_and_the_next_replica_is_asked(store, coordinator):

@@ -137,6 +137,6 @@ class InMemoryCoordinator(StoreApi):
 
     def restore_backup(self, backup):
         state = decode_state(backup)
-        start_epoch(state, time_s=self.time_s, unix_time_s=self.time_s)
+        start_epoch(state, unix_time_s=self.time_s)
         self.machine = CoordinatorMachine(decode_state(encode_state(state)))
         self.advance_time(0)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedbandit.coordinator.changes import SetBudgets
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.refusals import RefusalCode
@@ -54,3 +55,42 @@ def test_resend_without_a_restore_obeys_the_upload_interval():
 def test_malformed_resend_is_refused(members, message):
     with pytest.raises(ProtocolError, match=message):
         InMemoryCoordinator().resend(*(seal_increment(*member) for member in members))
+
+
+@pytest.mark.parametrize("limits", [{"period_limit": 50}, {"period_limit": 150}, {"max_increment_count": 1}])
+def test_resends_are_charged_but_not_refused_under_lower_limits(limits):
+    coordinator, sealed = restore_after_uploads(3)
+    coordinator.apply_change(SetBudgets(("a",), **limits))
+    ledger = coordinator.resend(*sealed).ledger
+    assert (ledger.merged_count, ledger.period_cost, ledger.period_increment_count) == (3, 300, 3)
+    assert coordinator.reserve(seal_increment("a", 4)).code is RefusalCode.BUDGET_EXHAUSTED
+
+
+def test_false_resends_beyond_the_allowance_obey_the_limits():
+    coordinator, sealed = restore_after_uploads(3)
+    coordinator.apply_change(SetBudgets(("a",), period_limit=300))
+    coordinator.resend(*sealed, seal_increment("a", 4))
+    assert coordinator.resend(seal_increment("a", 5)).code is RefusalCode.BUDGET_EXHAUSTED
+
+
+def test_resend_of_a_period_that_the_restored_state_has_not_reached_is_merged():
+    coordinator, (sealed,) = restore_after_uploads(1)
+    coordinator.apply_change(SetBudgets(("a",), renewal_ms=10**10))
+    assert coordinator.exchange(sealed, granted_epoch=1, period_index=3).ledger.merged_count == 1
+
+
+def test_allowance_grows_when_a_clock_that_was_slow_at_the_restore_is_corrected():
+    coordinator = InMemoryCoordinator()
+    coordinator.restore_backup(coordinator.create_backup())
+    coordinator.advance_time(5 * 600)
+    assert coordinator.resend(*(seal_increment("a", sequence) for sequence in range(1, 7))).ledger.merged_count == 6
+
+
+def test_resends_fill_more_gaps_than_an_account_otherwise_retains():
+    coordinator = InMemoryCoordinator(budget=10**6)
+    backup = coordinator.create_backup()
+    coordinator.advance_time(200 * 600)
+    coordinator.restore_backup(backup)
+    for sequence in [*range(2, 201, 2), *range(1, 201, 2)]:
+        coordinator.resend(seal_increment("a", sequence))
+    assert coordinator.state.merged_count == 200

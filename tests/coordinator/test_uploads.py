@@ -172,7 +172,7 @@ def test_resend_of_a_closed_period_is_not_charged_to_the_current_one():
     coordinator.restore_backup(backup)
     coordinator.exchange(seal_increment("a", 3, cost=BUDGET), period_index=1)
     assert coordinator.exchange(lost, granted_epoch=1).ledger.lifetime_cost == 2 * BUDGET
-    assert coordinator.reserve(seal_increment("a", 2, cost=2), granted_epoch=1).code == RefusalCode.BUDGET_EXHAUSTED
+    assert coordinator.download("a").ledger.period_cost == BUDGET
 
 
 @pytest.mark.parametrize(("is_restored", "expected_count"), [(False, 1), (True, 4)])

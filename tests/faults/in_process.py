@@ -116,7 +116,7 @@ class Simulation:
         state = genesis.decode_state(backup)
         backup_version = state.version
         self.advance_time(1)
-        genesis.start_epoch(state, time_s=self.time_s, unix_time_s=self.time_s)
+        genesis.start_epoch(state, unix_time_s=self.time_s)
         self.record_event(events.BackupRestored, backup_version, state.version.epoch)
         self.machine = CoordinatorMachine(state)
 

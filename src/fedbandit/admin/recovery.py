@@ -79,7 +79,7 @@ def _start_epoch(
             errors.append(str(error))
     if admin_token is not None:
         apply_change(state, SetAdminToken(hash_token(admin_token)))
-    start_epoch(state, time_s=config.clock.get_time_s(), unix_time_s=time.time())
+    start_epoch(state, unix_time_s=time.time())
     epoch = state.version.epoch
     initialize_data_directory(config.replication, encode_state(state), epoch=epoch, force=True)
     return Recovery(epoch, state.time_ms / 1000, state.merged_count, len(later_changes) - len(errors), errors)

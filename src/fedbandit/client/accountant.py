@@ -116,7 +116,8 @@ class Accountant:
         if account.period_start_s == math.inf:
             account.period_start_s = proven_s
             self._save_account()
-        is_ledger_period_open = account.ledger_period_index == self.ledger_period_index
+        charged_index = account.ledger_period_index  # A restore can lower the ledger's.
+        is_ledger_period_open = charged_index is not None and self.ledger_period_index <= charged_index
         if proven_s >= account.period_start_s + self._period_s and not is_ledger_period_open:
             account.closed_cost += account.period_cost
             account.period_cost = account.common_cost = account.keyless_cost = account.max_key_cost = 0

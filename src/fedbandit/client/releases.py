@@ -35,7 +35,7 @@ class Release(msgspec.Struct, array_like=True):
     granted_epoch: int = 0
     """The epoch of the first grant, or 0 if the bytes have not left the store."""
     settled_epoch: int = 0
-    """The latest epoch that is known to include the increment."""
+    """The latest epoch that is known to include the increment, or that has refused it."""
     acknowledgement: Acknowledgement | None = None
     refusal: str | None = None
     has_keyless: bool = True

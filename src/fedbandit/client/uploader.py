@@ -4,6 +4,7 @@ Invariants:
 - Sealed bytes never change, and are never deleted. Only those that are about to be sent are in memory.
 - They enter a request only after this process has received a grant for their digest, or an epoch has acknowledged them.
 - Every grant that the ledger shows and this store did not request is charged to all customers.
+- An acknowledged increment is sent again to every later epoch that may lack it, also after one of them has refused it.
 - At most one increment is pending, and it stays pending until it is acknowledged or finally refused.
 """
 
@@ -70,7 +71,7 @@ class Uploader:
         self._highest_acknowledgement: Acknowledgement | None = None
         for release in releases.iterate_releases(0):
             self.acknowledgement_count += release.acknowledgement is not None
-            if release.state is ReleaseState.ACKNOWLEDGED:
+            if release.acknowledgement is not None:
                 self._highest_acknowledgement = release.acknowledgement
             elif release.state is not ReleaseState.REFUSED:
                 self.pending = release
@@ -187,19 +188,19 @@ class Uploader:
         if release is self.pending and self.resends:
             return  # The reply's view lacks earlier increments. The upload is repeated after them.
         self.acknowledgement_count += release.acknowledgement is None
-        release.state, release.acknowledgement = ReleaseState.ACKNOWLEDGED, acknowledgement
+        release.acknowledgement = acknowledgement
         if release.sequence >= self.acknowledged_sequence:
             self._highest_acknowledgement = acknowledgement
         self.settle_release(release)
 
     def refuse_release(self, release: Release, reason: str, elapsed_s: float) -> None:
-        release.state, release.refusal = ReleaseState.REFUSED, reason
+        release.state, release.refusal, release.settled_epoch = ReleaseState.REFUSED, reason, self.epoch
         self._progress.next_seal_s = elapsed_s + self._config.upload_interval_s
         self._finish_release(release)
 
     def settle_release(self, release: Release) -> None:
         """Record that the current epoch includes `release`."""
-        release.settled_epoch = self.epoch
+        release.state, release.refusal, release.settled_epoch = ReleaseState.ACKNOWLEDGED, None, self.epoch
         self._finish_release(release)
 
     def _find_newly_granted_release(self, ledger: Ledger) -> Release | None:
@@ -245,7 +246,7 @@ class Uploader:
         resends = (
             release
             for release in self._releases.iterate_releases(after_sequence)
-            if release.state is ReleaseState.ACKNOWLEDGED and release.settled_epoch < epoch
+            if release.acknowledgement is not None and release.settled_epoch < epoch
         )
         return list(itertools.islice(resends, 2 * MAX_INCREMENTS_PER_RESEND))
 

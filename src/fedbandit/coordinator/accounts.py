@@ -32,7 +32,7 @@ class RetainedGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cost: int
     merged_version: ViewVersion | None = None
     is_rejected: bool = False
-    """Whether the aggregator refused the increment's envelope."""
+    """Whether the masked increment is not counted: it was refused, out of range, or in no batch after a restore."""
     has_keyless: bool = True
 
 
@@ -97,7 +97,9 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_in_gap(self, sequence: int) -> bool:
         return any(gap.lower < sequence < gap.upper for gap in self.gaps)
 
-    def retain_grant(self, grant: RetainedGrant) -> tuple[tuple[RetainedGrant, ...], tuple[Gap, ...], int]:
+    def retain_grant(
+        self, grant: RetainedGrant, max_gap_count: int
+    ) -> tuple[tuple[RetainedGrant, ...], tuple[Gap, ...], int]:
         """Return `grants`, `gaps` and `forgotten_sequence` with `grant`, which lies above every grant or in a gap."""
         if grant.sequence == self.granted_sequence + 1:
             for item in self.grants:
@@ -109,10 +111,10 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
         unmerged = [item for item in self.grants if item.merged_version is None]
         gaps = _split_gaps((*self.gaps, Gap(self.granted_sequence, grant.sequence)), grant.sequence)
         forgotten = [item.sequence for item in unmerged[:-RETAINED_UNMERGED_COUNT]]
-        forgotten += [gap.upper - 1 for gap in gaps[:-RETAINED_GAP_COUNT]]
+        forgotten += [gap.upper - 1 for gap in gaps[:-max_gap_count]]
         grants = [*merged[-RETAINED_MERGED_COUNT:], *unmerged[-RETAINED_UNMERGED_COUNT:], grant]
         grants.sort(key=operator.attrgetter("sequence"))
-        return tuple(grants), tuple(gaps[-RETAINED_GAP_COUNT:]), max([self.forgotten_sequence, *forgotten])
+        return tuple(grants), tuple(gaps[-max_gap_count:]), max([self.forgotten_sequence, *forgotten])
 
 
 def _split_gaps(gaps: Iterable[Gap], sequence: int) -> list[Gap]:

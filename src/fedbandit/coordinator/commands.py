@@ -28,6 +28,8 @@ class Reserve(LoggedCommand, frozen=True, tag=1):
     granted_epoch: int
     has_keyless: bool | None = None
     """None in log format 2, whose reservations are all keyless and are replayed under that format's limits."""
+    waives_resend_limits: bool = False
+    """False before log format 4, whose resends are replayed under the limits and periods of new increments."""
 
 
 @final
@@ -183,6 +185,8 @@ class MergeCohorts(LoggedCommand, frozen=True, tag=7):
     previous_memo_id: bytes
     checkpoint: dict[str, list[TotalsRow]] | None = None
     """`Aggregation.totals` before this batch."""
+    rejects_out_of_range: bool = False
+    """False before log format 4, which acknowledged the members of an out-of-range cohort."""
 
 
 class FinishReplay(LoggedCommand, frozen=True, tag=12):

@@ -6,7 +6,7 @@ from fedbandit.coordinator.changes import Enrolment, SetCampaign, UpsertOffers, 
 from fedbandit.coordinator.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.operator_commands import apply_change, check_new_change
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state import CoordinatorState, Recovery
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.log import Snapshot
@@ -37,14 +37,16 @@ def create_state(
     return state
 
 
-def start_epoch(state: CoordinatorState, *, time_s: float, unix_time_s: float) -> None:
-    """Turn a backup's state into the genesis of a new epoch. `time_s` is the campaign's time.
+def start_epoch(state: CoordinatorState, *, unix_time_s: float) -> None:
+    """Turn a backup's state into the genesis of a new epoch.
 
     The epoch is at least `unix_time_s`, so that two restores of one backup do not share an epoch.
     """
     state.version = ViewVersion(max(state.version.epoch + 1, int(unix_time_s)), 0)
-    lost_ms = max(0, to_milliseconds(time_s) - state.time_ms)
-    state.resend_allowance += lost_ms // max(1, state.upload_interval_ms) + 1
+    if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
+        state.aggregation.unclaimed_row_count = sum(segment.row_count for segment in state.segments.values())
+    state.recovery = Recovery()
+    state.resend_allowance += 1
     state.logged_time = LoggedTime(state.time_ms)
 
 

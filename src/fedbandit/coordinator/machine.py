@@ -72,7 +72,9 @@ class CoordinatorMachine:
 
 
 def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
-    state.logged_time = state.logged_time.apply_tick(tick)
+    previous_ms, state.logged_time = state.time_ms, state.logged_time.apply_tick(tick)
+    if state.recovery is not None:  # Logged time skips the intervals that a restore lost, once the clocks are right.
+        state.resend_allowance += (state.time_ms - previous_ms) // max(1, state.upload_interval_ms)
     contacts, contact = state.contacts, Contact(state.time_ms, tick.catalogue_revision)
     for store_id in tick.contacted_store_ids:
         previous = contacts.get(store_id)

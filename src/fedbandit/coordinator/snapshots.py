@@ -15,8 +15,10 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import TotalsRow
 from fedbandit.replication.state_machine import check_format_version
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 RELEASED_FORMAT_VERSION = 2
+READABLE_VERSIONS = (2, 3, 4)
+"""Version 4 only adds fields that have defaults."""
 STORES_PER_PART = 2_000
 
 _ADDED_COLUMNS = {"keyless_share": 1.0, "wait_s": 0.0, "slot_id": 0, "owner_index": 0}
@@ -67,8 +69,7 @@ def restore_state(parts: Sequence[memoryview]) -> CoordinatorState:
     if len(parts) < 2:
         raise ProtocolError(f"the coordinator's snapshot has {len(parts)} parts, expected at least 2")
     encoded_header, evidence, *others = parts
-    versions = (RELEASED_FORMAT_VERSION, FORMAT_VERSION)
-    if check_format_version(encoded_header, versions, "the coordinator's snapshot") == FORMAT_VERSION:
+    if check_format_version(encoded_header, READABLE_VERSIONS, "the coordinator's snapshot") > RELEASED_FORMAT_VERSION:
         header = decode_message(encoded_header, _Header)
         state, encoded_stores = header.state, others[header.segment_count :]
         segments = [decode_message(encoded, _Segment) for encoded in others[: header.segment_count]]

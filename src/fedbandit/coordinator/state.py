@@ -109,6 +109,16 @@ class Aggregation(msgspec.Struct):
     """The last epoch that added to `totals`."""
     replayed_epoch: int = 0
     """The last epoch that has merged every batch of the earlier ones."""
+    unclaimed_digests: dict[bytes, bool] = {}
+    """The members of replayed batches that their stores have not sent again, and whether the totals include each."""
+    unclaimed_row_count: int = 0
+    """Likewise for the rows that came from a checkpoint, whose digests are unknown."""
+    uncounted_resend_count: int = 0
+    """The resends that were refused, because the replay had not added them."""
+
+
+class Recovery(msgspec.Struct):
+    """What the genesis of a restored epoch knows about the earlier ones."""
 
 
 class CoordinatorState(msgspec.Struct, kw_only=True):
@@ -119,7 +129,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     admin_token_hash: bytes
     logged_time: LoggedTime
     resend_allowance: int = 0
-    """How many grants a store can have lost in restores. That many resends are exempt from the upload interval."""
+    """How many grants a store can have lost in restores. That many resends are exempt from intervals and limits."""
+    recovery: Recovery | None = None
+    """None in the first epoch, and in one that began before snapshot format 4."""
 
     catalogue: Catalogue = Catalogue()
     catalogue_revision: int = 0
@@ -225,7 +237,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     def get_period_index(self, account: Account) -> int:
         if account.renewal_ms is None:
             return account.period_offset
-        return account.period_offset + self.count_renewals(account.renewal_ms)
+        # A restored state's time can be earlier than the change that set the offset.
+        return max(account.period_index, account.period_offset + self.count_renewals(account.renewal_ms))
 
     def get_period_end_ms(self, renewal_ms: int) -> int:
         return self.created_ms + (self.count_renewals(renewal_ms) + 1) * renewal_ms

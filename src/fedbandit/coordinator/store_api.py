@@ -69,6 +69,7 @@ def parse_reserve_request(token_hash: bytes, body: bytes) -> StoreRequest:
         request.period_index,
         request.granted_epoch,
         request.has_keyless,
+        waives_resend_limits=True,
     )
     return StoreRequest(request.store_id, token_hash, command, None)
 
@@ -93,6 +94,7 @@ def parse_resend_request(token_hash: bytes, body: bytes) -> StoreRequest:
             resent.period_index,
             resent.granted_epoch,
             merge.keyless_count != 0,
+            waives_resend_limits=True,
         )
         commands.append((reserve, merge))
     if any(earlier.sequence >= later.sequence for (earlier, _), (later, _) in itertools.pairwise(commands)):

@@ -7,7 +7,7 @@ so they avoid calls where a comparison does (journal/storm-throughput.md).
 
 from msgspec.structs import replace
 
-from fedbandit.coordinator.accounts import Account, RetainedGrant
+from fedbandit.coordinator.accounts import RETAINED_GAP_COUNT, Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Resend, Reserve
 from fedbandit.coordinator.evidence import INCREMENT_COLUMNS
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
@@ -55,20 +55,23 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
             return _build_superseded_refusal(state, account, sequence)
 
     current_period_index, time_ms = state.get_period_index(account), state.logged_time.time_ms
-    if account.renewal_ms and command.period_index > current_period_index:
+    is_exempt = is_resend and account.resend_count < state.resend_allowance
+    # The bytes have left the store under the limits of their time, so a refusal would only lose them.
+    is_waived = is_exempt and command.waives_resend_limits
+    if account.renewal_ms and command.period_index > current_period_index and not is_waived:
         message = f"budget period {command.period_index} has not started"
         wait_ms = state.get_period_end_ms(account.renewal_ms) - time_ms
         return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
-    is_exempt = is_resend and account.resend_count < state.resend_allowance
     period_index, period_cost, count = account.period_index, account.period_cost, account.period_increment_count
     if command.period_index > period_index and current_period_index > period_index:
         period_index, period_cost, count = min(command.period_index, current_period_index), 0, 0
-    # In a closed period, only the limit over all periods applies.
+    # A closed period's cost counts only in `lifetime_cost`.
     if not (is_exempt and command.period_index < account.period_index):
         period_cost += cost if has_keyless else 0
         count += command.has_keyless is not None
     grants, gaps, forgotten_sequence = account.retain_grant(
-        RetainedGrant(sequence, command.digest, cost, None, False, has_keyless)
+        RetainedGrant(sequence, command.digest, cost, None, False, has_keyless),
+        RETAINED_GAP_COUNT + (account.resend_count if command.waives_resend_limits else 0),
     )
     granted = replace(
         account,
@@ -83,7 +86,7 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
         period_increment_count=count,
         keyed_cost=account.keyed_cost + (0 if has_keyless else cost),
     )
-    if exceeded_limit := _describe_exceeded_limit(granted, command, current_period_index, is_resend):
+    if exceeded_limit := _describe_exceeded_limit(granted, command, current_period_index, is_resend, is_waived):
         return _build_refusal(state, account, RefusalCode.BUDGET_EXHAUSTED, exceeded_limit)
     if (wait_ms := account.next_grant_ms - time_ms) > 0 and not is_exempt:
         message = f"the upload interval of {state.upload_interval_ms} ms ends in {wait_ms} ms"
@@ -158,10 +161,13 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         evidence_ms = state.created_ms
     if command.envelope:
         state.aggregation.received_count += 1
-        if command.was_acknowledged:  # It is in a batch of an earlier epoch, and the replay has merged all of those.
+        if not command.was_acknowledged:
+            state.aggregation.pending[command.digest] = PendingIncrement(command, state.time_ms, evidence_ms)
+        elif claim_replayed_increment(state, command, default=state.recovery is None):
             record_merge(state, account, command.sequence)
         else:
-            state.aggregation.pending[command.digest] = PendingIncrement(command, state.time_ms, evidence_ms)
+            state.aggregation.uncounted_resend_count += 1
+            record_rejection(state, account, command.digest)
         return
 
     segment, buffer = state.segments[account.segment], state.row_buffer
@@ -225,6 +231,27 @@ def record_merge(state: CoordinatorState, account: Account, sequence: int) -> No
     )
 
 
+def record_rejection(state: CoordinatorState, account: Account, digest: bytes) -> None:
+    """Refuse a masked increment for good. Its grant stays charged."""
+    grants = [replace(grant, is_rejected=True) if grant.digest == digest else grant for grant in account.grants]
+    state.accounts[account.store_id] = replace(account, grants=tuple(grants))
+
+
+def claim_replayed_increment(state: CoordinatorState, command: Merge, *, default: bool) -> bool:
+    """Return whether a replay has added the increment to the totals, or `default` if no replay can have held it."""
+    aggregation, is_counted = state.aggregation, _find_replayed_increment(state, command)
+    if is_counted is None:
+        return default
+    if aggregation.unclaimed_digests.pop(command.digest, None) is None:
+        aggregation.unclaimed_row_count -= len(command.offer_ids)
+    return is_counted
+
+
+def _find_replayed_increment(state: CoordinatorState, command: Merge) -> bool | None:
+    is_in_checkpoint = state.aggregation.unclaimed_row_count >= len(command.offer_ids)
+    return state.aggregation.unclaimed_digests.get(command.digest, is_in_checkpoint or None)
+
+
 def _record_spending(state: CoordinatorState, cost: int) -> None:
     spending, hour = state.granted_cost_by_hour, (state.logged_time.time_ms - state.created_ms) // HOUR_MS
     total = spending.get(hour, 0) + cost
@@ -240,7 +267,8 @@ def _check_masked_increment(
 ) -> Refusal | None:
     if grant.is_rejected and not command.was_acknowledged:
         message = (
-            "the increment has expired at the aggregator, or aggregator_key in store.toml is not that aggregator's"
+            "the increment is not counted: its cohort's sum is out of range, it has expired at the aggregator, "
+            "or aggregator_key in store.toml is not that aggregator's"
         )
         return _build_refusal(state, account, RefusalCode.MALFORMED, message)
     if pending := state.aggregation.pending.get(grant.digest):
@@ -249,10 +277,13 @@ def _check_masked_increment(
         wait_ms = min(2 * (state.time_ms - pending.received_ms), abs(remaining_ms), MAX_RETRY_MS) + COHORT_MERGE_MS
         return _build_refusal(state, account, RefusalCode.PENDING, "the increment waits for its cohort", wait_ms)
     if command.was_acknowledged:
-        if not state.is_replaying_batches:
-            return None
-        message = "the coordinator is fetching the batches that its backup lacked"
-        return _build_refusal(state, account, RefusalCode.PENDING, message, REPLAY_RETRY_MS)
+        if state.is_replaying_batches:
+            message = "the coordinator is fetching the batches that its backup lacked"
+            return _build_refusal(state, account, RefusalCode.PENDING, message, REPLAY_RETRY_MS)
+        if grant.is_rejected and state.recovery is not None and not _find_replayed_increment(state, command):
+            message = "the increment is not counted: the aggregator has lost its batch, or its sum is out of range"
+            return _build_refusal(state, account, RefusalCode.CONFLICT, message)
+        return None
     if len(state.aggregation.pending) >= MAX_PENDING_PER_STORE * len(state.accounts):
         return _build_refusal(
             state, account, RefusalCode.TOO_EARLY, "too many increments wait for their cohorts", MAX_RETRY_MS
@@ -260,10 +291,14 @@ def _check_masked_increment(
     return None
 
 
-def _describe_exceeded_limit(granted: Account, command: Reserve, period_index: int, is_resend: bool) -> str | None:
+def _describe_exceeded_limit(
+    granted: Account, command: Reserve, period_index: int, is_resend: bool, is_waived: bool
+) -> str | None:
     """`granted` includes the grant, and `period_index` is the current one."""
     cost, limit, lifetime_limit = command.cost, granted.period_limit, MAX_LIFETIME_COST
-    if command.has_keyless is None or (command.has_keyless and is_resend):
+    if is_waived and granted.lifetime_cost <= lifetime_limit:
+        return None
+    if command.has_keyless is None or (command.has_keyless and is_resend and not command.waives_resend_limits):
         lifetime_limit = min(granted.keyed_cost + limit * (period_index + 1), lifetime_limit)
     if command.has_keyless is not False and granted.period_cost > limit:
         return f"cost {cost} exceeds what is left of the keyless account of {limit} nanoepsilon"

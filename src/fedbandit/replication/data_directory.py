@@ -47,10 +47,14 @@ class DataDirectory:
         """The member's previous log, until the copy that replaces it is verified."""
         self._etcd_version_path = self.path / "etcd-version"
         self.socket_directory = self.path / "etcd-socket"
+        self._staged_directory = self.path / "staged"
+        """A complete new log, until the previous one is archived."""
+        self._installing_directory = self.path / "installing"
+        """What is left of `_staged_directory` afterwards."""
 
     @contextmanager
     def lock(self) -> Iterator[None]:
-        """Create the directory if it is missing, and exclude other processes."""
+        """Create the directory if it is missing, exclude other processes, and finish an interrupted `replace_log`."""
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
         try:
@@ -58,6 +62,7 @@ class DataDirectory:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise StorageError(f"data_directory {self.path} is in use by another process") from None
+            self._install_staged_log()
             yield
         finally:
             os.close(descriptor)
@@ -142,6 +147,28 @@ class DataDirectory:
                 path.rename(archive_directory / path.name)
             sync_directory(archive_directory)
             sync_directory(self.path)
+
+    @contextmanager
+    def replace_log(self) -> Iterator["DataDirectory"]:
+        """Yield an empty directory for the log that replaces this one. An interruption leaves either log whole."""
+        new_directory = DataDirectory(self.path / "staging")
+        shutil.rmtree(new_directory.path, ignore_errors=True)
+        new_directory.path.mkdir(mode=0o700)
+        yield new_directory
+        new_directory.path.rename(self._staged_directory)
+        self._install_staged_log()
+
+    def _install_staged_log(self) -> None:
+        if self._staged_directory.exists():
+            sync_directory(self.path)
+            self.archive_log()
+            self._staged_directory.rename(self._installing_directory)
+        if self._installing_directory.exists():
+            sync_directory(self.path)
+            for path in list(self._installing_directory.iterdir()):
+                path.rename(self.path / path.name)
+            sync_directory(self.path)
+            self._installing_directory.rmdir()
 
 
 def _read_verified(path: Path) -> bytes | None:

@@ -29,14 +29,14 @@ def initialize_data_directory(
         identity = directory.read_identity(configuration.cluster_id)
         if identity is not None and epoch <= identity.epoch:
             raise StorageError(f"epoch {epoch} must be higher than epoch {identity.epoch} of {directory.path}")
-        directory.archive_log()
-        if configuration.is_embedded:
-            create_database(directory.sqlite_directory, genesis_state)
-        else:
-            peer_names = [member.name for member in configuration.members if member.name != configuration.name]
-            partner_names = tuple(peer_names[: len(peer_names) // 2]) if force else ()
-            directory.write_genesis(genesis_state, BootstrapMarker(is_forced=force, partner_names=partner_names))
-        directory.write_identity(Identity(cluster_id=configuration.cluster_id, epoch=epoch))
+        with directory.replace_log() as staged:
+            if configuration.is_embedded:
+                create_database(staged.sqlite_directory, genesis_state)
+            else:
+                peer_names = [member.name for member in configuration.members if member.name != configuration.name]
+                partner_names = tuple(peer_names[: len(peer_names) // 2]) if force else ()
+                staged.write_genesis(genesis_state, BootstrapMarker(is_forced=force, partner_names=partner_names))
+            staged.write_identity(Identity(cluster_id=configuration.cluster_id, epoch=epoch))
 
 
 @asynccontextmanager

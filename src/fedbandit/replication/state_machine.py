@@ -14,9 +14,9 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.replication.log import Entry, Snapshot
 
-FORMAT_VERSION = 3
-READABLE_VERSIONS = (2, 3)
-"""They differ only in the commands, whose new fields a replica of version 2 would ignore."""
+FORMAT_VERSION = 4
+READABLE_VERSIONS = (2, 3, 4)
+"""They differ only in the commands, whose new fields a replica of an earlier version would ignore."""
 
 _LENGTH_BYTES = 4
 

@@ -101,7 +101,7 @@ def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> Mer
         plaintext = AESGCM(bytes.fromhex(memo_key)).decrypt(nonce, ciphertext, _build_memo_label(batch.number))
         memo = decode_message(plaintext, _Memo)
         cohorts = _unmask_cohorts(memo.cohorts, reply.mask_sums)
-        return MergeCohorts(batch.number, cohorts, nonce, memo.previous_id, memo.checkpoint)
+        return MergeCohorts(batch.number, cohorts, nonce, memo.previous_id, memo.checkpoint, rejects_out_of_range=True)
     except InvalidTag:
         raise ProtocolError(f"the memo of batch {batch.number} was not encrypted with this memo_key") from None
     except (IndexError, ValueError) as error:

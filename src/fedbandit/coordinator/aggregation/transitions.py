@@ -1,18 +1,16 @@
 """How a masked increment goes from pending to merged.
 
 Invariant: batches are merged in the order of the aggregator's numbers, each once. An increment is acknowledged only
-when a merged batch contains it. So an increment that the aggregator reports as used is already in the totals.
+when the totals include it, and refused if its batch was merged without it.
 
 The aggregator also holds the memos of failed requests, each with its own noise. A memo names the one merged before it,
 and only an epoch's first can skip to a checkpoint. So after a restore, the aggregator can substitute at most one.
 """
 
-from msgspec.structs import replace
-
 from fedbandit.coordinator.commands import CloseCohorts, Cohort, DropIncrements, FinishReplay, MergeCohorts
 from fedbandit.coordinator.evidence import EVIDENCE_ROW
 from fedbandit.coordinator.state import CoordinatorState, add_to_totals
-from fedbandit.coordinator.uploads import record_merge
+from fedbandit.coordinator.uploads import claim_replayed_increment, record_merge, record_rejection
 from fedbandit.protocol.increment import unpack_values
 from fedbandit.protocol.view import TotalsRow
 
@@ -33,8 +31,12 @@ def apply_cohort_command(
             aggregation.closed_cohorts = command.cohorts
     else:
         aggregation.closed_cohorts = ()  # Members that stay pending join a later cohort.
-        _acknowledge_increments(state, command.used_digests)
-        _reject_increments(state, command.invalid_digests)
+        for digest in command.used_digests:
+            if pending := aggregation.pending.get(digest):
+                _settle_increment(state, digest, claim_replayed_increment(state, pending.merge, default=True))
+        for digest in command.invalid_digests:
+            if digest in aggregation.pending:
+                _settle_increment(state, digest, is_counted=False)
 
 
 def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
@@ -52,15 +54,25 @@ def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
     aggregation.closed_cohorts = ()
     aggregation.batch_count, aggregation.last_memo_id = command.batch_number, command.memo_id
     for cohort in command.cohorts:
-        _add_cohort(state, cohort)
-        _acknowledge_increments(state, cohort.digests)
+        aggregation.out_of_range_cohort_count += cohort.is_out_of_range
+        if is_counted := not (cohort.is_out_of_range and command.rejects_out_of_range):
+            _add_cohort(state, cohort)
+        for digest in cohort.digests:
+            if digest in aggregation.pending:
+                _settle_increment(state, digest, is_counted)
+            elif state.recovery is not None:
+                aggregation.unclaimed_digests[digest] = is_counted
     state.trim_evidence()
 
 
 def _adopt_checkpoint(state: CoordinatorState, checkpoint: dict[str, list[TotalsRow]]) -> None:
     """Add the totals of the batches that the aggregator has deleted since the backup. They give no evidence rows."""
+    added_row_count = sum(row[1] for rows in checkpoint.values() for row in rows)
     for name, totals in (state.aggregation.totals or {}).items():
         state.segments[name].add_rows([(row[0], -row[1], -row[2], -row[3], -row[4]) for row in totals.values()])
+        added_row_count -= sum(row[1] for row in totals.values())
+    if state.recovery is not None:
+        state.aggregation.unclaimed_row_count += added_row_count
     state.aggregation.totals = {}
     for name, rows in checkpoint.items():
         for offer_id, *_ in rows:
@@ -77,7 +89,6 @@ def _add_masked_rows(state: CoordinatorState, segment_name: str, rows: list[Tota
 def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
     """After a restore, the cohort may name a segment or an offer that the backup lacked."""
     segment, offer_numbers, evidence = state.ensure_segment(cohort.segment), state.offer_numbers, state.evidence
-    state.aggregation.out_of_range_cohort_count += cohort.is_out_of_range
     owner_index, totals = _choose_owner(state, cohort), []
     for row, (noised_count, noised_sum) in zip(cohort.rows, unpack_values(cohort.values), strict=True):
         number = offer_numbers.setdefault(row.offer_id, len(offer_numbers))
@@ -116,15 +127,9 @@ def _choose_owner(state: CoordinatorState, cohort: Cohort) -> int:
     return min(((account.merged_count, account.index) for account in accounts), default=(0, -1))[1]
 
 
-def _acknowledge_increments(state: CoordinatorState, digests: tuple[bytes, ...]) -> None:
-    for digest in digests:
-        if pending := state.aggregation.pending.pop(digest, None):
-            record_merge(state, state.accounts[pending.merge.store_id], pending.merge.sequence)
-
-
-def _reject_increments(state: CoordinatorState, digests: tuple[bytes, ...]) -> None:
-    for digest in digests:
-        if pending := state.aggregation.pending.pop(digest, None):
-            account = state.accounts[pending.merge.store_id]
-            grants = [replace(grant, is_rejected=True) if grant.digest == digest else grant for grant in account.grants]
-            state.accounts[account.store_id] = replace(account, grants=tuple(grants))
+def _settle_increment(state: CoordinatorState, digest: bytes, is_counted: bool) -> None:
+    merge = state.aggregation.pending.pop(digest).merge
+    if is_counted:
+        record_merge(state, state.accounts[merge.store_id], merge.sequence)
+    else:
+        record_rejection(state, state.accounts[merge.store_id], digest)
