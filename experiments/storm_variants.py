@@ -107,7 +107,7 @@ async def run_worker(connection: socket.socket, settings: ingress.IngressSetting
     worker = StatefulIngress(coordinator)
     await worker.channel.connect(connection)
     server = https.serve_https(worker.handle_request, settings.listener, worker)
-    await asyncio.gather(coordinator.group_commit.run(), coordinator.run(), server)
+    await asyncio.gather(coordinator.group_commit.run(), coordinator.run(), server, worker.send_heartbeats())
 
 
 def serve_replica() -> None:

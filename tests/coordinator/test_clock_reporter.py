@@ -1,7 +1,12 @@
 import asyncio
 from types import SimpleNamespace
 
-from fedbandit.coordinator.clock_reporter import MAX_LAG_S, ClockReporter
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedbandit.coordinator.clock_reporter import MAX_LAG_S, ClockReporter, is_time_confirmed
+from fedbandit.coordinator.commands import Tick
 from fedbandit.coordinator.logged_time import LoggedTime
 from tests.client.harness import ManualClock
 
@@ -10,7 +15,8 @@ class FakeGroupCommit:
     is_leading = False
     quorum_timeout_s = 3_600.0
 
-    def __init__(self):
+    def __init__(self, voter_count):
+        self.log = SimpleNamespace(get_status=lambda: SimpleNamespace(voter_count=voter_count))
         self.state = SimpleNamespace(logged_time=LoggedTime(0), time_ms=0, catalogue_revision=0)
         self.replicated = SimpleNamespace(machine=self)
         self.has_committed = asyncio.Event()
@@ -23,9 +29,11 @@ class FakeGroupCommit:
         self.has_committed.set()
 
 
-async def check_time_after_first_tick(replica_count):
+async def check_time_after_first_tick(replica_count, *, is_clock_behind=False, voter_count=0):
     """Return `is_time_current` after the first tick, and again when logged time lags by more than `MAX_LAG_S`."""
-    clock, group_commit = ManualClock(), FakeGroupCommit()
+    clock, group_commit = ManualClock(), FakeGroupCommit(voter_count)
+    if is_clock_behind:
+        group_commit.state.logged_time = LoggedTime(round(1000 * (clock.get_time_s() + 1_800)))
     reporter = ClockReporter(group_commit, clock, "a", replica_count)
     task = asyncio.create_task(reporter.run())
     await group_commit.has_committed.wait()
@@ -41,3 +49,45 @@ def test_time_stays_current_while_the_second_tick_is_slow():
 
 def test_time_is_stale_until_a_majority_has_reported():
     assert asyncio.run(check_time_after_first_tick(replica_count=3)) == (False, False)
+
+
+def test_clock_that_is_behind_does_not_make_time_current():
+    assert asyncio.run(check_time_after_first_tick(replica_count=3, is_clock_behind=True)) == (False, False)
+
+
+@given(st.sampled_from([3, 5]), st.integers(0, 10**6), st.lists(st.integers(0, 4)))
+def test_confirmed_time_is_current_although_one_clock_is_behind(replica_count, slow_ms, indexes):
+    logged_time, true_ms = LoggedTime(500_000), 10**6
+    for index in (index % replica_count for index in indexes):
+        logged_time = logged_time.apply_tick(Tick(str(index), replica_count, true_ms if index else slow_ms))
+        if is_time_confirmed(logged_time, 0, replica_count, MAX_LAG_S):
+            assert true_ms - logged_time.time_ms < 1000 * MAX_LAG_S
+        else:
+            assert len(logged_time.reports) < replica_count
+
+
+async def commit_first_ticks(group_commit, clock, names, replica_count):
+    for name in names:
+        group_commit.has_committed.clear()
+        task = asyncio.create_task(ClockReporter(group_commit, clock, name, replica_count).run())
+        await group_commit.has_committed.wait()
+        task.cancel()
+    return group_commit.state.logged_time.time_ms / 1000
+
+
+def test_two_of_three_voters_advance_time_while_the_cluster_grows_to_five():
+    clock = ManualClock()
+    assert asyncio.run(commit_first_ticks(FakeGroupCommit(3), clock, "ab", 5)) == pytest.approx(
+        clock.get_time_s(), abs=1
+    )
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="at its start, a single replica takes a wrong clock for an outage")
+def test_one_start_of_a_single_replica_with_its_clock_ahead_does_not_move_logged_time():
+    async def restart_with_each_clock():
+        group_commit = FakeGroupCommit(0)
+        return [await commit_first_ticks(group_commit, item, "a", 1) for item in (clock, wrong_clock, clock)][-1]
+
+    clock, wrong_clock = ManualClock(), ManualClock()
+    wrong_clock.advance_time(60 * 86_400)
+    assert asyncio.run(restart_with_each_clock()) < clock.get_time_s() + 86_400

@@ -166,7 +166,8 @@ def test_exiting_worker_closes_its_connections_without_a_response(tmp_path):
         channel = Channel(typing.Any, requests.put_nowait)
         async with run_child(WORKER_NAME, IngressSettings(listener, Coordinator.parsers_name, 1), channel) as process:
             await asyncio.to_thread(wait_until, send_request)
-            await requests.get()
+            while (await requests.get())[1] is None:
+                pass  # A heartbeat.
             channel.close()
             assert await asyncio.to_thread(process.wait) == 0
 
@@ -184,3 +185,12 @@ def test_second_replica_cannot_share_the_port(client, tmp_path):
     with contextlib.closing(cluster), pytest.raises(ClusterError, match=r"cannot listen on 127\.0\.0\.1"):
         cluster.start_replica(0)
         wait_until(cluster.check_running)
+
+
+def test_content_length_with_thousands_of_leading_zeros_is_read(client):
+    with client.connect() as connection:
+        connection.request(
+            "POST", RESERVE_PATH, b"\x91", client.get_headers("store-0") | {"Content-Length": "1".zfill(5_000)}
+        )
+        response = connection.getresponse()
+        check_refusal(client, (response.status, response.read()), RefusalCode.MALFORMED, "invalid ReserveRequest")

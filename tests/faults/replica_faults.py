@@ -29,6 +29,7 @@ ELECTION_TIMEOUT_S = 8.0
 PROCESS_START_TIMEOUT_S = 20.0
 OVERLOAD_TIMEOUT_S = 2.0
 FENCE_TIMEOUT_S = 30.0
+HANG_DURATION_RANGE_S = (5, 25)
 
 define_replica_fault = functools.partial(define_fault, REPLICA_FAULTS, Requirement.REPLICAS)
 define_disk_loss = define_replica_fault(Requirement.PEERS, exclusion_group="disk loss")
@@ -99,6 +100,29 @@ def _define_part_faults(part: Part, *requirements: Requirement) -> None:
 _define_part_faults(Part.CORE)
 _define_part_faults(Part.WORKERS)
 _define_part_faults(Part.ETCD, Requirement.PEERS)
+
+
+@define_replica_fault(Requirement.PEERS)
+def crash_etcd_repeatedly(system, random_source):
+    """Unlike SIGKILL, SIGABRT gives the exit code of a panic, which counts as a failure of the member."""
+    replica = _choose_replica(system, random_source)
+    for _ in range(crash_count := random_source.randint(1, 3)):
+        wait_until(lambda: bool(replica.send_signal(Part.ETCD, signal.SIGABRT)), ELECTION_TIMEOUT_S)
+        time.sleep(random_source.uniform(0.3, 2))
+    yield f"{replica}, {crash_count} times"
+
+
+@define_replica_fault()
+def hang_one_process(system, random_source):
+    """Pause the core or a single child for longer than the timeouts that replace it."""
+    replica = _choose_replica(system, random_source)
+    pids = replica.get_pids(random_source.choice([Part.CORE, Part.WORKERS]))
+    with contextlib.suppress(ProcessLookupError):
+        for pid in random_source.sample(pids, min(1, len(pids))):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(random_source.uniform(*HANG_DURATION_RANGE_S))
+            os.kill(pid, signal.SIGCONT)
+    yield str(replica)
 
 
 @define_replica_fault()
@@ -234,6 +258,15 @@ def slow_down_disk(system, random_source):
     replica, delay_ms = _choose_replica(system, random_source), random_source.choice([50, 400, 2_000])
     with inject_into_syscalls(replica.get_pids(Part.ALL), SYNC_CALLS, f"delay_enter={delay_ms}ms"):
         yield f"{replica}: {delay_ms} ms per fsync"
+
+
+@define_replica_fault(Requirement.STRACE, exclusion_group="strace")
+def restart_beside_slow_disk(system, random_source):
+    replicas, delay_ms = _shuffle_replicas(system, random_source), random_source.choice([700, 1_500, 3_000])
+    with inject_into_syscalls(replicas[-1].get_pids(Part.ALL), SYNC_CALLS, f"delay_enter={delay_ms}ms"):
+        time.sleep(DIVERGENCE_S)
+        replicas[0].send_signal(Part.CORE, signal.SIGTERM)
+        yield f"{replicas[0]} restarted; {replicas[-1]}: {delay_ms} ms per fsync"
 
 
 @define_replica_fault(Requirement.STRACE, exclusion_group="strace")

@@ -5,6 +5,7 @@ Usage: python -m tests.replication.stress [--members 3|5] [--seed N] [--duration
 
 import random
 import secrets
+import signal
 import statistics
 import tempfile
 import threading
@@ -17,9 +18,15 @@ import click
 import psutil
 
 from fedbandit.replication.log import LogUnavailableError
-from tests.replication.cluster import Cluster
+from tests.replication.cluster import Cluster, retry_until
+from tests.replication.test_damage import get_database_path, replace_in_place
 
 DISK_FAULTS = ("intact", "old", "empty", "corrupt")
+SIGNALS = {
+    "kill etcd": signal.SIGKILL,
+    "abort etcd": signal.SIGABRT,
+    **dict.fromkeys(("pause etcd", "pause core", "pause"), signal.SIGSTOP),
+}
 SLOW_RECOVERY_S = 15
 FENCE_DELAY_S = 1.0
 
@@ -67,18 +74,36 @@ class FaultInjector:
 
     def signal_processes(self, names, action):
         processes = [child for name in names for child in self.cluster.get_etcd_processes(name)]
-        if action == "pause":
+        if action == "pause core":
+            processes.clear()
+        if action in ("pause", "pause core"):
             processes += [self.cluster.processes[name] for name in names]
         for process in processes:
             with suppress(psutil.NoSuchProcess):
-                process.kill() if action == "kill etcd" else process.suspend()
+                process.send_signal(SIGNALS[action])
         time.sleep(self.generator.uniform(0, 3))
         for process in processes:
             with suppress(psutil.NoSuchProcess):
                 process.resume()
 
+    def damage_running_leader(self):
+        """Damage one of its entries, keep a follower down until it must copy the log, and then restart all."""
+        cluster, leader = self.cluster, self.cluster.wait_for_leader()
+        print(f"{time.strftime('%X')} flip a bit on the leader {leader}", flush=True)
+        record = f"marker-{secrets.token_hex(8)}"
+        cluster.acknowledged[retry_until(lambda: cluster.call(leader, "append", record), cluster.describe)] = record
+        replace_in_place(get_database_path(cluster, leader), record.encode(), record.capitalize().encode())
+        cluster.kill(follower := self.generator.choice([name for name in self.names if name != leader]))
+        time.sleep(self.generator.uniform(0, 8 * FENCE_DELAY_S))
+        cluster.start(follower)
+        cluster.assert_acknowledged_records()
+        self.restart(list(self.names), "intact")
+        return "flipped bit on the leader"
+
     def inject_fault(self):
         """A third of the faults happen while another replica is down, before, during or after its fence."""
+        if self.generator.random() < 0.1:
+            return self.damage_running_leader()
         if self.generator.random() > 1 / 3:
             return self.inject_single_fault(self.names)
         absent_name, *names = self.generator.sample(self.names, len(self.names))
@@ -93,7 +118,7 @@ class FaultInjector:
     def inject_single_fault(self, running_names):
         count = self.generator.choice([1, 1, 2, len(running_names)])
         names = self.generator.sample(running_names, count)
-        action = self.generator.choice([*DISK_FAULTS, *DISK_FAULTS, "kill etcd", "pause etcd", "pause"])
+        action = self.generator.choice([*DISK_FAULTS, *DISK_FAULTS, *SIGNALS])
         print(f"{time.strftime('%X')} {action}: {names}", flush=True)
         if action not in DISK_FAULTS:
             self.signal_processes(names, action)

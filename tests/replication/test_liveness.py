@@ -89,3 +89,16 @@ def test_client_reconnects_after_its_last_stream_id_and_a_failed_comparison_take
         assert (await client.put(store.REMOVAL_KEY, b"0")).revision >= revision + 2
 
     create_cluster(3).run_etcd_client("a", exhaust_stream_ids)
+
+
+def test_replacement_joins_although_the_name_of_another_lost_replica_does_not_resolve(create_cluster):
+    cluster = create_cluster(5)
+    cluster.kill("d", "e")
+    cluster.append("a")
+    member_id = cluster.read_state("e").member_id
+    # A label has at most 63 characters, so a resolver rejects this name without sending a query.
+    cluster.run_etcd_client("a", lambda client: client.update_member(member_id, [f"https://{'e' * 64}.invalid:1"]))
+    cluster.wipe_disk("d")
+    cluster.start("d")
+    cluster.append("d")
+    cluster.assert_acknowledged_records()

@@ -1,6 +1,7 @@
 import random
 from itertools import combinations
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -273,3 +274,10 @@ def test_cold_start_avoids_a_slow_disk_and_has_one_coordinator():
     reports = create_report("a", 9), create_report("b", 5), create_report("c", 9, has_slow_disk=True)
     assert choose_members(*reports) == StartMembers(("a", "b"))
     assert "waiting for c" in plan_first(*reports[:2], replace(reports[2], is_coordinating=True)).reason
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="two intact disks look like an old one and a lagging one")
+@pytest.mark.parametrize("voters", ["abc", "ab"], ids=["before the fence", "one of the fenced pair is missing"])
+def test_two_of_three_replicas_with_intact_disks_start(voters):
+    reports = create_report("b", 9, voters=voters, previous_voters=voters), create_report("c", 5)
+    assert not isinstance(choose_members(*reports), Wait)

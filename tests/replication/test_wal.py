@@ -12,6 +12,7 @@ from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.etcd import wal
 from fedbandit.replication.etcd.process import compute_founder_id, get_cluster_token
 from fedbandit.replication.etcd.wal import advance_hard_state, list_wal_files, read_raft_state
+from fedbandit.replication.log import LogUnavailableError
 from tests.replication.cluster import Cluster
 
 
@@ -30,8 +31,8 @@ def wal_content(cluster):
     return list_wal_files(cluster.directory / "a/etcd")[0].read_bytes().rstrip(b"\0") + bytes(64)
 
 
-def write_wal(cluster, content):
-    directory = cluster.directory / "copy"
+def write_wal(cluster, content, name="copy"):
+    directory = cluster.directory / name
     (directory / "member/wal").mkdir(parents=True, exist_ok=True)
     (directory / "member/wal/0-0.wal").write_bytes(content)
     return directory
@@ -100,3 +101,18 @@ def test_state_matches_a_list_that_gets_the_same_appends_and_overwrites(tmp_path
     state = read_raft_state(directory)
     assert state.last_entry == (term, len(added_ids))
     assert (state.committed_voter_ids, state.latest_voter_ids) == ({1}, set(added_ids) - {None})
+
+
+@given(st.data())
+def test_entry_batches_extend_any_prefix_of_a_log_to_the_whole_log(cluster, wal_content, data):
+    source_directory = write_wal(cluster, wal_content, "source")
+    directory = write_wal(cluster, wal_content[: data.draw(st.integers(len(wal_content) // 2, len(wal_content)))])
+    source, max_bytes = read_raft_state(source_directory), data.draw(st.integers(100, 2_000))
+    index = read_raft_state(directory).commit_index
+    while (batch := wal.read_entry_batch(source_directory, source, index, max_bytes)).entries:
+        wal.append_entry_batch(directory, read_raft_state(directory), batch)
+        index += len(batch.entries)
+    assert read_raft_state(directory).last_entry == source.last_entry
+    assert wal.read_put_requests(directory) == wal.read_put_requests(source_directory) != []
+    with pytest.raises(LogUnavailableError, match="does not match"):
+        wal.append_entry_batch(directory, source, wal.EntryBatch((source.term + 1, index), [], source.term, index))

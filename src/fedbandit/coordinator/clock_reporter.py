@@ -5,7 +5,7 @@ import math
 import time
 
 from fedbandit.coordinator.commands import Tick
-from fedbandit.coordinator.logged_time import to_milliseconds
+from fedbandit.coordinator.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.limits import MAX_TIME_S
@@ -16,11 +16,9 @@ MIN_TICK_INTERVAL_S = 0.1
 MIN_STEADY_TICK_INTERVAL_S = 0.25
 MAX_TICK_INTERVAL_S = 1.0
 MAX_LAG_S = 3.0
-"""How far, in real seconds, logged time may lag the clock before it counts as stale."""
-LAG_CHECK_INTERVAL_S = 0.001
-"""The requests of one batch share a check."""
-STALE_TIME_GRACE_S = 2.0
-"""If logged time stays stale for this long while ticks commit, then it is this replica's clock that is wrong."""
+"""How far, in real seconds, logged time may lag a replica's clock before it counts as stale."""
+STALE_TIME_GRACE_S = 10.0
+"""How long a bare majority whose clocks disagree waits for another replica's report."""
 MAX_SINGLE_CLOCK_RATE = 1.1
 
 
@@ -35,6 +33,18 @@ def choose_report_s(*, clock_s: float, logged_s: float, tick_interval_s: float, 
     return min(clock_s, ceiling_s, MAX_TIME_S / 2)
 
 
+def is_time_confirmed(logged_time: LoggedTime, first_tick_index: int, replica_count: int, max_lag_s: float) -> bool:
+    """Return whether the reports since `first_tick_index` show logged time to be current, even if one clock is behind.
+
+    Either none of a majority is ahead of it, or a majority remains without the slowest clock.
+    """
+    times_ms = [report.time_ms for report in logged_time.reports.values() if report.tick_index >= first_tick_index]
+    majority = replica_count // 2 + 1
+    if len(times_ms) != majority:
+        return len(times_ms) > majority
+    return max(times_ms) - logged_time.time_ms < to_milliseconds(max_lag_s)
+
+
 class ClockReporter:
     def __init__(
         self, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, replica_name: str, replica_count: int
@@ -47,24 +57,20 @@ class ClockReporter:
         self._replica_name = replica_name
         self._replica_count = replica_count
         self._interval_s = min(max(clock.to_real_s(1.0), MIN_STEADY_TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
-        self._grace_end_s = self._next_tick_deadline_s = self._next_check_s = -math.inf
+        self._next_tick_deadline_s = -math.inf
+        self._is_confirmed = False
 
     @property
     def is_time_current(self) -> bool:
         """False just after an outage, until a majority has reported its clocks again."""
-        now_s = time.monotonic()
-        if now_s < self._next_check_s or self._grace_end_s < now_s < self._next_tick_deadline_s:
-            return True
-        logged_s = self._group_commit.replicated.machine.state.logged_time.time_ms / 1000
-        if is_current := self._clock.to_real_s(self._clock.get_time_s() - logged_s) < MAX_LAG_S:
-            self._next_check_s = now_s + LAG_CHECK_INTERVAL_S
-        return is_current
+        return self._is_confirmed and time.monotonic() < self._next_tick_deadline_s
 
     async def run(self) -> None:
         await self._group_commit.wait_for_state()
         clock, machine = self._clock, self._group_commit.replicated.machine
         report_s, reported_at_s, catalogue_revision = math.inf, clock.get_monotonic_s(), 0
         logged_s, observed_at_s = machine.state.time_ms / 1000, reported_at_s
+        grace_end_s, first_tick_index = math.inf, 0
         while True:
             # A single replica has no other clock to check against, so its monotonic clock bounds forward jumps.
             elapsed_s = clock.get_monotonic_s() - reported_at_s
@@ -79,9 +85,11 @@ class ClockReporter:
             tokens, self.first_used_tokens = self.first_used_tokens, {}
             versions, self.new_client_versions = self.new_client_versions, {}
             time_ms = to_milliseconds(report_s)
+            # While the cluster grows, time must advance with as few clocks as the log needs votes.
+            replica_count = (self._group_commit.log.get_status().voter_count or self._replica_count) | 1
             tick = Tick(
                 self._replica_name,
-                self._replica_count,
+                replica_count,
                 time_ms,
                 store_ids,
                 catalogue_revision,
@@ -98,8 +106,10 @@ class ClockReporter:
             logged_s, observed_at_s = machine.state.time_ms / 1000, clock.get_monotonic_s()
             now_s = time.monotonic()
             if now_s > self._next_tick_deadline_s:
-                self._grace_end_s = now_s + STALE_TIME_GRACE_S
+                grace_end_s, first_tick_index = now_s + STALE_TIME_GRACE_S, machine.state.logged_time.tick_count - 1
+                self._is_confirmed = False
             self._next_tick_deadline_s = now_s + self._interval_s + self._group_commit.quorum_timeout_s
-            if self.is_time_current:
-                self._grace_end_s = -math.inf  # Otherwise a slow next commit would make the replica unready again.
+            self._is_confirmed |= now_s > grace_end_s or is_time_confirmed(
+                machine.state.logged_time, first_tick_index, replica_count, MAX_LAG_S / clock.to_real_s(1.0)
+            )
             await asyncio.sleep(self._interval_s if self.is_time_current else MIN_TICK_INTERVAL_S)

@@ -39,6 +39,8 @@ class LogStatus:
     """While unavailable: what the replica waits for, and what the operator can do."""
     term: int = 0
     """Changes with the leader."""
+    voter_count: int = 0
+    """As of the last verification, or 0 if unknown. Replicas that have not joined yet do not vote."""
 
 
 class Log(Protocol):

@@ -28,6 +28,9 @@ from fedbandit.server.routes import PROBE_ROUTES, RouteContext, Routes, dispatch
 logger = logging.getLogger(__name__)
 
 WORKER_RESTART_DELAY_S = 0.5
+MAX_MISSED_HEARTBEAT_COUNT = 20
+MAX_WORKER_START_HEARTBEAT_COUNT = 100
+"""A worker's imports can take this many heartbeat intervals on a loaded host."""
 
 
 class Service(RouteContext, Protocol):
@@ -53,7 +56,7 @@ ServiceFactory = Callable[[ReplicaConfig, Log], Service]
 
 
 def run_replica(config_path: Path, create_service: ServiceFactory) -> None:
-    """Serve until SIGTERM or SIGINT. A worker that exits is restarted, and any other failure ends the replica."""
+    """Serve until SIGTERM or SIGINT. A worker that exits or hangs is restarted; other failures end the replica."""
     try:
         with contextlib.suppress(asyncio.CancelledError):
             uvloop.run(_run_replica(config_path, create_service))
@@ -87,25 +90,38 @@ async def _run_replica(config_path: Path, create_service: ServiceFactory) -> Non
 
 async def _supervise_worker(service: Service, settings: ingress.IngressSettings, tasks: asyncio.TaskGroup) -> None:
     while True:
-        channel = _WorkerConnection(service, tasks).channel
-        async with run_child(ingress.WORKER_NAME, settings, channel) as process:
-            await channel.closed.wait()
+        connection = _WorkerConnection(service, tasks)
+        async with run_child(ingress.WORKER_NAME, settings, connection.channel) as process:
+            await connection.wait_for_failure()
         logger.error("ingress worker %d exited with code %s; restarting it", process.pid, process.returncode)
         await asyncio.sleep(WORKER_RESTART_DELAY_S)
 
 
 class _WorkerConnection:
     def __init__(self, service: Service, tasks: asyncio.TaskGroup) -> None:
-        request_type = HttpRequest | service.request_type
+        request_type = HttpRequest | service.request_type | None
         self.channel = Channel(tuple[int, request_type], self._receive_request)  # type: ignore[valid-type]
         self._service = service
         self._routes = {**PROBE_ROUTES, **service.routes}
         self._tasks = tasks
+        self._remaining_interval_count = MAX_WORKER_START_HEARTBEAT_COUNT
+
+    async def wait_for_failure(self) -> None:
+        """Return when the worker exits or hangs. Intervals are counted, so that a pause of the core adds only one."""
+        while self._remaining_interval_count:
+            self._remaining_interval_count -= 1
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(ingress.HEARTBEAT_INTERVAL_S):
+                    await self.channel.closed.wait()
+                return
+        logger.error("an ingress worker sends no heartbeats; killing it")
 
     def _receive_request(self, message: tuple[int, object]) -> None:
         request_id, request = message
         if type(request) is HttpRequest:
             self._tasks.create_task(self._answer_route(request_id, request))
+        elif request is None:
+            self._remaining_interval_count = MAX_MISSED_HEARTBEAT_COUNT
         else:
             self._service.handle_request(request, functools.partial(self._respond, request_id))
 

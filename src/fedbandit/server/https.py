@@ -88,7 +88,8 @@ def raise_file_limit() -> int:
 def get_body_length(scope: Scope) -> int | None:
     """Return the declared length, whose syntax the HTTP parser has checked, or None for a chunked body."""
     headers = scope.headers
-    return None if "transfer-encoding" in headers else int(headers.get("content-length", 0))
+    # `int` refuses more than 4,300 digits, even if they are leading zeros.
+    return None if "transfer-encoding" in headers else int(headers.get("content-length", "").lstrip("0") or 0)
 
 
 async def read_large_body(protocol: HTTPProtocol) -> bytes | None:

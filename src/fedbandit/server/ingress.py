@@ -6,6 +6,7 @@ requests, of which one token has only a few.
 
 import asyncio
 import base64
+import contextlib
 import itertools
 import logging
 import os
@@ -41,6 +42,8 @@ logger = logging.getLogger(__name__)
 WORKER_NAME = f"{__name__}:run_worker"
 NICENESS = 5
 """Under overload, the core and etcd finish the admitted requests before a worker admits more."""
+HEARTBEAT_INTERVAL_S = 1.0
+"""A heartbeat is a message to the core whose request is None."""
 MAX_FORWARDED_COUNT = 4_096
 MAX_REQUESTS_PER_TOKEN = 8
 FLOOD_DELAY_S = 1.0
@@ -73,6 +76,13 @@ class Ingress:
         self._held_ids: set[int] = set()
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
+
+    async def send_heartbeats(self) -> None:
+        """Return when the channel closes."""
+        while not self.channel.closed.is_set():
+            self.channel.send((0, None))
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.channel.closed.wait(), HEARTBEAT_INTERVAL_S)
 
     def get_queue_share(self) -> float:
         return self._get_queue_length() / self._max_queue_length
@@ -193,7 +203,7 @@ async def run_worker(connection: socket.socket, settings: IngressSettings) -> No
     await ingress.channel.connect(connection)
     server = asyncio.create_task(serve_https(ingress.handle_request, settings.listener, ingress))
     done, _ = await asyncio.wait(
-        [server, asyncio.create_task(ingress.channel.closed.wait())], return_when=asyncio.FIRST_COMPLETED
+        [server, asyncio.create_task(ingress.send_heartbeats())], return_when=asyncio.FIRST_COMPLETED
     )
     if error := done.pop().exception():
         logger.error("the HTTPS server failed", exc_info=error)

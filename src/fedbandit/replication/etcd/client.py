@@ -39,7 +39,7 @@ class EtcdClient:
         self._has_slow_call = asyncio.Event()
         self._read_index_recovery_time = 0.0
         self._is_closed = False
-        self.member_id = 0
+        self.member_id = self.cluster_id = 0
         self.leader_id = 0
         """0 while the member knows no leader, or does not answer."""
         self.term = 0
@@ -197,7 +197,7 @@ class EtcdClient:
         else:
             self.member_id, self.is_learner = status.header.member_id, status.isLearner
             self.leader_id, self.term = status.leader, status.raftTerm
-            self.applied_index = status.raftAppliedIndex
+            self.cluster_id, self.applied_index = status.header.cluster_id, status.raftAppliedIndex
             self.has_applied_all = status.raftAppliedIndex >= status.raftIndex
             self.has_space_alarm = any("NOSPACE" in error for error in status.errors)
         if (self.leader_id, self.term) != previous:

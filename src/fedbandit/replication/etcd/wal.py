@@ -17,6 +17,7 @@ import google_crc32c
 import msgspec
 from google.protobuf.message import DecodeError
 
+from fedbandit.protocol.files import sync_directory, write_atomically
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.etcd.protobuf import define_message
 from fedbandit.replication.log import LogUnavailableError
@@ -35,7 +36,7 @@ class _ChangeType(IntEnum):
 
 
 _Record = define_message("Record", type=int, crc=int, data=bytes)
-_Metadata = define_message("Metadata", member_id=int)
+_Metadata = define_message("Metadata", member_id=int, cluster_id=int)
 _Entry = define_message("Entry", type=int, term=int, index=int, data=bytes)
 _HardState = define_message("HardState", term=int, vote=int, commit=int)
 _SnapshotRecord = define_message("SnapshotRecord", index=int, term=int)
@@ -248,6 +249,19 @@ def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int
         commit=max(commit_index, previous.commit),
     ).SerializeToString()
     _append_records(paths[-1], replay, _STATE_RECORD, [data])
+
+
+def create_empty_wal(etcd_directory: Path, member_id: int, cluster_id: int) -> None:
+    """Write what etcd writes when it joins a cluster. It then restarts instead of joining, and resolves no name."""
+    path = etcd_directory / "member" / "wal" / f"{0:016x}-{0:016x}.wal"
+    for directory in (etcd_directory, path.parent.parent, path.parent):
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)
+    write_atomically(path, b"")
+    metadata = _Metadata(member_id=member_id, cluster_id=cluster_id).SerializeToString()
+    snapshot = _SnapshotRecord(index=0, term=0).SerializeToString()
+    for record_type, data in ((_CRC_RECORD, b""), (_METADATA_RECORD, metadata), (_SNAPSHOT_RECORD, snapshot)):
+        _append_records(path, _replay_wal([path]), record_type, [data])
 
 
 def append_promotion(etcd_directory: Path, state: RaftState) -> None:

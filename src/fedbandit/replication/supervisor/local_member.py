@@ -63,6 +63,7 @@ class LocalMember:
         self.has_served = False
         self.failure_count = 0
         self.cold_start_count = 0
+        self.voter_count = 0
         self.is_coordinating = False
         self._has_slow_disk = False
         self.last_progress_s = time.monotonic()
@@ -247,12 +248,20 @@ class LocalMember:
                 raise
             self._verified_wal_signature = self._wal_signature
 
-    async def start(self, start_token: str, joined_peer_urls: Mapping[str, str] | None = None) -> None:
+    async def start(
+        self,
+        start_token: str,
+        joined_peer_urls: Mapping[str, str] | None = None,
+        new_ids: tuple[int, int] | None = None,
+    ) -> None:
+        """With `new_ids`, the member and cluster IDs, a joining member does not ask its peers for them."""
         async with self._lock:
             await self._require_token(start_token)
             self.start_token = secrets.token_hex(8)
             self._start_state = None if joined_peer_urls else self._raft_state
             await asyncio.to_thread(self._prepare_disk, joined_peer_urls is not None)
+            if new_ids:
+                await asyncio.to_thread(wal.create_empty_wal, self.directory.etcd_directory, *new_ids)
             settings = build_member_settings(
                 self.configuration, self._etcd_version, self.epoch, self._listen_ip, joined_peer_urls
             )

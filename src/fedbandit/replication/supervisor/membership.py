@@ -84,7 +84,10 @@ async def _replace_member(client: EtcdClient, members: Sequence[Member], member:
             raise LogUnavailableError("another replica is being replaced or added, and must finish first")
         # Otherwise the member fills the vacancy of an interrupted replacement, and the next one removes `previous`.
     etcd_members = await client.add_learner(member.peer_url)
-    return Join(name_peer_urls(members, {item.ID: item.peerURLs[0] for item in etcd_members}))
+    peer_urls = name_peer_urls(members, {item.ID: item.peerURLs[0] for item in etcd_members})
+    return Join(
+        peer_urls, next(item.ID for item in etcd_members if member.peer_url in item.peerURLs), client.cluster_id
+    )
 
 
 async def finish_removal(client: EtcdClient) -> tuple[Any, list[Any]]:

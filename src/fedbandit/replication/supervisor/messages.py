@@ -144,6 +144,8 @@ class Join(Message, frozen=True):
     """The member has a new ID, as a learner, and starts without data."""
 
     peer_urls: dict[str, str]
+    member_id: int
+    cluster_id: int
 
 
 class Promote(Message, frozen=True):

@@ -55,7 +55,13 @@ class ReplicatedLog:
     def get_status(self) -> LogStatus:
         client = self._local.client
         if client and self._local.is_available:
-            return LogStatus(is_available=True, is_leader=client.is_leader, detail="", term=client.term)
+            return LogStatus(
+                is_available=True,
+                is_leader=client.is_leader,
+                detail="",
+                term=client.term,
+                voter_count=self._local.voter_count,
+            )
         return LogStatus(is_available=False, is_leader=False, detail=self._get_wait_reason())
 
     def close(self) -> None:

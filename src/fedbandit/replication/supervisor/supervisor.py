@@ -4,8 +4,10 @@ import asyncio
 import logging
 import random
 import time
+from collections.abc import Iterable
 from functools import partial
 from typing import cast
+from urllib.parse import urlsplit
 
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.replication.etcd import integrity
@@ -235,7 +237,10 @@ class Supervisor:
         reply = await self._peers.send(leader_name, request, messages.Message)
         if isinstance(reply, messages.Join):
             logger.warning("%s: joining as a new member, with an empty log", report.name)
-            await self._local.start(report.start_token, joined_peer_urls=reply.peer_urls)
+            new_ids = (
+                None if await _can_resolve_hosts(reply.peer_urls.values()) else (reply.member_id, reply.cluster_id)
+            )
+            await self._local.start(report.start_token, reply.peer_urls, new_ids)
         elif isinstance(reply, messages.Resume):
             await self._local.raise_term(report.start_token, reply.term)
             await self._local.start(report.start_token)
@@ -275,6 +280,16 @@ class Supervisor:
         await self._local.stop()
         await self._local.refresh()
         return self._get_report()
+
+
+async def _can_resolve_hosts(urls: Iterable[str]) -> bool:
+    """A joining etcd member exits unless it can resolve every member's host, even that of a lost replica."""
+    try:
+        for url in urls:
+            await asyncio.get_running_loop().getaddrinfo(urlsplit(url).hostname, None)
+    except (OSError, UnicodeError):
+        return False
+    return True
 
 
 def _compute_backoff_s(initial_s: float, attempt_count: int) -> float:

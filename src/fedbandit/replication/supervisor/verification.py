@@ -97,7 +97,7 @@ class Verifier:
             barrier, revision = await integrity.write_unique_barrier(client, self._local.configuration.name)
             self._local.last_progress_s = time.monotonic()
             expected = messages.Fingerprint(await integrity.compute_fingerprint(client, revision))
-            voter_count = sum(not member.isLearner for member in await client.list_members())
+            self._local.voter_count = voter_count = sum(not member.isLearner for member in await client.list_members())
             majority = get_majority(voter_count)
             replies = await self._peers.collect_replies(
                 messages.GetFingerprint(barrier),
