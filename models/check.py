@@ -29,7 +29,7 @@ CASES = [
     *(
         Case(replica_count, 2, weakening)
         for replica_count in (3, 5)
-        for weakening in ("UNGATED", "NO_BARRIER", "START_ALL")
+        for weakening in ("UNGATED", "NO_BARRIER", "START_ALL", "HIDE_FAILING_LOG")
     ),
     # With five replicas this needs two unreachable members, and the model has one.
     Case(3, 2, "MAJORITY_OF_REPORTS"),
@@ -43,11 +43,21 @@ CASES = [
         for weakening in (
             "NO_MARKER",
             "IGNORE_REMOVED_LOG",
+            "IGNORE_PROMOTED_LOG",
             "FENCE_IN_ONE_LOG",
             "IGNORE_PENDING_PROMOTION",
             "REJOIN_WITHOUT_THIRD",
             "CAMPAIGN_BEFORE_REPLAY",
         )
+    ),
+    *(
+        Case(replica_count, 1, weakening, "forced_start")
+        for replica_count in (3, 5)
+        for weakening in (None, "ANY_MAJORITY", "START_ALL_REPORTED")
+    ),
+    *(
+        Case(3, 1, weakening, "verification")
+        for weakening in (None, "SOURCE_SKIPS_CHECKSUMS", "SOURCE_SKIPS_COMPARISON", "UNVERIFIED_REJOIN")
     ),
 ]
 

@@ -10,6 +10,7 @@
  * - The fence needs no delay, so it can hit a member that is running.
  * - The marker is the membership change that follows the removal. A snapshot that covers the removal is not modelled:
  *   with it, etcd rejects the removed ID from its start.
+ * - A cold start may copy the best log to any stopped voter, which covers every reason for which a member is left out.
  * - An admission is one step. start_rules.pml checks its barrier.
  *
  * Each WEAK_* macro removes one rule, and must lead to a violation.
@@ -121,6 +122,15 @@ inline replicate() {
     IF(IS_VOTER(target, stage) && LAST_TERM(members[actor]) == members[actor].term, commit_log())
 }
 
+/* etcd counts what a learner had acknowledged before its promotion, and sends the commit index only later. */
+inline count_earlier_copy() {
+    read_stages(actor);
+    IF(members[actor].role == LEADER && stage == PROMOTION && IS_VOTER(C, stage) &&
+            members[C].log == members[actor].log && LAST_TERM(members[actor]) == members[actor].term &&
+            members[C].term == members[actor].term,
+        commit_log())
+}
+
 /* With two or three voters, any two are a quorum. So one vote elects a candidate, and one copy commits an entry. */
 inline exchange_message() {
     read_stages(actor);
@@ -174,6 +184,31 @@ inline start_two(first, second) {
     members[first].role = FOLLOWER; members[second].role = FOLLOWER
 }
 
+#if defined(WEAK_IGNORE_REMOVED_LOG)
+#define MAY_HAVE_COMMITTED members[C].has_new_id
+#elif defined(WEAK_IGNORE_PROMOTED_LOG)
+#define MAY_HAVE_COMMITTED (!members[C].has_new_id)
+#else
+#define MAY_HAVE_COMMITTED (!members[C].has_new_id || STAGE(members[C].log) == PROMOTION)
+#endif
+
+inline copy_entries(source, receiver) {
+    adopt_term(receiver, members[source].term);
+    members[receiver].role = STOPPED;
+    members[receiver].log = members[source].log;
+    members[receiver].length = members[source].length;
+    members[receiver].commit = MAX(members[receiver].commit, members[source].commit)
+}
+
+/* All three are stopped, and `actor` has the best log, but is slow or fails to start. */
+inline copy_best_log() {
+    i = 3 - actor - target;
+    read_stages(actor);
+    IF(HAS_LOG(target) && IS_VOTER(target, stage) && IS_VOTER(target, latest_stage) &&
+            RANK(members[actor]) > RANK(members[target]) && RANK(members[actor]) >= RANK(members[i]),
+        members[actor].role = STOPPED; members[i].role = STOPPED; copy_entries(actor, target))
+}
+
 /* All three are stopped. `best` is the best voter, and `target` is the one to start with it. */
 inline start_with_all_reports() {
     EACH(i) { members[i].role = STOPPED }
@@ -188,9 +223,8 @@ inline start_with_all_reports() {
         best = (!HAS_LOG(B) || RANK(members[A]) * 8 + members[A].commit > RANK(members[B]) * 8 + members[B].commit ||
             (actor == A && RANK(members[A]) == RANK(members[B]) && members[A].commit == members[B].commit) -> A : B);
         read_stages(best);
-#ifndef WEAK_IGNORE_REMOVED_LOG
-        IF(!members[C].has_new_id && RANK(members[C]) > RANK(members[best]), target = best)
-#endif
+        /* The copy ends this step, and the next one plans again. */
+        IF(RANK(members[C]) > RANK(members[best]) && MAY_HAVE_COMMITTED, copy_entries(C, best); target = best)
     );
     IF(target != best && (target != C || i),
         if
@@ -241,6 +275,7 @@ inline lose_disk() {
 active proctype cluster() {
     do
     EACH_PAIR(exchange_message) EACH_PAIR(start_with_all_reports) EACH_PAIR(admit_member)
+    EACH_PAIR(copy_best_log) STEP(count_earlier_copy, A, C) STEP(count_earlier_copy, B, C)
     STEP(exchange_message, A, A) STEP(exchange_message, B, B) STEP(exchange_message, C, C)
     STEP(start_with_all_reports, A, A) STEP(start_with_all_reports, B, B) STEP(start_with_all_reports, C, C)
     STEP(append_entry, A, 0) STEP(append_entry, B, 0) STEP(append_entry, C, 0)

@@ -195,6 +195,12 @@ inline choose_started() {
     fi
 }
 
+#ifdef WEAK_HIDE_FAILING_LOG
+#define IS_HIDDEN(index) (target == NONE && (index) == 1) /* Its etcd fails to start, so it reports no log. */
+#else
+#define IS_HIDDEN(index) false
+#endif
+
 /* Second rule: no quorum. `target` is the unreachable member, or NONE, and `started` is the set to start. */
 inline check_cold_start() {
     j = 0;
@@ -207,7 +213,7 @@ inline check_cold_start() {
     EACH(i) {
         if
         :: HAS(started, i) -> is_allowed = is_allowed && HAS_LOG(i)
-        :: !HAS(started, i) && HAS_LOG(i) ->
+        :: !HAS(started, i) && HAS_LOG(i) && !IS_HIDDEN(i) ->
             /* `actor` counts the started members whose log is at least as good as this one's. */
             actor = 0;
             EACH(j) { actor = actor + (HAS(started, j) && members[j].log >= members[i].log) }
@@ -242,6 +248,16 @@ inline start_cold() {
         :: else -> reset_memory(members[i], (HAS(started, i) -> FOLLOWER : STOPPED))
         fi
     }
+}
+
+/* A member that fails to start is left out only after `actor` has received the best log. `target` is unreachable. */
+inline copy_best_log() {
+    j = 0;
+    started = actor; /* The source. */
+    EACH(i) { j = j + HAS_LOG(i); IF(HAS_LOG(i) && members[i].log > members[started].log, started = i) }
+    is_allowed = (target == NONE || j > MAJORITY) && HAS_LOG(actor) && started != actor;
+    IF(is_allowed,
+        adopt_term(actor, members[started].term); members[actor].log = members[started].log; started = 0; start_cold())
 }
 
 inline lose_disk() {
@@ -280,6 +296,11 @@ active proctype cluster() {
         select(actor : 0 .. LAST_INDEX);
         select(target : 0 .. LAST_INDEX);
         d_step { exchange_message(); finish_step() }
+    }
+    :: atomic {
+        select(actor : 0 .. LAST_INDEX);
+        select(target : 0 .. REPLICA_COUNT);
+        d_step { copy_best_log(); finish_step() }
     }
     :: d_step { !has_backup && !is_disk_lost -> copy_disk(backup, members[FAULTY]); has_backup = true }
     :: d_step { !is_disk_lost -> lose_disk(); is_allowed = true; finish_step() }
