@@ -1,4 +1,5 @@
 import logging
+import os
 import signal
 import ssl
 from contextlib import suppress
@@ -6,10 +7,14 @@ from pathlib import Path
 
 import click
 
+from fedbandit.client import database
 from fedbandit.client.agent import api
 from fedbandit.client.agent.server import AgentServer, load_token
 from fedbandit.client.store_client import StoreClient, load_store_config
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.files import write_atomically
+
+logger = logging.getLogger(__name__)
 
 TOKEN_FILE_NAME = "agent-token"
 
@@ -45,20 +50,35 @@ def command(
     if key_path is not None and certificate_path is None:
         raise click.UsageError("--tls-key needs --tls-certificate")
     tls_context = None if certificate_path is None else _create_tls_context(certificate_path, key_path)
+    backup_path, is_new_state = None, not os.path.exists(state_directory / database.FILE_NAME)
     if token_path is None and not api.is_loopback_host(host):
-        token_path = state_directory / TOKEN_FILE_NAME
+        token_path, backup_path = state_directory / TOKEN_FILE_NAME, Path(f"{config_path}.{TOKEN_FILE_NAME}")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (
         suppress(KeyboardInterrupt),
         StoreClient(config, state_directory, decision_log_path=decision_log_path) as client,
     ):
-        token = None if token_path is None else load_token(token_path)
+        token = None if token_path is None else _load_or_restore_token(token_path, backup_path, is_new_state)
         with AgentServer(client, host, port, token, tls_context) as server:
             click.echo(f"The agent of store {config.store_id} listens on {server.url}")
             if token_path is not None:
                 click.echo(f"Terminals need the token in {token_path}")
             server.serve_forever()
+
+
+def _load_or_restore_token(path: Path, backup_path: Path | None, is_new_state: bool) -> str:
+    """The copy in `backup_path` outlives a deleted state directory. Deleting only `path` draws a new token."""
+    if backup_path is None:
+        return load_token(path)
+    if is_new_state and not path.exists() and backup_path.exists():
+        write_atomically(path, backup_path.read_bytes())
+    token = load_token(path)
+    try:
+        write_atomically(backup_path, path.read_bytes())
+    except OSError as error:
+        logger.warning("cannot write %s, so deleting the state directory changes the token: %s", backup_path, error)
+    return token
 
 
 def _create_tls_context(certificate_path: Path, key_path: Path | None) -> ssl.SSLContext:
