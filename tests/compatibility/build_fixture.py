@@ -1,6 +1,7 @@
-"""Builds release-0.1.0.tar.xz: everything that release 0.1.0 stores, and what that release read back from it.
+"""Builds release-VERSION.tar.xz: everything that a release stores, and what that release read back from it.
 
-Run it with the release's code, in a checkout of commit ce64bd3 after `make install`, with etcd 3.4 and GNU tar:
+Run it with the release's code, in a checkout of commit ce64bd3 (0.1.0) or fb9d3b9 (0.2.0) after `make install`,
+with etcd 3.4 and GNU tar:
 
     PYTHONPATH=. .venv/bin/python THIS_FILE OUTPUT.tar.xz
 
@@ -8,7 +9,7 @@ The archive's keys and tokens protect nothing. Its certificates last a century, 
 """
 
 import asyncio
-import base64
+import importlib.metadata
 import json
 import subprocess
 import sys
@@ -21,7 +22,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from fedbandit.learning.store_planner import _SavedPlanner
 
 from fedbandit import StoreClient, TerminalClient
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
@@ -45,6 +45,7 @@ from tests.admin import harness
 from tests.client.harness import FixedPlanner
 from tests.waiting import wait_until
 
+IS_FIRST_RELEASE = importlib.metadata.version("fedbandit") == "0.1.0"
 OFFERS = (
     *(Offer(offer_id, name=offer_id.title(), outcome_window_s=0.1) for offer_id in ("apple", "bread", "donut")),
     Offer("cheese", name="Käse", value=0.5, outcome_window_s=7 * 86_400),
@@ -77,11 +78,13 @@ class EvenPlanner(FixedPlanner):
     """Divides the cost evenly between the count and the sum, and saves its plan as the product's planner does."""
 
     def dump(self):
-        return encode_message(_SavedPlanner(1, ("apple",), False, 10.0))
+        return encode_message(
+            (1, ["apple"], False, 10.0) if IS_FIRST_RELEASE else (2, ["apple"], False, 10.0, [200], 20)
+        )
 
     def advance(self, status):
         seal = super().advance(status)
-        return seal and type(seal)(seal.offer_ids, 500_000_000, 500_000_000)
+        return type(seal)(seal.offer_ids, 500_000_000, 500_000_000) if hasattr(seal, "offer_ids") else seal
 
 
 class FailingTransport(HttpsTransport):
@@ -139,6 +142,16 @@ def make_every_change(chain):
     chain.run_command("offers", "retire", "soap")
     chain.run_command("offers", "set-campaign", "--end", "2199-12-31")
     chain.run_command("token", "rotate")
+    if IS_FIRST_RELEASE:
+        return
+    limits = ("--segments", "airport", "--max-view-age", "12h", "--prior-rate", "4%")
+    chain.run_command("offers", "add", "gum", "--name", "Gum", "--value", "1", *limits)
+    chain.run_command("stores", "set-budget", "005", "--epsilon", "2", "--renew-every-days", "30")
+    chain.run_command(
+        "stores", "import", chain.write_file("stores.csv", "id,segment\nh1,mall\nh2,mall\nh3,mall\nh4,mall\n")
+    )
+    traffic_path = chain.write_file("traffic.csv", "store_id,checkouts\nh1,10\nh2,20\nh3,30\nh4,40\n")
+    chain.run_command("holdout", "start", traffic_path, "--share", "0.5")
 
 
 def leave_pending_increment(chain, store_id, failing_path, best_offer_id):
@@ -202,9 +215,6 @@ def read_chain(chain, backup_name):
         "totals": chain.admin.get_totals().totals,
         "estimates": chain.admin.get_estimates(),
         "evidence": {name: rows[name].tolist() for name in rows.dtype.names},
-        "models": {
-            name: base64.b64encode(item.decode_estimates().model).decode() for name, item in state.segments.items()
-        },
     }
 
 
@@ -231,6 +241,7 @@ def build_chain(directory, aggregator_cluster=None, **options):
             "002": leave_pending_increment(chain, "002", RESERVE_PATH, "donut"),
             "003": leave_unreleased_decisions(chain, "003"),
         }
+        time.sleep(20)  # The replicas log the last contacts.
         expected["final"] = read_chain(chain, "final.backup")
         expected["terminal"] = create_terminal(chain, "001", directory / "terminal.sqlite3")
         expected["stores"] = {store_id: item | read_store(chain, store_id) for store_id, item in stores.items()}

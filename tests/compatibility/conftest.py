@@ -1,4 +1,4 @@
-"""Copies of what release 0.1.0 stored (see build_fixture.py). On any date, the campaign resumes where it stopped."""
+"""Copies of what the releases stored (see build_fixture.py). On any date, the campaign resumes where it stopped."""
 
 import contextlib
 import json
@@ -10,14 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from fedbandit import StoreClient
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND
 from fedbandit.protocol.clock import Clock
 from fedbandit.server.deployment import find_free_ports, find_replica_configs
 from fedbandit.server.local_cluster import LocalCluster
 from tests.admin.harness import Chain
-
-ARCHIVE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
+from tests.client.harness import SnapshotClient
 
 
 class ReleasedChain(Chain):
@@ -32,7 +30,8 @@ class ReleasedChain(Chain):
         self.cluster = LocalCluster(find_replica_configs(directory))
 
     def open_store(self, store_id, **options):
-        return StoreClient.open(self.get_store_path(store_id), clock=self.clock, **options)
+        """An upgrade leaves the files in place, so the store must not take the extracted ones for a copy."""
+        return SnapshotClient.open(self.get_store_path(store_id), clock=self.clock, **options)
 
     def run_aggregator(self):
         if self.directory.name != "sqlite":
@@ -40,10 +39,15 @@ class ReleasedChain(Chain):
         return LocalCluster(find_replica_configs(self.directory.parent / "aggregator"), AGGREGATOR_COMMAND)
 
 
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def release_version(request):
+    return request.param
+
+
 @pytest.fixture(params=["etcd", "sqlite"])
-def released_files(request, tmp_path):
+def released_files(request, release_version, tmp_path):
     """Three etcd replicas under local privacy, or one SQLite replica with an aggregator."""
-    with tarfile.open(ARCHIVE_PATH) as archive:
+    with tarfile.open(Path(__file__).with_name(f"release-{release_version}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(tmp_path)
     https_ports = {port: str(find_free_ports(1)) for port in ("1920", "1930")}  # SQLite's logs hold no address.

@@ -1,4 +1,4 @@
-"""The current code opens, whole, everything that release 0.1.0 stored."""
+"""The current code opens, whole, everything that releases 0.1.0 and 0.2.0 stored."""
 
 import json
 import threading
@@ -46,7 +46,8 @@ def check_values(actual, expected, keys=None):
 
 def check_backup_evidence(path, expected):
     rows = np.frombuffer(bytes(decode_state(decode_backup(path.read_bytes(), path)[1]).evidence), EVIDENCE_ROW_DTYPE)
-    assert set(rows[["keyless_share", "wait_s", "slot_id"]].tolist()) == {(1, 0, 0)}
+    if "slot_id" not in expected:  # 0.1.0 lacks these columns.
+        assert set(rows[["keyless_share", "wait_s", "slot_id"]].tolist()) == {(1, 0, 0)}
     assert {name: rows[name].tolist() for name in expected} == expected
 
 
@@ -125,15 +126,16 @@ def test_backup_keeps_its_evidence(released_files, name):
 
 
 @pytest.mark.parametrize("store_id", ["001", "002", "003"])
-def test_store_keeps_its_state(released_files, store_id):
+def test_store_keeps_its_state(released_files, release_version, store_id):
     chain, expected = released_files, released_files.expected["stores"][store_id]
     for _ in range(2):  # The second time opens what the current code saved.
         audit = json.loads(chain.run_command("audit", chain.get_store_path(store_id), "--json", "-"))
         check_values(audit, expected["audit"], ("store_id", "lifetime_cost", "period_limit", "releases"))
         with chain.open_store(store_id, start_thread=False) as store:
             check_values(store.get_status(), expected["status"], STORE_STATUS_KEYS)
-            # The release cannot show that no copy has sent its shared decisions, so only the local learner keeps them.
-            assert store.get_status().unreleased_decision_count == 0
+            # 0.1.0 cannot show that no copy has sent its shared decisions, so only the local learner keeps them.
+            unreleased_count = 0 if release_version == "0.1.0" else expected["status"]["unreleased_decision_count"]
+            assert store.get_status().unreleased_decision_count == unreleased_count
             ranking = [offer.offer_id for offer in store.get_ranking()]
             assert sorted(ranking) == sorted(expected["ranking"])
             if store_id != "003":  # These two have one view, so only their own evidence tells them apart.
