@@ -168,6 +168,12 @@ class FaultsHealed(_Event):
     detail: str = ""
 
 
+class StateRead(_Event):
+    """A snapshot of the coordinator's state, which holds the totals and the estimator's rows."""
+
+    snapshot: bytes
+
+
 class StormStarted(_Event):
     pending_store_count: int
 
@@ -198,6 +204,7 @@ Event = (
     | AggregatorStarted
     | BatchAnswered
     | FaultsHealed
+    | StateRead
     | StormStarted
     | RunSettled
 )

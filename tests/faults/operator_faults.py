@@ -22,6 +22,7 @@ from tests.faults.fault import Fault, Requirement, System, define_fault, enter_a
 
 OPERATOR_FAULTS: list[Fault] = []
 ADDED_OFFER_COUNT = 4
+STATE_TIMEOUT_S = 120.0
 BACKUP_CHOICE_COUNT = 2
 """A restore uses one of this many newest backups. The older one may be of an earlier epoch."""
 
@@ -34,6 +35,13 @@ def _open_session(system: System) -> AdminSession:
     session = AdminSession(system.deployment_directory / ADMIN_FILE_NAME)
     session.client = AdminClient(session.client.config, retry_timeout_s=3)
     return session
+
+
+def record_state(system: System, is_required: bool = True) -> None:
+    with contextlib.nullcontext() if is_required else contextlib.suppress(UnavailableError):
+        path = system.deployment_directory / ADMIN_FILE_NAME
+        client = AdminClient(AdminClient.open(path).config, retry_timeout_s=STATE_TIMEOUT_S if is_required else 0.5)
+        system.writer.write(events.StateRead(time.time(), decode_backup(client.send_request(BACKUP_PATH), path)[1]))
 
 
 def _change_offer(system: System, change: Change, offer_id: str, value: float | None) -> bool:

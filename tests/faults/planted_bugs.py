@@ -60,6 +60,21 @@ def _skip_deduplication() -> None:
     machine.apply_merge = apply_merge_again
 
 
+def _write_rows_twice() -> None:
+    """The totals and the checksum stay right."""
+    from fedbandit.coordinator.state import CoordinatorState
+
+    flush_rows = CoordinatorState.flush_rows
+
+    def flush_rows_twice(state) -> None:
+        start = len(state.flushed_evidence)
+        flush_rows(state)
+        if rows := state.flushed_evidence[start:]:
+            state.flushed_evidence += rows
+
+    CoordinatorState.flush_rows = flush_rows_twice
+
+
 def _acknowledge_before_commit() -> None:
     """A replica answers an upload from a speculative copy of its state, and proposes the merge afterwards."""
     from fedbandit.coordinator import genesis, store_api
@@ -249,6 +264,7 @@ class CohortBug(PlantedBug):
 
 PLANTED_BUGS = {
     "no-deduplication": PlantedBug("link_two_replicas", "check_totals", _skip_deduplication),
+    "rows-written-twice": PlantedBug("link_lost_replies", "check_evidence_rows", _write_rows_twice),
     "acknowledgement-before-commit": PlantedBug("kill_replica", "check_totals", _acknowledge_before_commit),
     "stale-view": PlantedBug("pause_etcd", "check_replies_are_current", _serve_stale_views, replica_count=3),
     "noise-drawn-again": PlantedBug(

@@ -14,7 +14,7 @@ from tests.faults.cluster import Cluster
 from tests.faults.fault import Fault, Requirement, System
 from tests.faults.fleet import Fleet
 from tests.faults.history import load_history
-from tests.faults.operator_faults import OPERATOR_FAULTS, create_backup
+from tests.faults.operator_faults import OPERATOR_FAULTS, create_backup, record_state
 from tests.faults.probes import BatchProbes, ViewProbes
 from tests.faults.replica_faults import REPLICA_FAULTS
 from tests.faults.report import build_report
@@ -130,9 +130,11 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
             schedule.inject_round(system, fault_round)
         elif not schedule.run_round(system, fault_round):
             break
+        record_state(system, is_required=not options.planted_bug)
         if time.time() > end_s:
             if not options.planted_bug:
                 schedule.settle_stores(system)
+                record_state(system)
             break
     return skipped_names
 
@@ -170,6 +172,7 @@ def run_locally(options: RunOptions, directory: Path) -> dict:
     with start_system(options, directory) as system:
         if options.is_storm_test:
             schedule.run_reconnect_storms(system)
+            record_state(system)
         else:
             skipped_names = inject_faults(system, options)
     report = build_report(load_history(directory / "history"))

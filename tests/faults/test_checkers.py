@@ -1,5 +1,6 @@
 """Each checker reports a history that breaks its promise. `test_fault_runs` plants bugs in the running product."""
 
+import contextlib
 import random
 from unittest.mock import Mock
 
@@ -7,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator.admin.schema import OfferTotals
+from fedbandit.coordinator.evidence import EVIDENCE_ROW, view_rows
+from fedbandit.coordinator.genesis import decode_state, encode_state
 from fedbandit.coordinator.state import Segment
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -34,6 +37,7 @@ def recorded_files(tmp_path_factory):
     with Simulation(tmp_path_factory.mktemp("history"), chain.create_stores(1)) as simulation:
         store = simulation.stores[0]
         store.run_steps(random.Random(0).choices([Delivery.NORMAL, Delivery.LOST_REPLY], [4, 1], k=900))
+        simulation.record_event(events.StateRead, simulation.back_up_coordinator())
         return simulation.files
 
 
@@ -72,6 +76,39 @@ def move_one_unit_to_another_offer(history):
     upload = history.get_exchanges(UploadReply)[0]
     difference = compute_checksum([("offer-00", 0, 0, 0, 1), ("offer-01", 0, 0, 0, -1)])
     replace_in_reply(upload, "view", checksum=upload.reply.view.checksum.add(difference))
+
+
+@contextlib.contextmanager
+def edit_state(history):
+    (event,) = history.get_events(events.StateRead)
+    state = decode_state(event.snapshot)
+    yield state
+    history.add_harness_event(replace(event, snapshot=encode_state(state)))
+
+
+@corrupt_for("check_totals")
+def double_the_totals_but_not_the_checksum(history):
+    with edit_state(history) as state:
+        for segment in state.segments.values():
+            segment.add_rows(list(segment.flushed_totals.values()))
+
+
+@corrupt_for("check_evidence_rows")
+def repeat_an_evidence_row(history):
+    with edit_state(history) as state:
+        state.flushed_evidence += state.evidence[: EVIDENCE_ROW.size]
+
+
+@corrupt_for("check_evidence_rows")
+def lose_an_evidence_row(history):
+    with edit_state(history) as state:
+        del state.evidence[: EVIDENCE_ROW.size]
+
+
+@corrupt_for("check_evidence_rows")
+def attribute_a_row_to_another_store(history):
+    with edit_state(history) as state:
+        view_rows(state.evidence)["store_index"][0] += 1
 
 
 @corrupt_for("check_totals")

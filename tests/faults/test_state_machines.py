@@ -93,6 +93,7 @@ class UnreliableLinkMachine(RuleBasedStateMachine):
             stuck_store_ids = tuple(store.enrolment.store_id for store in self.stores if not self.has_settled(store))
         shutil.rmtree(self.simulation.directory)
         self.simulation.record_event(events.RunSettled, stuck_store_ids)
+        self.simulation.record_event(events.StateRead, self.simulation.back_up_coordinator())
         violations = find_violations(self.simulation.build_history())
         assert not violations, "\n".join(map(str, violations[:5]))
 

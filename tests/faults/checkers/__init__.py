@@ -7,6 +7,7 @@ from tests.faults.checkers import (
     cohorts,
     decisions,
     delivery,
+    evidence,
     exhaustion,
     noise,
     outcomes,
@@ -19,6 +20,7 @@ from tests.faults.history import History
 CHECKERS = {
     "P1": (
         totals.check_totals,
+        evidence.check_evidence_rows,
         cohorts.check_cohort_totals,
         delivery.check_acknowledgements_agree,
         delivery.check_sequence_is_granted_once,

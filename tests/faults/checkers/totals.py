@@ -6,8 +6,9 @@ merged: it may enter the totals once, at any version, and must then stay in them
 
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+from fedbandit.coordinator.genesis import decode_state
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import Grant, UploadReply
 from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, ViewVersion, compute_checksum
@@ -35,11 +36,17 @@ class Merge:
 
 
 def collect_views(history: History) -> dict[str, list[tuple[ViewVersion, CompleteView]]]:
-    """Return each segment's distinct views, in the order of their versions."""
+    """Return each segment's distinct views in the order of their versions. A snapshot's totals count as a view."""
     views = defaultdict(dict)
     for exchange, view in complete_views(history):
         views[history.stores[exchange.store_id].segment].setdefault(exchange.version, view)
-    return {segment: sorted(views[segment].items()) for segment in views}
+    pairs = {segment: list(views[segment].items()) for segment in views}
+    for event in history.get_events(events.StateRead):
+        state = decode_state(event.snapshot)
+        for segment in pairs:
+            checksum = compute_checksum(state.get_totals(segment).values())
+            pairs[segment].append((state.version, replace(pairs[segment][0][1], checksum=checksum)))
+    return {segment: sorted(pairs[segment], key=lambda pair: pair[0]) for segment in pairs}
 
 
 def check_totals(history: History) -> Iterator[str]:
