@@ -126,9 +126,8 @@ inline replicate() {
 inline count_earlier_copy() {
     read_stages(actor);
     IF(members[actor].role == LEADER && stage == PROMOTION && IS_VOTER(C, stage) &&
-            members[C].log == members[actor].log && LAST_TERM(members[actor]) == members[actor].term &&
-            members[C].term == members[actor].term,
-        commit_log())
+            members[C].role != STOPPED && members[C].term <= members[actor].term,
+        best = members[C].commit; replicate(); members[C].commit = best)
 }
 
 /* With two or three voters, any two are a quorum. So one vote elects a candidate, and one copy commits an entry. */
