@@ -90,12 +90,18 @@ class Database:
                 self._disconnect()
                 raise StorageError(f"cannot write {self._path}: {error}") from error
 
-    def checkpoint_log(self) -> None:
-        """Copy the write-ahead log into the file. It syncs both, and the next commit syncs the log's new header."""
+    def checkpoint_log(self) -> bool:
+        """Copy the write-ahead log into the file, and return whether every commit is then synced.
+
+        The next commit syncs the log's new header.
+        """
         # After an error the log keeps its commits, and `commit_records` reports a failing disk.
         with self._connection_lock, suppress(sqlite3.Error):
             if self._connection is not None:
-                self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
+                cursor = self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
+                ((is_busy, frame_count, copied_count),) = cursor.fetchall()
+                return not is_busy and frame_count == copied_count
+        return False
 
     def close(self) -> None:
         with self._connection_lock:
