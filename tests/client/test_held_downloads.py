@@ -79,11 +79,11 @@ def test_view_age_starts_when_the_hold_ended(store, claimed_held_s):
 
 
 def test_reply_that_was_delayed_on_the_link_counts_as_old(store):
-    store.run_for(100)
-    store.link.claimed_held_s = 20
+    store.run_for(10)
+    store.link.claimed_held_s = 2
     pause_bread(store)
     store.run_for(1)
-    assert store.status.view_age_s == pytest.approx(86, abs=0.1)
+    assert store.status.view_age_s == pytest.approx(14, abs=0.1)
 
 
 def test_older_version_is_rejected(store):

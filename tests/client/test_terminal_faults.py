@@ -91,9 +91,8 @@ def test_failed_write_confirms_nothing(store, agent, open_terminal, tmp_path):
 
     def fill_disk(handler):
         if handler.path == api.REPORTS_PATH:
-            (store.directory / "store.sqlite3").unlink()
-            store.client.select_offer()
-            store.run_for(1)
+            with fail_writes():
+                store.run_for(40)
 
     store.run_for(1)
     agent.on_request = fill_disk
