@@ -10,6 +10,7 @@ from fedbandit.cli.main import main
 from fedbandit.client.agent import api
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.protocol.errors import StorageError
 from tests.client.harness import fail_writes
 from tests.waiting import wait_until
 
@@ -91,14 +92,16 @@ def test_failed_write_confirms_nothing(store, agent, open_terminal, tmp_path):
 
     def fill_disk(handler):
         if handler.path == api.REPORTS_PATH:
-            with fail_writes():
-                store.run_for(40)
+            (store.directory / "store.sqlite3").unlink()
+            store.run_for(40)
 
     store.run_for(1)
     agent.on_request = fill_disk
     (tmp_path / "coupons.csv").write_text(f"coupon_code\n{decision.coupon_code}\n")
     result = CliRunner().invoke(main, ["coupons", "import", str(tmp_path / "coupons.csv"), "--agent", agent.url])
     assert result.exit_code == 1 and "repeat the import" in result.output
+    with pytest.raises(StorageError):
+        store.client.close()
 
 
 def test_terminal_survives_replies_that_close_the_connection(store, agent, open_terminal):

@@ -113,7 +113,7 @@ class Database:
     def _get_unlocked_read_options(self) -> tuple[str, str]:
         # The directory's lock excludes other writers. Reading without SQLite's locks and shared-memory file also works
         # beside another reader, and on a full or read-only disk.
-        log_path = Path(f"{self._path}-wal")
+        log_path = Path(f"{os.path.realpath(self._path)}-wal")
         has_log = os.path.exists(log_path) and log_path.stat().st_size > 0
         return "mode=ro&vfs=unix-none" if has_log else "immutable=1", "PRAGMA locking_mode = EXCLUSIVE"
 
