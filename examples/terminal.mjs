@@ -1,11 +1,13 @@
 // A checkout terminal for Node.js 18 or later: node examples/terminal.mjs [AGENT_URL]
 // It needs FEDBANDIT_AGENT_TOKEN if the agent has a token.
 import { randomBytes } from "node:crypto";
+import { uptime } from "node:os"; // Unlike performance.now(), it includes a suspend.
 
 const agentUrl = process.argv[2] ?? "http://127.0.0.1:8750";
 const headers = { authorization: `Bearer ${process.env.FEDBANDIT_AGENT_TOKEN}`, "content-type": "application/json" };
 const queuedReports = [];
-let ranking = { offers: [], requestedMs: 0 };
+let deliveries = []; // Batches that the agent has taken, until it has synced them.
+let ranking = { offers: [], requestedS: 0, view_version: null };
 let isConnected = false;
 let offlineCount = 0;
 let offlinePrefix;
@@ -17,12 +19,33 @@ async function callAgent(path, message, timeoutMs) {
   return response.json();
 }
 
+function isOlder(version, other) {
+  return other !== null && (version === null || (version[0] - other[0] || version[1] - other[1]) < 0);
+}
+
+async function refreshRanking(timeoutMs) {
+  const reply = { requestedS: uptime(), ...(await callAgent("/v2/ranking", undefined, timeoutMs)) };
+  if (isOlder(reply.view_version, ranking.view_version)) throw new Error("its view is older than the terminal's");
+  ranking = reply;
+}
+
+function confirmDeliveries({ instance_id, synced_count }) {
+  deliveries = deliveries.filter(({ reports, progress }) => {
+    if (progress.instance_id === instance_id) return synced_count <= progress.started_count;
+    queuedReports.push(...reports);
+    return false;
+  });
+}
+
 // Call it every second.
 async function synchronizeAgent() {
   const reports = queuedReports.splice(0, 1000);
   try {
-    if (reports.length) await callAgent("/v2/reports", { reports }, 1000);
-    ranking = { requestedMs: performance.now(), ...(await callAgent("/v2/ranking", undefined, 1000)) };
+    await refreshRanking(1000);
+    confirmDeliveries(ranking.save_progress);
+    if (reports.length) {
+      deliveries.push({ reports, progress: (await callAgent("/v2/reports", { reports }, 1000)).save_progress });
+    }
     isConnected = true;
   } catch (error) {
     console.error(`the agent is unavailable: ${error.message}`);
@@ -34,12 +57,15 @@ async function synchronizeAgent() {
 async function selectOffer(customerKey) {
   if (isConnected) {
     try {
-      return await callAgent("/v2/decisions", { customer_key: customerKey }, 100);
+      const knownVersion = ranking.view_version;
+      const decision = await callAgent("/v2/decisions", { customer_key: customerKey }, 100);
+      if (isOlder(knownVersion, decision.view_version)) await refreshRanking(100);
+      if (!isOlder(decision.view_version, knownVersion)) return decision;
     } catch {
       isConnected = false;
     }
   }
-  const ageS = (performance.now() - ranking.requestedMs) / 1000;
+  const ageS = uptime() - ranking.requestedS;
   const offer = ranking.offers.find((each) => each.ends_in_s === null || ageS < each.ends_in_s);
   if (!offer) return { decision_id: null, offer_id: null };
   if (offlineCount % 100 === 0) offlinePrefix = `t${ranking.store_tag}${randomBytes(5).toString("hex")}`;

@@ -14,5 +14,3 @@ read, or it is stopped.
 `test_leader_of_the_latest_term_admits_the_member`.
 
 **Cost:** Up to about 30 s of waiting. An idle member makes one quorum read every 2 s.
-
-What ee10b5d changed in `src` and `tests` for this bug is withdrawn until it has passed the full CI.

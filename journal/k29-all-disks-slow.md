@@ -15,5 +15,3 @@ what a store that gives up before its reply produces; that run was not repeated.
 `test_fsync_above_the_raft_timer_on_every_replica_causes_no_election` (expected to fail).
 
 **Cost:** A leader stays although a slow follower is up to four times as fast.
-
-What ee10b5d changed in `src` and `tests` for this bug is withdrawn until it has passed the full CI.

@@ -18,7 +18,6 @@ class HoldingLink(FakeLink):
     """After it, a NAT gateway forgets the connection, and tells neither side."""
     is_full: bool = False
     claimed_held_s: float | None = None
-    reply_byte_count: int = 0
 
     def send_request(self, replica_url, path, body, timeout_s, on_wait):
         self.is_connected = True
@@ -35,7 +34,6 @@ class HoldingLink(FakeLink):
             return None
         status, body = self.coordinator.answer_request(exchange.path, exchange.body)
         body = encode_message(replace(decode_message(body, ViewReply), held_s=self.claimed_held_s or held_s))
-        self.reply_byte_count += len(body)
         return self.rewrite_reply(exchange.path, status, body) if self.rewrite_reply else (status, body)
 
     def get_descriptor(self):

@@ -106,7 +106,8 @@ def test_outcome_of_an_offline_decision_may_precede_its_report(agent):
     decision_id = "t0123456789abcdef-7:apple"
     assert agent.record_outcome(decision_id) == "recorded"
     reports = [{"decision_id": decision_id}, {"decision_id": decision_id, "redeemed": False}]
-    assert agent.call_api("/v2/reports", {"reports": reports}) == (200, {"results": [None, "duplicate"]})
+    status, reply = agent.call_api("/v2/reports", {"reports": reports})
+    assert (status, reply["results"]) == (200, [None, "duplicate"])
     assert agent.record_outcome("t0123456789abcdef-6") == "unknown"
 
 

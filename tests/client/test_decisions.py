@@ -12,7 +12,7 @@ from fedbandit.client.arguments import ClosedError
 from fedbandit.client.database import FILE_NAME, read_records
 from fedbandit.client.decider import LEARNER_SAVE_INTERVAL_REAL_S
 from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
-from fedbandit.client.open_decisions import MAX_BLOCK_COUNT, RETENTION_S
+from fedbandit.client.open_decisions import MAX_ENTRY_COUNT, RETENTION_S
 from fedbandit.client.records import Section, Table
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
 from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
@@ -113,7 +113,8 @@ def test_old_decisions_are_evicted_with_or_without_an_outcome(store):
 def test_oldest_block_is_evicted_at_the_limit(store):
     oldest_id = store.client.select_offer().decision_id
     newer_ids = [
-        store.client.import_decision(OfflineDecision(f"t{index:016x}", 0, "apple")) for index in range(MAX_BLOCK_COUNT)
+        store.client.import_decision(OfflineDecision(f"t{index:016x}", 99, "apple"))
+        for index in range(MAX_ENTRY_COUNT // 100)
     ]
     store.skip_time(LEARNER_SAVE_INTERVAL_REAL_S)
     assert store.client.record_outcome(oldest_id, True) is OutcomeResult.UNKNOWN
@@ -136,8 +137,8 @@ def test_limit_evicts_no_decision_whose_window_is_open(store, coordinator):
     coordinator.apply_change(UpsertOffers((Offer("apple", outcome_window_s=60 * DAY_S),)))
     store.skip_time(61)
     oldest_id = store.client.select_offer(["apple"]).decision_id
-    for index in range(MAX_BLOCK_COUNT + 1):
-        store.client.import_decision(OfflineDecision(f"t{index:016x}", 0, "apple"))
+    for index in range(MAX_ENTRY_COUNT // 100 + 1):
+        store.client.import_decision(OfflineDecision(f"t{index:016x}", 99, "apple"))
     store.skip_time(59 * DAY_S)
     assert store.client.record_outcome(oldest_id, True) is OutcomeResult.RECORDED
 

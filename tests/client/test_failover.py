@@ -3,7 +3,7 @@ import random
 import numpy as np
 import pytest
 
-from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT, Failover
+from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT, MAX_TIMEOUT_S, Failover
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import REPLICA_URLS
 
@@ -40,11 +40,12 @@ def test_retry_after_applies_once_every_replica_has_refused():
     assert [failover.record_failure(0.0, 10.0) >= 10 for _ in range(4)] == [False, False, True, True]
 
 
-def test_day_of_refusals_fits_in_the_daily_traffic():
+def test_day_of_refusals_has_bounded_backoff_and_traffic():
     failover, time_s, bytes_per_attempt = create_failover(), 0.0, 4_000
     while time_s < DAY_S:
-        time_s += failover.record_failure(0.0, 0.0)
-    assert failover.failure_count * bytes_per_attempt < 2e6
+        time_s += (delay_s := failover.record_failure(0.0, 0.0))
+        assert delay_s + MAX_TIMEOUT_S <= 120
+    assert failover.failure_count * bytes_per_attempt < 9e6
 
 
 def test_stores_spread_again_after_a_rolling_restart():

@@ -79,11 +79,11 @@ def test_view_age_starts_when_the_hold_ended(store, claimed_held_s):
 
 
 def test_reply_that_was_delayed_on_the_link_counts_as_old(store):
-    store.run_for(100)
-    store.link.claimed_held_s = 20
+    store.run_for(10)
+    store.link.claimed_held_s = 2
     pause_bread(store)
     store.run_for(1)
-    assert store.status.view_age_s == pytest.approx(86, abs=0.1)
+    assert store.status.view_age_s == pytest.approx(14, abs=0.1)
 
 
 def test_older_version_is_rejected(store):
@@ -133,7 +133,7 @@ def test_min_download_interval_bounds_the_rate_of_views(tmp_path):
 def test_full_replica_is_polled(store):
     store.link.is_full = True
     store.run_for(HOUR_S)
-    assert len(store.link.exchanges) <= 2 * (HOUR_S / INTERVAL_S + 1)
+    assert len(store.link.exchanges) <= HOUR_S / download_schedule.MAX_HOLD_LIMIT_REAL_S + 2 * (HOUR_S / INTERVAL_S + 1)
 
 
 def test_silent_link_loss_is_reported_and_survived(store):
@@ -148,25 +148,42 @@ def test_silent_link_loss_is_reported_and_survived(store):
 
 
 def test_hold_shrinks_to_an_idle_timeout(store):
-    store.link.idle_timeout_s = 100
-    store.run_for(3_000)
-    assert all(40 < hold.timeout_s < 110 for hold in list_holds(store)[-10:] if hold)
+    store.link.idle_timeout_s = 15
+    store.run_for(3_300)
+    assert all(10 <= hold.timeout_s <= 16 for hold in list_holds(store)[-10:] if hold)
     pause_bread(store)
-    store.run_for(2 * HOLD_GRACE_REAL_S)  # The hold grows again, so it is sometimes just too long.
+    store.run_for(30)  # The hold grows again, so it is sometimes just too long.
     assert not is_bread_active(store)
 
 
 def test_one_lost_hold_does_not_shrink_the_next(store):
-    store.link.idle_timeout_s = 100
-    store.run_for(INTERVAL_S + 20)
-    assert list_holds(store)[-1].timeout_s > 0.9 * INTERVAL_S
+    store.link.idle_timeout_s = 15
+    store.run_for(30)
+    assert [hold.timeout_s for hold in list_holds(store) if hold] == [download_schedule.MAX_HOLD_LIMIT_REAL_S] * 2
+
+
+@pytest.mark.parametrize("start_s", range(0, 25, 4))
+@pytest.mark.parametrize("fault", [{"idle_timeout_s": 0}, {"is_full": True}], ids=["hung replica", "early reply"])
+def test_recall_arrives_within_30_s_after_a_lost_hold(store, fault, start_s):
+    store.run_for(start_s)
+    vars(store.link).update(fault)
+    store.run_for(1)
+    pause_bread(store)
+    store.run_for(30)
+    assert not is_bread_active(store)
 
 
 def test_constant_publication_is_limited_by_the_token_bucket_but_a_recall_is_not(store):
+    def record_model_reply(path, status, body):
+        if decode_message(body, ViewReply).view.estimates is not None:
+            model_replies.append(body)
+        return status, body
+
+    model_replies, store.link.rewrite_reply = [], record_model_reply
     for _ in range(1_800):
         store.coordinator.publish_demand()
         store.run_for(2)
-    byte_count = store.link.reply_byte_count + download_schedule.EXCHANGE_OVERHEAD_BYTES * len(store.link.exchanges)
+    byte_count = sum(len(body) + download_schedule.EXCHANGE_OVERHEAD_BYTES for body in model_replies)
     limit = download_schedule.DOWNLOAD_BURST_BYTES + HOUR_S * download_schedule.DOWNLOAD_BYTES_PER_S
     assert 0.8 * limit < byte_count < 1.05 * limit
     pause_bread(store)

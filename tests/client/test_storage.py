@@ -214,3 +214,14 @@ def test_decision_log_continues_after_a_partial_line(tmp_path):
     log.add_outcome(1.0, "id", True)
     log.write_events()
     assert json.loads(path.read_text().splitlines()[1])["decision_id"] == "id"
+
+
+def test_log_of_a_symlinked_file_is_read(store, tmp_path):
+    (decision,) = store.serve_customers(1)
+    store.run_for(1)
+    target = shutil.copytree(store.directory, tmp_path / "target")
+    store.client.close()
+    (store.directory / FILE_NAME).unlink()
+    (store.directory / FILE_NAME).symlink_to(target / FILE_NAME)
+    store.start_client()
+    assert store.client.record_outcome(decision.decision_id, True) is OutcomeResult.DUPLICATE

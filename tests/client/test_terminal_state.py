@@ -11,9 +11,8 @@ from hypothesis import strategies as st
 
 from fedbandit import TerminalClient
 from fedbandit.client.agent import api
-from fedbandit.client.agent.report_queue import REPORT_RETENTION_S
 from fedbandit.client.agent.terminal_state import EMPTY_RANKING, SavedRanking, TerminalStateFile
-from fedbandit.client.results import RankedOffer
+from fedbandit.client.results import RankedOffer, SaveProgress
 from fedbandit.protocol.errors import StorageError
 from tests.client.harness import fail_writes
 from tests.waiting import wait_until
@@ -27,7 +26,7 @@ def closed_url():
 
 
 @given(actions=st.lists(st.sampled_from(["add", "add", "send", "confirm", "fail", "save", "restart"]), max_size=30))
-def test_file_holds_exactly_the_unsent_reports(tmp_path_factory, actions):
+def test_file_holds_exactly_the_unconfirmed_reports(tmp_path_factory, actions):
     path = tmp_path_factory.mktemp("terminal") / "state"
     file, unsent, retained, saved = TerminalStateFile(path), [], [], []
     for index, action in enumerate(actions):
@@ -35,17 +34,17 @@ def test_file_holds_exactly_the_unsent_reports(tmp_path_factory, actions):
             unsent.append(api.Report(str(index), True))
             file.queue.add_report(unsent[-1])
         elif action == "send":
-            file.queue.mark_sent(file.queue.get_batch()[1], 0.0)
+            file.queue.mark_sent(file.queue.get_batch()[1], SaveProgress("agent", index))
             retained, unsent = retained + unsent, []
         elif action == "confirm":
-            file.queue.confirm_deliveries(REPORT_RETENTION_S + 1)
+            file.queue.confirm_deliveries(SaveProgress("agent", index, index, index))
             retained = []
         elif action == "fail":
             file.queue.requeue_retained()
             retained, unsent = [], retained + unsent
         elif action == "save":
             file.save_state(EMPTY_RANKING)
-            saved = list(unsent)
+            saved = retained + unsent
         else:
             file.close()
             file, unsent, retained = TerminalStateFile(path), list(saved), []
@@ -76,8 +75,8 @@ def test_reports_are_saved_while_the_network_thread_waits(tmp_path, closed_url, 
         monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
         try:
             wait_until(is_waiting.is_set)
-            terminal.record_outcome("late-decision", True)
-            wait_until(lambda: b"late-decision" in path.read_bytes())
+            terminal.record_outcome("0123456789abcdef-7", True)
+            wait_until(lambda: b"0123456789abcdef-7" in path.read_bytes())
         finally:
             may_return.set()
 
@@ -85,7 +84,7 @@ def test_reports_are_saved_while_the_network_thread_waits(tmp_path, closed_url, 
 def test_close_raises_if_reports_cannot_be_saved(tmp_path, closed_url):
     terminal = TerminalClient(closed_url, state_path=tmp_path / "state")
     with fail_writes(), pytest.raises(StorageError, match="1 reports are lost"):
-        terminal.record_outcome("decision-1", True)
+        terminal.record_outcome("0123456789abcdef-1", True)
         terminal.close()
 
 

@@ -7,11 +7,12 @@ import pytest
 
 from fedbandit import OutcomeResult, StoreClient
 from fedbandit.client.database import Database
+from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.records import Section, Table
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
-from tests.client.harness import START_S, SYNC_DURATION_S, Store, create_config
+from tests.client.harness import START_S, SYNC_DURATION_S, Store, create_config, fail_writes
 
 WALL_ERRORS_S = [0, 900 * DAY_S, -900 * DAY_S]
 
@@ -121,3 +122,63 @@ def test_time_is_saved_with_the_learner(coordinator, tmp_path):
     config = create_config(min_download_interval_s=600)
     Store(coordinator, tmp_path, config=config, client_class=RecordingClient).run_for(200)
     assert [Section.TIME in each for each in saved_sections if Section.LEARNER in each] == [True] * 4
+
+
+@pytest.mark.parametrize("wall_error_s", [0, -55, 55, -DAY_S])
+@pytest.mark.parametrize("reply_delay_s", [0, 100, HOUR_S])
+def test_neither_a_late_reply_nor_a_wrong_clock_moves_an_end_date(coordinator, tmp_path, wall_error_s, reply_delay_s):
+    def delay_reply(path, status, body):
+        store.clock.advance_time(reply_delay_s)
+        store.link.is_down = True
+        return status, body
+
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + DAY_S),)))
+    coordinator.clock.wall_error_s = wall_error_s
+    store = Store(coordinator, tmp_path)
+    store.link.rewrite_reply = delay_reply
+    store.run_for(61)
+    (ends_in_s,) = (each.ends_in_s for each in store.client.get_ranking() if each.offer_id == "dates")
+    assert ends_in_s == pytest.approx(START_S + DAY_S - store.clock.true_s, abs=0.1)
+
+
+def test_unsaved_view_does_not_reset_the_age(store):
+    store.link.is_down = True
+    store.reboot_machine(5 * DAY_S)
+    store.link.is_down = False
+    with fail_writes():
+        store.run_for(5)
+    assert store.client.select_offer().view_age_s == pytest.approx(5 * DAY_S + 5, abs=1)
+    store.run_for(1)
+    assert store.client.select_offer().view_age_s < 7
+
+
+def test_boots_with_a_fast_clock_delete_no_decision(store):
+    decision_id = store.client.select_offer().decision_id
+    for wall_error_s in [70 * HOUR_S, 0.0] * 14:
+        store.reboot_machine(1, wall_error_s)
+    assert store.client.record_outcome(decision_id, True) is OutcomeResult.RECORDED
+
+
+@pytest.mark.parametrize(("day_count", "expected"), [(124, "recorded"), (126, "unknown")])
+def test_longer_window_extends_the_retention_of_earlier_decisions(store, coordinator, day_count, expected):
+    decision_id = store.client.select_offer().decision_id
+    coordinator.apply_change(UpsertOffers((Offer("apple", outcome_window_s=90 * DAY_S),)))
+    store.run_for(61)
+    store.skip_time(day_count * DAY_S)
+    assert store.client.record_outcome(decision_id, True) == expected
+
+
+def test_many_offline_prefixes_evict_no_decision(store):
+    decision_id = store.client.select_offer().decision_id
+    for index in range(20_000):
+        store.client.import_decision(OfflineDecision(f"t{index:016x}", 0, "apple"))
+    store.skip_time(HOUR_S)
+    assert store.client.record_outcome(decision_id, True) is OutcomeResult.RECORDED
+
+
+@pytest.mark.parametrize("fields", [{"is_paused": True}, {"end_s": START_S - 1}, {"start_s": START_S + DAY_S}])
+def test_age_limit_of_an_inactive_offer_adds_no_download(coordinator, tmp_path, fields):
+    coordinator.apply_change(UpsertOffers((Offer("dates", max_view_age_s=60.0, **fields),)))
+    store = Store(coordinator, tmp_path)
+    store.run_for(590)
+    assert len(store.link.exchanges) == 10

@@ -1,11 +1,13 @@
 """Who leads after a failure, and with slow disks."""
 
 import time
+from contextlib import suppress
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.leadership import choose_faster_voter
 from fedbandit.replication.supervisor.messages import DiskLatency
 from tests.faults.syscalls import SYNC_CALLS, can_inject_into_syscalls, inject_into_syscalls
@@ -60,6 +62,24 @@ def test_leader_with_a_slow_disk_transfers_the_leadership(create_cluster):
     with delay_fsync(cluster, [leader], 400):
         wait_until(has_transferred, cluster.describe)
     cluster.assert_acknowledged_records()
+
+
+def test_leadership_stays_when_all_disks_are_slow_and_noisy():
+    assert choose_faster_voter(DiskLatency(1, 1.7), [DiskLatency(2, 0.7), DiskLatency(3, 1.2)]) is None
+
+
+@pytest.mark.slow
+@needs_strace
+@pytest.mark.xfail(raises=AssertionError, reason="etcd sends heartbeats from the loop that waits for fsync")
+def test_fsync_above_the_raft_timer_on_every_replica_causes_no_election(create_cluster):
+    cluster = create_cluster(3)
+    leader = cluster.wait_for_leader()
+    status = cluster.call(leader, "get_status")
+    with delay_fsync(cluster, cluster.members, 5_000):
+        for _ in range(12):
+            with suppress(LogUnavailableError):
+                cluster.call(leader, "append", "record")
+            assert cluster.call(leader, "get_status") == status
 
 
 @needs_strace

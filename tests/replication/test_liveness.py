@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
 import pytest
 
 from fedbandit.replication.etcd import store
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor.progress import track_progress
 from tests.replication.test_leadership import delay_fsync, needs_strace
-from tests.waiting import wait_until
+from tests.waiting import TIMEOUT_S, wait_until
 
 
 def test_leader_whose_core_hangs_is_replaced(create_cluster):
@@ -102,3 +104,18 @@ def test_replacement_joins_although_the_name_of_another_lost_replica_does_not_re
     cluster.start("d")
     cluster.append("d")
     cluster.assert_acknowledged_records()
+
+
+def test_received_bytes_count_as_progress(tmp_path):
+    async def receive_database():
+        task = asyncio.create_task(track_progress(local))
+        while not local.last_progress_s:
+            path.write_bytes(path.read_bytes() + b"x")
+            await asyncio.sleep(0.1)
+        task.cancel()
+
+    local = SimpleNamespace(client=None, last_progress_s=0, directory=SimpleNamespace(etcd_directory=tmp_path))
+    (path := tmp_path / "member/snap/tmp123").parent.mkdir(parents=True)
+    path.touch()
+    asyncio.run(asyncio.wait_for(receive_database(), TIMEOUT_S))
+    assert local.last_progress_s > 0

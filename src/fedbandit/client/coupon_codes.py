@@ -22,6 +22,8 @@ _DIGIT_PAIRS = [first + second for first in _ALPHABET for second in _ALPHABET]
 _FIELD_POLYNOMIAL = 0b100101
 """x^5 + x^2 + 1, which is primitive over GF(2)."""
 _ID_PATTERN = re.compile(rf"(t?)([0-9a-f]{{{2 * TAG_LENGTH}}})-(0|[1-9][0-9]{{0,4}})(:.+)?")
+DECISION_ID_PATTERN = re.compile(r"t?[0-9a-f]{16,20}-[0-9]+(:.+)?")
+"""Also matches the IDs that have no code."""
 
 
 class Coupon(NamedTuple):
@@ -42,9 +44,9 @@ class Coupon(NamedTuple):
 
     @classmethod
     def parse_code(cls, code: str) -> Self:
-        """Ignore case and white space, and read O as 0, and I and L as 1. Raise `ValueError` for an invalid code."""
-        characters = "".join(code.split()).upper()
-        if not _CODE_PATTERN.fullmatch(characters):
+        """Ignore case, hyphens and white space. Read O as 0, and I and L as 1. Raises `ValueError`."""
+        characters = "".join(code.replace("-", "").split()).upper()
+        if not _CODE_PATTERN.fullmatch(characters) or DECISION_ID_PATTERN.fullmatch(code):
             raise ValueError(f"is not a coupon code, which has {CODE_LENGTH} digits and letters other than U")
         number, check_digit = divmod(int(characters.translate(_TO_PYTHON_DIGITS), 32), 32)
         if _compute_check_digit(number) != check_digit:

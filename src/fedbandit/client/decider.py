@@ -151,7 +151,10 @@ class Decider:
             coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")
             if coupon is not None and coupon.store_tag != self._store_tag:
                 return coupon.decision_id
+            is_new = not self._open.has_decision(decision)
             decision_id = self._open.import_decision(decision, self._timeline.get_elapsed_s(), self._max_window_s)
+            if is_new and self._decision_log is not None:
+                self._decision_log.add_decision(self._timeline.get_campaign_s(), decision_id, decision.offer_id, False)
             if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
                 self._record_own_outcome(decision_id, outcome.redeemed)
             return decision_id
@@ -180,7 +183,7 @@ class Decider:
 
     def set_view(self, view: DecodedView) -> None:
         with self._lock:
-            self.view = view
+            self.view, self._timeline.missing_s = view, 0.0
             self._apply_offers()
 
     def recall_offers(self, catalogue: Catalogue) -> None:
@@ -198,9 +201,14 @@ class Decider:
     def draw_download_delay_s(self, since_s: float) -> float:
         """Return the delay from the elapsed time `since_s`. A reading of the clock would include the last refresh."""
         with self._lock:
-            delay_s = self._planner.draw_download_delay_s(since_s + self._timeline.campaign_offset_s)
-            age_limits_s = [offer.max_view_age_s or math.inf for offer in self._offers.values()]
-            return min(delay_s, min(age_limits_s, default=math.inf) / 2)
+            campaign_s = since_s + self._timeline.campaign_offset_s
+            delay_s = self._planner.draw_download_delay_s(campaign_s)
+            max_delays_s = [
+                max(offer.max_view_age_s / 2, offer.start_s - offer.max_view_age_s / 2 - campaign_s)
+                for offer in self._restricted_catalogue.offers
+                if offer.max_view_age_s is not None and offer.is_active(max(campaign_s, offer.start_s))
+            ]
+            return min([delay_s, *max_delays_s])
 
     def advance_plan(
         self, now_s: float, earliest_seal_s: float, *, can_save: bool
@@ -241,7 +249,7 @@ class Decider:
             scale = self._timeline.clock.scale
             self._advance_learner(self._timeline.get_campaign_s())
             if now_s >= self._next_learner_save_s:
-                self._open.evict_blocks(now_s, unsaved)
+                self._open.evict_blocks(now_s, unsaved, self._timeline.excess_s)
                 unsaved.put_section(Section.LEARNER, self._learner.dump())
                 self._open.mark_learner_saved(unsaved)
                 self._timeline.save_state(unsaved)

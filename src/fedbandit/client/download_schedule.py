@@ -1,12 +1,14 @@
 """When a store downloads a view, and for how long a replica may hold that request. Times are elapsed times.
 
 Invariant: a store that holds gets a view no later than one that polls, and never within `min_interval_s` of the last.
+
+Only a reply shows that a replica and the link work, so a long wait consists of several holds. All but the last are
+heartbeats: a reply without a new section is not a download, and changes no state.
 """
 
 import math
 
 from fedbandit.protocol.clock import DAY_S, Clock
-from fedbandit.protocol.limits import MAX_HOLD_S
 from fedbandit.protocol.messages import Hold
 
 MIN_HOLD_REAL_S = 2.0
@@ -19,6 +21,8 @@ EXCHANGE_OVERHEAD_BYTES = 550
 LAUNCH_INTERVAL_S = 300.0
 """A view that suggests a shorter interval expects an update, so estimates are always sent after half of it."""
 MIN_HOLD_LIMIT_REAL_S = 10.0
+MAX_HOLD_LIMIT_REAL_S = 20.0
+"""With the grace period and the next request, a recall bypasses a hung replica within 30 s."""
 HOLD_LIMIT_GROWTH = 1.02
 RECALL_POLL_INTERVAL_REAL_S = 15.0
 
@@ -30,7 +34,7 @@ class DownloadSchedule:
         self._can_hold = can_hold
         self._due_s = self._estimates_due_s = self._bucket_full_s = self._pause_end_s = -math.inf
         self._hold_start_s = math.inf
-        self._hold_limit_real_s: float = MAX_HOLD_S
+        self._hold_limit_real_s = MAX_HOLD_LIMIT_REAL_S
         """Follows the idle timeout of a proxy or a NAT gateway."""
         self._was_hold_lost = False
 
@@ -61,8 +65,13 @@ class DownloadSchedule:
         if not max(self._hold_start_s, self._pause_end_s) <= now_s < self._due_s:
             return None
         timeout_s = int(min(self._clock.to_real_s(self._due_s - now_s), self._hold_limit_real_s))
-        estimates_delay_s = int(min(self._clock.to_real_s(max(self._estimates_due_s - now_s, 0.0)), timeout_s))
+        max_delay_s = timeout_s + 1 if self.is_heartbeat(timeout_s, now_s) else timeout_s
+        estimates_delay_s = int(min(self._clock.to_real_s(max(self._estimates_due_s - now_s, 0.0)), max_delay_s))
         return Hold(timeout_s, estimates_delay_s) if timeout_s else None
+
+    def is_heartbeat(self, hold_real_s: int, now_s: float) -> bool:
+        """Return whether a hold that starts at `now_s` ends before the download is due."""
+        return self._clock.to_real_s(self._due_s - now_s) >= hold_real_s + 1
 
     def record_view(self, byte_count: int, now_s: float) -> None:
         cost_s = (byte_count + EXCHANGE_OVERHEAD_BYTES) / DOWNLOAD_BYTES_PER_S
@@ -73,7 +82,7 @@ class DownloadSchedule:
     def record_unchanged_view(self, hold: Hold, sent_s: float) -> None:
         """A replica that is full answers at once, and the store then asks again only when the hold would have ended."""
         self._pause_end_s = sent_s + hold.timeout_s * self._clock.scale
-        self._hold_limit_real_s = min(MAX_HOLD_S, self._hold_limit_real_s * HOLD_LIMIT_GROWTH)
+        self._hold_limit_real_s = min(MAX_HOLD_LIMIT_REAL_S, self._hold_limit_real_s * HOLD_LIMIT_GROWTH)
         self._was_hold_lost = False
 
     def record_lost_hold(self, idle_real_s: float) -> None:

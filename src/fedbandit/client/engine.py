@@ -15,6 +15,7 @@ Invariants:
 
 import math
 import random
+import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -30,7 +31,7 @@ from fedbandit.client.failover import Failover
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
 from fedbandit.client.records import Records, Section
 from fedbandit.client.releases import ReleaseTable
-from fedbandit.client.results import ReachedLimit, StoreStatus
+from fedbandit.client.results import ReachedLimit, SaveProgress, StoreStatus
 from fedbandit.client.sealing import build_increment, load_mask
 from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
 from fedbandit.client.synchronizer import Synchronizer
@@ -93,6 +94,8 @@ class Engine:
         self._database = None if isinstance(database, StorageError) else database
         self._storage_error = f"{database}; nothing is saved or released" if self._database is None else None
         self._write_error: StorageError | None = None
+        self._instance_id = secrets.token_hex(8)
+        self._started_count = self._written_count = self._synced_count = 0
         self._unsaved = Records()
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
         self._is_durable_commit_due = False
@@ -191,6 +194,9 @@ class Engine:
         if self._write_error is not None:
             raise StorageError(f"the changes since the last successful write are lost: {self._write_error}")
 
+    def get_save_progress(self) -> SaveProgress:
+        return SaveProgress(self._instance_id, self._started_count, self._written_count, self._synced_count)
+
     def get_status(self) -> StoreStatus:
         # Read before the view, which `_commit_state` publishes first.
         acknowledged_sequence = self._acknowledged_sequence
@@ -248,6 +254,7 @@ class Engine:
 
     def _commit_state(self, now_s: float, *, is_durable: bool) -> None:
         self._is_durable_commit_due |= is_durable
+        self._started_count += 1
         self.decider.save_state(now_s, self._unsaved)
         if self._dependencies.decision_log is not None:
             self._dependencies.decision_log.write_events()
@@ -260,10 +267,13 @@ class Engine:
         if self._is_durable_commit_due or is_request_near or is_checkpoint_due:
             self._timeline.save_state(self._unsaved)
         if not self._unsaved.tables:
+            if self._database is not None:
+                self._written_count = self._started_count
             return
         if self._database is not None:
             if is_checkpoint_due:  # Before the commit, or an outcome could decide which step syncs the log's header.
-                self._database.checkpoint_log()
+                is_synced = self._database.checkpoint_log()
+                self._synced_count = self._written_count if is_synced else self._synced_count
             try:
                 self._dependencies.copy_detector.create_marker(self._unsaved)
                 self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
@@ -273,6 +283,9 @@ class Engine:
                 self._storage_error = f"{error}; no increment is released until a write succeeds"
                 return
             self._storage_error = self._write_error = None
+            self._written_count = self._started_count
+            if self._is_durable_commit_due:
+                self._synced_count = self._started_count
         self._unsaved.tables.clear()
         self._is_durable_commit_due = False
         view = self.synchronizer.view

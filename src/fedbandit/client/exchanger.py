@@ -10,7 +10,7 @@ from fedbandit.client.transport import HoldingTransport, Transport, TransportErr
 
 KEEP_ALIVE_REAL_S = 20.0
 """Below the 30 s after which a replica closes an idle connection."""
-HOLD_GRACE_REAL_S = 10.0
+HOLD_GRACE_REAL_S = 5.0
 """After the end of a hold, for the other stores' replies and a quorum read."""
 
 

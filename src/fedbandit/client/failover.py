@@ -8,8 +8,10 @@ MAX_TIMEOUT_S = 30.0
 FIRST_BACKOFF_S = 0.05
 SHORT_OUTAGE_BACKOFF_S = 4.0
 LONG_OUTAGE_BACKOFF_CAMPAIGN_S = 600.0
+MAX_BACKOFF_S = 90.0
+"""Uploads must resume within 120 s after a fault ends."""
 BACKOFF_PER_OUTAGE_S = 1 / 16
-"""The backoff limit grows with the outage, so that a day of refusals fits in the store's daily traffic."""
+"""The backoff limit grows with the outage, which bounds the traffic of a day of refusals."""
 MAX_SUBSTITUTE_REQUEST_COUNT = 8
 """After this many replies from another replica, a store tries its first one again. Otherwise a rolling restart would
 leave two thirds of the connected stores on one replica."""
@@ -22,7 +24,7 @@ class Failover:
         self._preferred_urls = tuple(self._replica_urls)
         self._substitute_count = 0
         self._random_source = random_source
-        self._max_backoff_s = LONG_OUTAGE_BACKOFF_CAMPAIGN_S / clock_scale
+        self._max_backoff_s = min(MAX_BACKOFF_S, LONG_OUTAGE_BACKOFF_CAMPAIGN_S / clock_scale)
         self._base_timeout_s = MIN_TIMEOUT_S
         self._slow_failure_count = 0
         self._outage_s = 0.0

@@ -33,8 +33,7 @@ from fedbandit.protocol.clock import DAY_S
 RETENTION_S = 35 * DAY_S
 """How long a decision takes a late outcome after the catalogue's longest window has closed."""
 MAX_ENTRY_COUNT = 3_000_000
-MAX_BLOCK_COUNT = 16_384
-"""Above either count, the oldest blocks whose windows have closed are evicted early."""
+"""Above it, the oldest blocks whose windows have closed are evicted early."""
 MAX_OPEN_BLOCK_COUNT = 160_000
 """Above it, blocks with open windows are evicted too. It holds `MAX_OUTCOME_WINDOW_S` at 2.5 checkouts a second."""
 BLOCK_ENTRY_COUNT = 256
@@ -104,12 +103,16 @@ class OpenDecisions:
         block.states.append(PENDING)
         return f"{block.prefix}-{index}"
 
+    def has_decision(self, decision: OfflineDecision) -> bool:
+        block = self._blocks.get(decision.prefix)
+        return block is not None and decision.number < len(block.states) and block.states[decision.number] != ABSENT
+
     def import_decision(self, decision: OfflineDecision, now_s: float, max_window_s: float) -> str:
         """Register `decision` unless it is known, and return its ID for `record_outcome`."""
         prefix, index, offer_id = decision
         decision_id = f"{prefix}-{index}"
         block = self._blocks.get(prefix) or self._create_block(prefix, now_s)
-        if index < len(block.states) and block.states[index] != ABSENT:
+        if self.has_decision(decision):
             return decision_id
         self._mark_changed(block)
         block.end_s = max(block.end_s, now_s + max_window_s + _END_SLACK_S)
@@ -146,14 +149,18 @@ class OpenDecisions:
         self.late_redemption_count += delay_s > self.windows_s.get(offer_id, delay_s)
         return _RECORDED
 
-    def evict_blocks(self, now_s: float, unsaved: Records) -> None:
-        """The caller must save the learner in the same snapshot."""
+    def evict_blocks(self, now_s: float, unsaved: Records, excess_s: float = 0.0) -> None:
+        """The caller must save the learner in the same snapshot. `now_s` overstates an age by at most `excess_s`."""
+        max_window_s = max(self.windows_s.values(), default=0.0)
         evicted: list[Block] = []
         block_count, entry_count = len(self._blocks), sum([len(block.states) for block in self._blocks.values()])
         for block in self._blocks.values():
-            is_full = block_count > MAX_BLOCK_COUNT or entry_count > MAX_ENTRY_COUNT
-            retention_s = 0.0 if is_full else RETENTION_S
-            if block_count > MAX_OPEN_BLOCK_COUNT or now_s > block.end_s + retention_s:
+            is_full = entry_count > MAX_ENTRY_COUNT
+            retention_s = 0.0 if is_full else RETENTION_S + excess_s
+            end_s = block.end_s
+            if block.start_s + max_window_s > end_s:  # A window has become longer since the block's checkouts.
+                end_s = min(end_s, block.start_s + DAY_S) + max_window_s
+            if block_count > MAX_OPEN_BLOCK_COUNT or now_s > end_s + retention_s:
                 evicted.append(block)
                 block_count, entry_count = block_count - 1, entry_count - len(block.states)
         for block in evicted:

@@ -38,6 +38,23 @@ class RankedOffer(msgspec.Struct, frozen=True):
     """Until its end date or `max_view_age_s`. Relative, so that it holds on a terminal whose clock is wrong."""
 
 
+class SaveProgress(msgspec.Struct, frozen=True):
+    """Counts one process's snapshots, which follow a schedule that depends on no outcome."""
+
+    instance_id: str
+    started_count: int = 0
+    written_count: int = 0
+    """The last snapshot that survives a crash. It has every outcome from while `started_count` was lower."""
+    synced_count: int = 0
+    """The last snapshot that survives a power cut."""
+
+    def has_written(self, earlier: "SaveProgress") -> bool:
+        return self.instance_id == earlier.instance_id and self.written_count > earlier.started_count
+
+    def has_synced(self, earlier: "SaveProgress") -> bool:
+        return self.instance_id == earlier.instance_id and self.synced_count > earlier.started_count
+
+
 class ReachedLimit(enum.StrEnum):
     KEYLESS_ACCOUNT = "keyless_account"
     """Only checkouts with a customer key can still contribute."""

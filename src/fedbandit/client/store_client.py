@@ -22,7 +22,7 @@ from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engin
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.process_hooks import ProcessHooks
 from fedbandit.client.records import Records
-from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, StoreStatus
+from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
 from fedbandit.client.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
 from fedbandit.client.wakeup import Wakeup
@@ -170,6 +170,11 @@ class StoreClient:
     def get_status(self) -> StoreStatus:
         self._process.check_owner()
         return self._engine.get_status()
+
+    def get_save_progress(self) -> SaveProgress:
+        """Call it after `record_outcome`. A later result then tells whether that outcome is saved."""
+        self._process.check_owner()
+        return self._engine.get_save_progress()
 
     def get_ranking(self) -> list[RankedOffer]:
         """Return the active offers, best first. The order depends on raw outcomes, so it must stay in the store."""

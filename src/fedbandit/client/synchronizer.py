@@ -14,7 +14,7 @@ from http import HTTPStatus
 
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.download_schedule import DownloadSchedule
-from fedbandit.client.failover import Failover
+from fedbandit.client.failover import MAX_BACKOFF_S, Failover
 from fedbandit.client.records import Records, Section
 from fedbandit.client.releases import Release, ReleaseState
 from fedbandit.client.timeline import Timeline
@@ -59,6 +59,7 @@ class Request:
     hold_s: float
     """The part of `timeout_s` for which the replica may hold an upload."""
     download_hold: messages.Hold | None = None
+    is_heartbeat: bool = False
 
 
 @dataclass(slots=True)
@@ -142,7 +143,9 @@ class Synchronizer:
         failover, can_be_held = self._failover, self._is_masking and path == messages.UPLOAD_PATH
         hold_s = self._timeline.clock.to_real_s(messages.PENDING_HOLD_S) if can_be_held else 0.0
         body = encode_message(message)
-        return Request(failover.replica_url, path, body, failover.timeout_s + hold_s, now_s, release, hold_s, hold)
+        is_heartbeat = hold is not None and release is None and self.schedule.is_heartbeat(hold.timeout_s, now_s)
+        timeout_s = failover.timeout_s + hold_s
+        return Request(failover.replica_url, path, body, timeout_s, now_s, release, hold_s, hold, is_heartbeat)
 
     def handle_reply(self, request: Request, status: int, body: bytes, now_s: float) -> None:
         try:
@@ -206,9 +209,16 @@ class Synchronizer:
         view = self._decode_view(reply.view, request.sent_s + held_s)
         if self._upload_failure is not None:
             self._upload_failure.has_download_succeeded = True
+        is_unchanged = previous is not None and view.known == previous.known
+        if hold is not None and request.is_heartbeat and is_unchanged:
+            self._check_version(view.version)
+            self.schedule.record_unchanged_view(hold, request.sent_s)
+            if view.version.epoch > self._uploader.epoch:
+                self.schedule.request_download()
+            return
         self._observe_ledger(reply.view.version, reply.ledger)
         self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + len(body))
-        if hold is not None and self.view is view and previous is not None and view.known == previous.known:
+        if hold is not None and self.view is view and is_unchanged:
             self.schedule.record_unchanged_view(hold, request.sent_s)
 
     def _handle_grant(self, release: Release, grant: messages.Grant, now_s: float) -> None:
@@ -259,6 +269,7 @@ class Synchronizer:
             self._refuse_release(release, reason, now_s)
         elif refusal.code is RefusalCode.PENDING:
             self._failover.reset_backoff()
+            retry_after_s = min(retry_after_s, MAX_BACKOFF_S * self._timeline.clock.scale)
             self._next_upload_s = now_s + max(retry_after_s, MIN_PENDING_POLL_INTERVAL_S)
             self.last_error = self._upload_failure = None
         elif refusal.code is RefusalCode.TOO_EARLY:
@@ -274,9 +285,12 @@ class Synchronizer:
         # Another copy of this store may hold the same shared decisions, and release them under this sequence.
         self._discard_evidence()
 
-    def _observe_ledger(self, version: ViewVersion, ledger: messages.Ledger) -> None:
+    def _check_version(self, version: ViewVersion) -> None:
         if version < self._uploader.version:
             raise ProtocolError(f"the reply's {version} is older than {self._uploader.version}")
+
+    def _observe_ledger(self, version: ViewVersion, ledger: messages.Ledger) -> None:
+        self._check_version(version)
         if self._uploader.observe_ledger(version, ledger):
             self._discard_evidence()
 
@@ -293,7 +307,7 @@ class Synchronizer:
         self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
         save_view(view, decoded_view.confirmed_s, self._unsaved)
         self.schedule.record_view(byte_count, now_s)
-        self._timeline.set_coordinator_time(view.time_s, now_s)
+        self._timeline.set_coordinator_time(view.time_s, decoded_view.confirmed_s, now_s)
         failure = self._get_upload_failure()
         self.view, self.is_online, self.last_error = decoded_view, True, None if failure is None else failure.error
         if (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:

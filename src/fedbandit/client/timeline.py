@@ -18,6 +18,8 @@ from fedbandit.protocol.clock import DAY_S, Clock
 
 WALL_CLOCK_TOLERANCE_S = 60.0
 LOGGED_TIME_LAG_REAL_S = 5.0
+REPLY_TIME_RESOLUTION_REAL_S = 1.0
+"""A held reply is dated by the snapshot before it."""
 MAX_PLAUSIBLE_DOWNTIME_S = 3 * DAY_S
 """Covers a long weekend. After a longer downtime, outcome windows stay open longer, which loses nothing."""
 
@@ -30,6 +32,7 @@ class _TimeRecord(msgspec.Struct, frozen=True, array_like=True):
     unproven_s: float
     campaign_offset_s: float | None
     reboot_wall_offset_s: float | None = None
+    excess_s: float = 0.0
 
 
 @functools.cache
@@ -45,6 +48,8 @@ class Timeline:
         monotonic_s, wall_s = clock.get_monotonic_s(), clock.get_time_s()
         record = saved.decode_section(Section.TIME, _TimeRecord) or _TimeRecord(b"", 0, wall_s, 0, 0, None)
         self._unproven_s = record.unproven_s
+        self.excess_s = record.excess_s
+        """The downtime in elapsed time that later views have disproved."""
         self._confirmed_offset_s = record.campaign_offset_s
         """The campaign offset that the last view set."""
         self._reboot_wall_offset_s = record.reboot_wall_offset_s
@@ -59,7 +64,7 @@ class Timeline:
             self._unproven_s += downtime_s
         self._elapsed_offset_s = record.elapsed_s + downtime_s - monotonic_s
         self.missing_s = 0.0
-        """The downtime that the wall clock shows and elapsed time lacks. It counts in a view's age."""
+        """The downtime that the wall clock shows and elapsed time lacks. It counts in the age of the view in use."""
         self.campaign_offset_s = record.campaign_offset_s or 0.0
         self.follow_wall_clock()
 
@@ -88,15 +93,22 @@ class Timeline:
             self.missing_s = self._estimate_missing_s(wall_offset_s)
             self.campaign_offset_s = self._confirmed_offset_s + self.missing_s
 
-    def set_coordinator_time(self, time_s: float, reply_s: float) -> None:
-        """Adopt the `time_s` of a reply that arrived at the elapsed time `reply_s`.
+    def set_coordinator_time(self, time_s: float, request_s: float, reply_s: float) -> None:
+        """Correct campaign time by a logged `time_s` that was read between the elapsed `request_s` and `reply_s`.
 
-        Logged time advances in ticks, so the wall clock is the more precise one while the two agree.
+        That only bounds the time. The store's own estimate stays if it is within the bounds.
         """
-        wall_s = self.clock.get_time_s()
-        is_close = abs(wall_s - time_s) <= WALL_CLOCK_TOLERANCE_S + LOGGED_TIME_LAG_REAL_S * self.clock.scale
-        self.campaign_offset_s = wall_s - self.get_elapsed_s() if is_close else time_s - reply_s
-        self._confirmed_offset_s, self._reboot_wall_offset_s, self.missing_s = self.campaign_offset_s, None, 0.0
+        scale, previous_offset_s = self.clock.scale, self._confirmed_offset_s
+        self.follow_wall_clock()
+        min_offset_s, request_offset_s = time_s - reply_s - REPLY_TIME_RESOLUTION_REAL_S * scale, time_s - request_s
+        if self.campaign_offset_s > request_offset_s + LOGGED_TIME_LAG_REAL_S * scale:
+            self.campaign_offset_s = request_offset_s
+        elif self.campaign_offset_s < min_offset_s:  # Without an estimate, the later bound serves no ended offer.
+            self.campaign_offset_s = request_offset_s if self.follows_wall_clock else time_s - reply_s
+        if self._reboot_wall_offset_s is not None and previous_offset_s is not None:
+            self.missing_s = max(0.0, self.campaign_offset_s - previous_offset_s)
+            self.excess_s = min(self._unproven_s, self.excess_s + max(0.0, previous_offset_s - self.campaign_offset_s))
+        self._confirmed_offset_s, self._reboot_wall_offset_s = self.campaign_offset_s, None
 
     def save_state(self, unsaved: Records) -> None:
         monotonic_s = self.clock.get_monotonic_s()
@@ -108,6 +120,7 @@ class Timeline:
             self._unproven_s,
             self._confirmed_offset_s,
             self._reboot_wall_offset_s,
+            self.excess_s,
         )
         unsaved.put_section(Section.TIME, record)
 

@@ -49,12 +49,21 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """Only a download states it."""
     hold: messages.Hold | None = None
     held_s: float = 0.0
+    defers_estimates: bool = False
+    """Whether the reply has a new model only together with a new catalogue."""
 
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
     request = decode_message(body, messages.ViewRequest)
+    defers_estimates = request.hold is not None and request.hold.estimates_delay_s > request.hold.timeout_s
     return StoreRequest(
-        request.store_id, token_hash, None, request.known, client_version=request.client_version, hold=request.hold
+        request.store_id,
+        token_hash,
+        None,
+        request.known,
+        client_version=request.client_version,
+        hold=request.hold,
+        defers_estimates=defers_estimates,
     )
 
 
@@ -219,7 +228,8 @@ def _build_view(state: CoordinatorState, account: Account, request: StoreRequest
     assert known is not None
     catalogue = state.get_store_catalogue(account, request.is_outdated)
     model = _get_model(state, account)
-    estimates = None if known.estimates_tag == model.tag else model.encoded
+    is_deferred = request.defers_estimates and known.catalogue_tag == catalogue.tag
+    estimates = None if is_deferred or known.estimates_tag == model.tag else model.encoded
     checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
     if request.is_outdated:  # It keeps the model that it has.
         estimates, checksum = None if known.estimates_tag else _RELEASED_EMPTY_ESTIMATES, _RELEASED_EMPTY_TOTALS

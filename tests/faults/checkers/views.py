@@ -28,7 +28,9 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
     sections = {section for view in views for section in (view.catalogue, view.estimates) if section is not None}
     sections_by_tag = {compute_tag(section): section for section in sections}
     for exchange, view in zip(exchanges, views, strict=True):
-        known = exchange.request.known
+        known, hold = exchange.request.known, getattr(exchange.request, "hold", None)
+        if hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is None and view.estimates is None:
+            continue  # A heartbeat's reply omits even a new model, and the store does not adopt it.
         catalogue = sections_by_tag.get(known.catalogue_tag) if view.catalogue is None else view.catalogue
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
         yield exchange, CompleteView(view.time_s, catalogue, estimates, view.checksum)

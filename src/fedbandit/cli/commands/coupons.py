@@ -1,8 +1,10 @@
 """fedbandit coupons"""
 
+import time
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 import click
@@ -13,12 +15,13 @@ from fedbandit.client.agent import api
 from fedbandit.client.agent.connection import AgentEndpoint
 from fedbandit.client.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.kept_outcomes import read_kept_outcomes
-from fedbandit.client.results import OutcomeResult
+from fedbandit.client.results import OutcomeResult, SaveProgress
 from fedbandit.client.store_client import StoreClient, load_store_config
 from fedbandit.protocol.files import write_private_file
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores
 
 AGENT_TIMEOUT_S = 30.0
+SAVE_POLL_INTERVAL_S = 0.1
 
 _config_argument = click.argument(
     "config_path", metavar="[STORE_TOML]", type=click.Path(dir_okay=False, path_type=Path), default="store.toml"
@@ -99,9 +102,13 @@ def import_coupons(
             status = endpoint.send_request(connection, api.STATUS_PATH, None, dict)
             _check_storage(status["storage_error"])
             (outcomes, skipped_count), results = _select_outcomes(coupons, status["store_id"]), []
+            deliveries = []
             for start in range(0, len(outcomes), api.MAX_REPORT_COUNT):
                 reports = api.Reports(outcomes[start : start + api.MAX_REPORT_COUNT])
-                results += endpoint.send_request(connection, api.REPORTS_PATH, reports, dict)["results"]
+                reply = endpoint.send_request(connection, api.REPORTS_PATH, reports, api.ReportsReply)
+                results += filter(None, reply.results)
+                deliveries.append(reply.save_progress)
+            _wait_for_save(endpoint, connection, list(filter(None, deliveries)))
     counts = Counter(results)
     click.echo(
         f"Coupons: {counts[OutcomeResult.RECORDED]:,} recorded, {counts[OutcomeResult.DUPLICATE]:,} already recorded, "
@@ -114,6 +121,18 @@ def _select_outcomes(coupons: Sequence[settlement.SettledCoupon], store_id: str)
     store_tag = compute_store_tag(store_id)
     own = sorted((each for each in coupons if each.store_tag == store_tag), key=lambda each: not each.redeemed)
     return [api.Report(each.coupon_code, each.redeemed) for each in own], len(coupons) - len(own)
+
+
+def _wait_for_save(endpoint: AgentEndpoint, connection: HTTPConnection, deliveries: Sequence[SaveProgress]) -> None:
+    end_s = time.monotonic() + AGENT_TIMEOUT_S
+    while deliveries:
+        ranking = endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking)
+        if ranking.save_progress is not None and all(map(ranking.save_progress.has_written, deliveries)):
+            return
+        if ranking.storage_error is not None or time.monotonic() > end_s:
+            reason = ranking.storage_error or f"no confirmation within {AGENT_TIMEOUT_S:.0f} s"
+            raise click.ClickException(f"the agent has not saved the outcomes, so repeat the import: {reason}")
+        time.sleep(SAVE_POLL_INTERVAL_S)
 
 
 def _check_storage(storage_error: str | None) -> None:

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from fedbandit.client.results import Decision, OutcomeResult, RankedOffer
+from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, SaveProgress
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
 from fedbandit.protocol.view import ViewVersion
 
@@ -77,6 +77,12 @@ class Reports(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     reports: Annotated[list[Report], Meta(max_length=MAX_REPORT_COUNT)]
 
 
+class ReportsReply(msgspec.Struct, frozen=True):
+    results: list[OutcomeResult | None]
+    save_progress: SaveProgress | None = None
+    """After the last report. An agent of release 0.2 has none."""
+
+
 class Ranking(msgspec.Struct, frozen=True):
     offers: list[RankedOffer]
     view_version: ViewVersion | None
@@ -85,6 +91,8 @@ class Ranking(msgspec.Struct, frozen=True):
     """On the agent's machine."""
     store_tag: Annotated[str, Meta(pattern=r"\A[0-9a-f]{10}\Z")] | None = None
     """Starts the ID of an offline decision, which then has a coupon code."""
+    save_progress: SaveProgress | None = None
+    storage_error: str | None = None
 
 
 class ErrorReply(msgspec.Struct, frozen=True):

@@ -1,30 +1,35 @@
-"""A terminal's reports, from their creation until the agent has had time to save them."""
+"""A terminal's reports, from their creation until the agent confirms that they are synced to its disk."""
 
 import threading
 from collections import deque
 from collections.abc import Iterable
 
 from fedbandit.client.agent import api
+from fedbandit.client.results import SaveProgress
 
-REPORT_RETENTION_S = 3.0
-"""The agent saves a report within a second. One that it took this recently is sent again after a failure."""
 MAX_QUEUED_REPORT_COUNT = 200_000
 
 
 class ReportQueue:
-    """Thread-safe. Reports have consecutive numbers, so that a file can save only what has changed."""
+    """Thread-safe with one sender. Reports have consecutive numbers, so that a file can save only what has changed."""
 
     def __init__(self, first_number: int, reports: Iterable[api.Report]) -> None:
         self._lock = threading.Lock()
         self._reports = dict(enumerate(reports, first_number))
         self._retained_number = self._unsent_number = first_number
         self._end_number = first_number + len(self._reports)
-        self._deliveries: deque[tuple[float, int]] = deque()
-        """The time and the end number of each batch whose reports are retained."""
+        self._deliveries: deque[tuple[SaveProgress | None, int]] = deque()
+        """The agent's progress and the end number after each batch whose reports are retained."""
+        self._written_number = first_number
         self.dropped_count = 0
 
     def __len__(self) -> int:
         return self._end_number - self._unsent_number
+
+    @property
+    def unwritten_count(self) -> int:
+        """The number of reports that a crash of the agent could lose."""
+        return self._end_number - max(self._written_number, self._retained_number)
 
     def add_report(self, report: api.Report) -> None:
         """A full queue drops its oldest report."""
@@ -32,7 +37,7 @@ class ReportQueue:
             self._reports[self._end_number] = report
             self._end_number += 1
             if len(self._reports) > MAX_QUEUED_REPORT_COUNT:
-                self.dropped_count += self._retained_number == self._unsent_number
+                self.dropped_count += self._retained_number >= self._written_number
                 self._delete_reports(self._retained_number + 1)
 
     def get_batch(self) -> tuple[list[api.Report], int]:
@@ -42,22 +47,28 @@ class ReportQueue:
             return [self._reports[number] for number in range(self._unsent_number, end_number)], end_number
 
     def get_changes(self, saved_numbers: range) -> tuple[range, dict[int, api.Report]]:
-        """Return the numbers of the unsent reports, and those of the reports that are not in `saved_numbers`."""
+        """Return the numbers of all reports, and those of the reports that are not in `saved_numbers`."""
         with self._lock:
-            start, end = self._unsent_number, self._end_number
+            start, end = self._retained_number, self._end_number
             numbers = (*range(start, min(saved_numbers.start, end)), *range(max(start, saved_numbers.stop), end))
             return range(start, end), {number: self._reports[number] for number in numbers}
 
-    def mark_sent(self, end_number: int, now_s: float) -> None:
+    def mark_sent(self, end_number: int, progress: SaveProgress | None) -> None:
         with self._lock:
             self._unsent_number = max(self._unsent_number, end_number)
-            self._deliveries.append((now_s, end_number))
+            self._deliveries.append((progress, end_number))
 
-    def confirm_deliveries(self, alive_s: float) -> None:
-        """Delete the reports that an agent which was running at `alive_s` has saved."""
+    def confirm_deliveries(self, progress: SaveProgress | None) -> None:
+        """Delete the reports that the agent has synced, and requeue the others if it has restarted."""
+        instance_id = progress and progress.instance_id
+        if any((earlier and earlier.instance_id) != instance_id for earlier, _ in self._deliveries):
+            self.requeue_retained()
         with self._lock:
-            while self._deliveries and self._deliveries[0][0] < alive_s - REPORT_RETENTION_S:
-                self._delete_reports(self._deliveries.popleft()[1])
+            for earlier, end_number in list(self._deliveries):
+                if progress is None or earlier is None or progress.has_synced(earlier):
+                    self._delete_reports(self._deliveries.popleft()[1])
+                elif progress.has_written(earlier):
+                    self._written_number = max(self._written_number, end_number)
 
     def requeue_retained(self) -> None:
         with self._lock:

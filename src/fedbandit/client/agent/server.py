@@ -76,12 +76,12 @@ def _record_outcome(client: StoreClient, body: bytes) -> api.OutcomeReply:
     return api.OutcomeReply(client.record_outcome(decision_id, outcome.redeemed))
 
 
-def _record_reports(client: StoreClient, body: bytes) -> dict[str, list[OutcomeResult | None]]:
+def _record_reports(client: StoreClient, body: bytes) -> api.ReportsReply:
     results: list[OutcomeResult | None] = []
     for report in msgspec.json.decode(body, type=api.Reports).reports:
         decision_id = _resolve_id(client, report.decision_id)
         results.append(None if report.redeemed is None else client.record_outcome(decision_id, report.redeemed))
-    return {"results": results}
+    return api.ReportsReply(results, client.get_save_progress())
 
 
 def _resolve_id(client: StoreClient, decision_id: str) -> str:
@@ -92,7 +92,15 @@ def _resolve_id(client: StoreClient, decision_id: str) -> str:
 def _get_ranking(client: StoreClient, body: bytes) -> api.Ranking:
     status, blocklist_path = client.get_status(), str(client.state_directory / blocklist.FILE_NAME)
     store_tag = compute_store_tag(status.store_id)
-    return api.Ranking(client.get_ranking(), status.view_version, status.view_age_s, blocklist_path, store_tag)
+    return api.Ranking(
+        client.get_ranking(),
+        status.view_version,
+        status.view_age_s,
+        blocklist_path,
+        store_tag,
+        client.get_save_progress(),
+        status.storage_error,
+    )
 
 
 def _check_health(client: StoreClient, body: bytes) -> dict[str, str]:

@@ -1,4 +1,4 @@
-"""What a terminal keeps across a restart: the agent's last ranking, and the reports that the agent lacks."""
+"""What a terminal keeps across a restart: the agent's last ranking, and the reports that the agent may lack."""
 
 import sqlite3
 from pathlib import Path
@@ -14,6 +14,7 @@ from fedbandit.protocol.errors import ConfigurationError, ProtocolError
 RANKING_SAVE_INTERVAL_S = 60.0
 """For a ranking whose only change is in its durations."""
 
+_WRITE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR_WRITE)
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
 BEGIN EXCLUSIVE;
@@ -51,13 +52,13 @@ class TerminalStateFile:
         """As last loaded or saved."""
         self.queue = ReportQueue(0, ())
         self.error: str | None = None
-        self._path = path
+        self._path = path.absolute()
         self._saved_numbers = range(0)
         self._is_writable = True
         try:
             if not path.exists():  # Closing a second descriptor would release this process's lock on the file.
                 path.touch(mode=0o600)
-            self._connection = sqlite3.connect(path, timeout=0, check_same_thread=False)
+            self._connection = self._open_connection()
         except (OSError, sqlite3.Error) as error:
             raise ConfigurationError(f"cannot open state_path {path}: {error}") from error
         try:
@@ -66,15 +67,23 @@ class TerminalStateFile:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 self._connection.close()
                 raise ConfigurationError(f"state_path {path} is in use by another TerminalClient") from error
+            if getattr(error, "sqlite_errorcode", None) in _WRITE_ERROR_CODES and not path.stat().st_size:
+                self.error = f"cannot write {path}: {error}"
+                return
             self._is_writable = False
             self.error = f"cannot read {path}, so nothing is saved; move it away and restart the terminal: {error}"
 
     def save_state(self, ranking: SavedRanking) -> None:
         """Write `ranking` if it has changed, and the changes of `queue`."""
         numbers, new_reports = self.queue.get_changes(self._saved_numbers)
-        if not self._is_writable or (numbers == self._saved_numbers and ranking.is_equivalent(self.ranking)):
+        is_saved = self.error is None and numbers == self._saved_numbers and ranking.is_equivalent(self.ranking)
+        if is_saved or not self._is_writable:
             return
         try:
+            if self.error is not None:  # A connection that was opened on a read-only disk stays read-only.
+                self._connection.close()
+                self._connection = self._open_connection()
+                self._connection.executescript(_SCHEMA)
             with self._connection as connection:
                 if ranking.is_equivalent(self.ranking):
                     ranking = self.ranking
@@ -90,6 +99,9 @@ class TerminalStateFile:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _open_connection(self) -> sqlite3.Connection:
+        return sqlite3.connect(self._path, timeout=0, check_same_thread=False)
 
     def _load_state(self) -> None:
         self._connection.executescript(_SCHEMA)

@@ -9,7 +9,7 @@ from contextlib import suppress
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.etcd.http_api import read_fsync_totals
 from fedbandit.replication.log import LogUnavailableError
-from fedbandit.replication.supervisor.local_member import LocalMember
+from fedbandit.replication.supervisor.local_member import SLOW_SYNC_S, LocalMember
 from fedbandit.replication.supervisor.messages import DiskLatency, Done, GetReport, MeasureDisk, Report, VerifySource
 from fedbandit.replication.supervisor.peers import Peers
 
@@ -20,6 +20,8 @@ MEASUREMENT_DURATION_S = 1.0
 SLOW_FSYNC_S = 0.05
 SLOW_FSYNC_RATIO = 2
 """The leader's disk is slow if its mean fsync exceeds this multiple of a follower's by `SLOW_FSYNC_S`."""
+SHARED_SLOW_FSYNC_RATIO = 4
+"""The multiple if every follower is slow too. A measurement then covers one or two fsyncs, and is noisy."""
 TRANSFER_PAUSE_S = 10.0
 LATE_REPORT_S = 0.1
 """How long a transfer waits for other voters after the first has replied."""
@@ -27,7 +29,8 @@ LATE_REPORT_S = 0.1
 
 def choose_faster_voter(leader: DiskLatency, followers: Sequence[DiskLatency]) -> DiskLatency | None:
     fastest = min(followers, key=lambda item: item.fsync_s, default=leader)
-    return fastest if leader.fsync_s > SLOW_FSYNC_RATIO * fastest.fsync_s + SLOW_FSYNC_S else None
+    ratio = SHARED_SLOW_FSYNC_RATIO if fastest.fsync_s > SLOW_SYNC_S else SLOW_FSYNC_RATIO
+    return fastest if leader.fsync_s > ratio * fastest.fsync_s + SLOW_FSYNC_S else None
 
 
 async def transfer_leadership(local: LocalMember, peers: Peers, verification: VerifySource | None = None) -> None:
