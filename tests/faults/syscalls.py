@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 SYNC_CALLS = "fsync,fdatasync"
 DATABASE_WRITE_CALLS = "pwrite64,fallocate,fsync,fdatasync"
@@ -11,9 +12,10 @@ DATABASE_WRITE_CALLS = "pwrite64,fallocate,fsync,fdatasync"
 
 
 @contextlib.contextmanager
-def inject_into_syscalls(pids: Iterable[int], syscalls: str, effect: str) -> Iterator[None]:
+def inject_into_syscalls(pids: Iterable[int], syscalls: str, effect: str, paths: Iterable[Path] = ()) -> Iterator[None]:
     """Apply a strace `effect`, such as error=ENOSPC, to the processes and to the children that they start."""
     command = ["strace", "--follow-forks", "--output=/dev/null", f"--trace={syscalls}", f"--inject={syscalls}:{effect}"]
+    command += [f"--trace-path={path}" for path in paths]
     tracer = subprocess.Popen([*command, *(f"--attach={pid}" for pid in pids)], stderr=subprocess.DEVNULL)
     try:
         yield

@@ -16,11 +16,11 @@ from tests.waiting import wait_until
 needs_strace = pytest.mark.skipif(not can_inject_into_syscalls(), reason="strace cannot attach to a process")
 
 
-def delay_fsync(cluster, names, delay_ms, *, includes_supervisor=False):
+def delay_fsync(cluster, names, delay_ms, *, includes_supervisor=False, paths=()):
     """With `includes_supervisor`, the etcd processes that start later are delayed too."""
     pids = [process.pid for name in names for process in cluster.get_etcd_processes(name)]
     pids += [cluster.processes[name].pid for name in names if includes_supervisor]
-    return inject_into_syscalls(pids, SYNC_CALLS, f"delay_enter={delay_ms}ms")
+    return inject_into_syscalls(pids, SYNC_CALLS, f"delay_enter={delay_ms}ms", paths)
 
 
 @given(st.lists(st.floats(0, 10), min_size=1, max_size=5))

@@ -51,7 +51,7 @@ def test_four_replicas_restart_while_the_disk_of_the_former_leader_hangs(create_
         cluster.append(others[0])
         return any(cluster.call(name, "get_status")["is_leader"] for name in others)
 
-    with delay_fsync(cluster, [leader], 900_000):
+    with delay_fsync(cluster, [leader], 900_000, paths=list((cluster.directory / leader).rglob("*.wal"))):
         wait_until(has_new_leader, cluster.describe)
         cluster.kill(*others)
         cluster.start(*others)
