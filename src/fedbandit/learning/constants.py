@@ -55,7 +55,7 @@ class StoreConstants(NamedTuple):
     rise_ratio: float = 1.7  # A risen offer's revenue over the previous best.
     test_scale: float = 0.08  # The inverse of the expected redemptions that a test of a rise or a fall costs.
     delay_prior_report_count: float = 5.0  # The weight of its window class in an offer's delays.
-    delay_memory_s: float = 5 * 86_400.0  # Plus twice the longest window, the time constant of a report's weight.
+    delay_memory_s: float = 1.5 * 86_400.0  # Plus five mean delays, the time constant of a report's weight.
     batch_odds: float = 0.005  # That an open bucket's reported share is far from the mean for its age.
     batch_bucket_count: float = 3.0  # The buckets that wait for the same batch, and so have the same error.
     outage_ratio: float = 0.55  # Below this share of the store's later rates, a bucket loses weight.

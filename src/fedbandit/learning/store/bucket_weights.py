@@ -33,7 +33,7 @@ def weigh_open_buckets(
     redeemed, exposure = 0.0 * table[layout.RATE], 0.0 * table[layout.RATE]
     for bucket in range(layout.BUCKET_COUNT):
         path_factor = get_path_factor(prior, scalars, store[layout.BUCKET_TIME_S + bucket])
-        scratch[layout.SCRATCH_EXPOSURE + bucket] = count = table[layout.EXPOSURE + bucket] * path_factor
+        scratch[layout.SCRATCH_COUNT + bucket] = count = table[layout.EXPOSURE + bucket] * path_factor
         redeemed += table[layout.REDEEMED + bucket]
         exposure += count * scratch[layout.SCRATCH_SHARE + bucket]
     max_age_s = now_s - store[layout.BUCKET_START_S]
@@ -42,7 +42,7 @@ def weigh_open_buckets(
 
     older_redeemed, older_exposure, pending = 0.0 * redeemed + 1.0, 1.0 / prior[layout.PRIOR_RATE], 0.0 * redeemed
     for bucket in range(layout.BUCKET_COUNT):
-        count, share = scratch[layout.SCRATCH_EXPOSURE + bucket], scratch[layout.SCRATCH_SHARE + bucket]
+        count, share = scratch[layout.SCRATCH_COUNT + bucket], scratch[layout.SCRATCH_SHARE + bucket]
         redeemed, exposure = table[layout.REDEEMED + bucket], count * share * observable_share
         rate = (older_redeemed + redeemed) / (older_exposure + exposure)
         deviance = compute_deviance(redeemed, rate * exposure) + compute_deviance(older_redeemed, rate * older_exposure)
@@ -50,7 +50,8 @@ def weigh_open_buckets(
         size = np.maximum(redeemed, exposure * older_redeemed / older_exposure)
         weight = 1.0 / (1.0 + constants.batch_bucket_count * odds / (1.0 + odds) * size * (1.0 - share) / share)
         redeemed, exposure = weight * redeemed, weight * exposure
-        pending += count - exposure
+        # A long tail of delays must not keep old decisions pending, because those suspend every test of a rise.
+        pending += (count - exposure) * np.minimum(np.maximum(4.0 * (0.9 - share * observable_share), 0.0), 1.0)
         scratch[layout.SCRATCH_REDEEMED + bucket], scratch[layout.SCRATCH_EXPOSURE + bucket] = redeemed, exposure
         older_redeemed, older_exposure = older_redeemed + redeemed, older_exposure + exposure
     table[layout.PENDING] = np.maximum(pending, 0.0)
@@ -82,9 +83,11 @@ def discount_outages(
             min_stratified_ratio, max(crude_ratio, stratified_ratio), constants.outage_selection_gain * crude_ratio
         )
         weight = max(min(max(crude_ratio, min_stratified_ratio) / constants.outage_ratio, 1.0) ** 6, 1e-5)
-        scratch[layout.SCRATCH_REDEEMED + bucket] = redeemed = weight * redeemed
-        scratch[layout.SCRATCH_EXPOSURE + bucket] = exposure = weight * exposure
-        later_redeemed, later_exposure = later_redeemed + redeemed, later_exposure + exposure
+        scratch[layout.SCRATCH_REDEEMED + bucket] = weight * redeemed
+        scratch[layout.SCRATCH_EXPOSURE + bucket] = weight * exposure
+        # Open decisions count as not redeemed here, so that no estimate of a delay can discount a closed bucket.
+        later_redeemed = later_redeemed + weight * table[layout.REDEEMED + bucket]
+        later_exposure = later_exposure + weight * scratch[layout.SCRATCH_COUNT + bucket]
         if bucket == merged_bucket:  # After the merge, the two buckets can only have one weight.
             for row in (layout.EXPOSURE, layout.REDEEMED, layout.WEIGHT):
                 table[row + bucket] = table[row + bucket] * min(weight / next_weight, 1.0)

@@ -51,6 +51,18 @@ def compute_prior_share(age_s: float, window_s: FloatArray) -> FloatArray:
     return share
 
 
+def get_start_age_s(store: FloatArray, bucket: int, now_s: float) -> float:
+    return max(now_s - float(store[layout.BUCKET_START_S + bucket]), 0.0) if bucket < layout.BUCKET_COUNT else 0.0
+
+
+def compute_retentions(decay: float) -> tuple[float, float, float]:
+    """Return exp(-decay * x) at x = 1, its mean for a uniform x, and its mean for the distance between two such x."""
+    decay = max(decay, 1e-4)
+    retention = math.exp(-decay)
+    mean_retention = -math.expm1(-decay) / decay
+    return retention, mean_retention, 2.0 * (1.0 - mean_retention) / decay
+
+
 def estimate_probability(
     reports: FloatArray,
     expected: FloatArray,
@@ -83,7 +95,7 @@ def fit_delays(
     """
     window_s, classes = table[layout.WINDOW_S], table[layout.WINDOW_CLASS]
     class_count = int(classes.max()) + 1
-    memory_s = constants.delay_memory_s + 2.0 * window_s.max()
+    memory_s = constants.delay_memory_s + 5.0 * table[layout.MEAN_DELAY_S].max()
     retention, report_count = math.exp(-min(elapsed_s / memory_s, 30.0)), 0.0 * window_s
     for delay_bin in range(BIN_COUNT):
         table[layout.REPORT_COUNT + delay_bin] = reports = retention * table[layout.REPORT_COUNT + delay_bin]
@@ -91,19 +103,21 @@ def fit_delays(
 
     decision_count = 0.0 * window_s
     for bucket in range(layout.BUCKET_COUNT):
-        retention = math.exp(-max(now_s - store[layout.BUCKET_TIME_S + bucket], 0.0) / memory_s)
-        decision_count += retention * table[layout.EXPOSURE + bucket] / table[layout.WEIGHT + bucket]
+        width_s = get_start_age_s(store, bucket, now_s) - get_start_age_s(store, bucket + 1, now_s)
+        retention, mean_retention, _ = compute_retentions(width_s / memory_s)
+        count = table[layout.EXPOSURE + bucket] / table[layout.WEIGHT + bucket]
+        decision_count = retention * decision_count + mean_retention * count
     rate = table[layout.RATE] * (sum_by_window_class(report_count, classes, class_count) + 1.0)
     rate = rate / (sum_by_window_class(table[layout.RATE] * decision_count, classes, class_count) + 1.0)
 
-    upper_s = max(now_s - store[layout.BUCKET_START_S], 0.0)
+    upper_s = get_start_age_s(store, 0, now_s)
     upper_reports, upper_prior = report_count, compute_prior_share(upper_s, window_s)
-    prior_scale, previous_s = 1.0 / upper_prior, upper_s
+    prior_scale = 1.0 / upper_prior
     older_expected, total, delay_sum_s = 0.0 * rate, 0.0 * rate, 0.0 * rate
     for bucket in range(layout.BUCKET_COUNT):
         lower_s, lower_reports, lower_prior = 0.0, 0.0 * rate, 0.0 * rate
         if bucket + 1 < layout.BUCKET_COUNT:
-            lower_s = min(max(now_s - store[layout.BUCKET_START_S + bucket + 1], 0.0), upper_s)
+            lower_s = min(get_start_age_s(store, bucket + 1, now_s), upper_s)
             lower_reports, lower_prior = count_reports_within(scratch, lower_s), compute_prior_share(lower_s, window_s)
         age_s = min(max(now_s - store[layout.BUCKET_TIME_S + bucket], lower_s), upper_s)
         spread_s, width_s = 0.5 * min(age_s - lower_s, upper_s - age_s), upper_s - lower_s
@@ -116,8 +130,9 @@ def fit_delays(
         reached_prior = prior_scale * (compute_prior_share(age_s, window_s) - lower_prior)
         offset = (upper_s - age_s - table[layout.OFFSET_S + bucket]) / (width_s + MIN_DELAY_S)
         own_expected = rate * table[layout.EXPOSURE + bucket] / table[layout.WEIGHT + bucket]
-        older_expected = older_expected * math.exp((age_s - previous_s) / memory_s)
-        expected = older_expected + own_expected * clip_share((reached_reports + 0.5) / (reports + 1.0) + offset)
+        retention, mean_retention, own_retention = compute_retentions(width_s / memory_s)
+        own_share = own_retention * clip_share((reached_reports + 0.5) / (reports + 1.0) + offset)
+        expected = mean_retention * older_expected + own_share * own_expected
         probability = estimate_probability(
             reports, expected, prior_scale * (upper_prior - lower_prior), classes, class_count, constants
         )
@@ -126,8 +141,8 @@ def fit_delays(
             1.0 - clip_share(reached / (probability + _TINY) + offset)
         )
         total, delay_sum_s = total + probability, delay_sum_s + probability * upper_s - reached * width_s
-        older_expected = older_expected + own_expected
-        upper_s, upper_reports, upper_prior, previous_s = lower_s, lower_reports, lower_prior, age_s
+        older_expected = retention * older_expected + mean_retention * own_expected
+        upper_s, upper_reports, upper_prior = lower_s, lower_reports, lower_prior
 
     scale = 1.0 / (total + _TINY)
     for bucket in range(layout.BUCKET_COUNT):

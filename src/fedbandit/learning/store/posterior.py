@@ -110,7 +110,7 @@ def refresh_posterior(
         redeemed, exposure, prior[layout.PRIOR_RATE], variance, odds, loadings, scratch, constants
     )
     table[layout.RATE] = rate
-    total_redeemed = set_return_hazard(table, prior, values, lost_rate, elapsed_s, constants)
+    total_redeemed = set_return_hazard(table, prior, scalars, values, lost_rate, elapsed_s, constants)
 
     # What is learned is of use until the offer ends, or until drift has added about as much variance again.
     decay = remaining_s * drift_per_s * precision / constants.drift_horizon_scale
@@ -135,6 +135,7 @@ def refresh_posterior(
 def set_return_hazard(
     table: FloatArray,
     prior: FloatArray,
+    scalars: FloatArray,
     values: FloatArray,
     lost_rate: FloatArray,
     elapsed_s: float,
@@ -152,7 +153,12 @@ def set_return_hazard(
             peak_rate, (redeemed - 1.5 * np.sqrt(redeemed)) / (table[layout.EXPOSURE + bucket] + 1.0)
         )
         total_redeemed += redeemed
-    table[layout.PEAK_RATE] = peak_rate = np.minimum(peak_rate, 1.0)
+    table[layout.PEAK_RATE], path_peak = np.minimum(peak_rate, 1.0), 0.0 * rate
+    for epoch in range(
+        int(scalars[layout.PRIOR_EPOCH_COUNT])
+    ):  # The chain will see the end of a fall that it has seen.
+        path_peak = np.maximum(path_peak, prior[layout.PRIOR_PATH + epoch])
+    peak_rate = table[layout.PEAK_RATE] / path_peak
     lost_rate = np.maximum(lost_rate, np.minimum(3.0 * peak_rate - 4.0 * rate, peak_rate))
     standing = np.minimum(lost_rate * values / (rate * values).max(), 1.0)
     # An offer that was ever redeemed here is not one of the zeros.

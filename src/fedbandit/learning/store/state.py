@@ -44,10 +44,11 @@ WINDOW_CLASS = REPORT_COUNT + delay.BIN_COUNT  # Numbered from 0.
 PEAK_RATE = WINDOW_CLASS + 1  # The highest rate that the evidence has shown.
 OFFER_ROW_COUNT = PEAK_RATE + 1
 
-# Rows of a refresh's scratch space. The first three have one row per bucket each.
+# Rows of a refresh's scratch space. The first four have one row per bucket each.
 SCRATCH_SHARE = 0  # The mean share of redemptions that is reported at the bucket's age.
 SCRATCH_REDEEMED = SCRATCH_SHARE + BUCKET_COUNT  # With SCRATCH_EXPOSURE, the evidence that the filter takes.
 SCRATCH_EXPOSURE = SCRATCH_REDEEMED + BUCKET_COUNT
+SCRATCH_COUNT = SCRATCH_EXPOSURE + BUCKET_COUNT  # The exposure once all redemptions are reported.
 SCRATCH_REPORT_COUNT = SCRATCH_REDEEMED  # The cumulative sums of REPORT_COUNT, until the evidence replaces them.
 
 # Entries of the store vector. Only `EXCESS_DRIFT_PER_S` depends on outcomes.
