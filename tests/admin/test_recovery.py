@@ -1,10 +1,15 @@
 """Backup, restore and the forced start, on real replicas with real store clients."""
 
 import contextlib
+import re
 import shutil
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from fedbandit.admin import recovery
+from fedbandit.coordinator.changes import SetStoreToken
 from tests.admin.harness import (
     Chain,
     list_ledgers,
@@ -115,3 +120,55 @@ def test_forced_start_from_a_lagging_replica(tmp_path):
             cluster.start_replica(index)
         chain.run_command("status", "--wait", 120)
         assert chain.admin.get_catalogue().offers[1].is_paused
+
+
+def restore_after_loss(chain, backup_path, lost_patterns, *options):
+    """Delete what matches `lost_patterns` on the only replica's host, and restore with a copy of changes.sqlite."""
+    chain.cluster.stop_replica(0)
+    replica_path = chain.cluster.config_paths[0]
+    for path in [path for pattern in lost_patterns for path in replica_path.parent.glob(pattern)]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    changes_path = shutil.copy(chain.directory / "changes.sqlite", replica_path.parent)
+    output = chain.run_command("backup", "restore", backup_path, replica_path, "--changes", changes_path, *options)
+    chain.cluster.start_replica(0)
+    chain.cluster.wait_until_ready([0])
+    return output
+
+
+@pytest.mark.parametrize("lost_patterns", [["settings.*"], ["data", "settings.*"]], ids=["log", "operator"])
+def test_restore_keeps_api_changes_and_exceeds_the_epoch_of_a_wrong_clock(tmp_path, lost_patterns):
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        with mock.patch.object(recovery, "time", SimpleNamespace(time=lambda: 4e9)):
+            restore_after_loss(chain, backup_path, lost_patterns)
+        chain.admin.submit_change(SetStoreToken("003", None))
+        if "data" in lost_patterns:
+            chain.run_command("offers", "pause", "bread")
+        restore_after_loss(chain, backup_path, lost_patterns)
+        assert chain.admin.get_status().epoch > 4e9
+        assert chain.admin.get_store("003").token_hash is None
+
+
+def test_second_restore_keeps_the_admin_token_of_the_first(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        restore_after_loss(chain, backup_path, ["data"], "--new-admin-token")
+        restore_after_loss(chain, backup_path, ["data"])
+        assert "does not accept the token" in chain.run_command("offers", "list", exit_code=1)
+
+
+def test_forced_start_does_not_take_an_unreachable_replica_as_stopped(tmp_path):
+    chain = Chain(tmp_path / "chain", 3)
+    arguments = ("replicas", "force-start", chain.cluster.config_paths[0], "--changes", chain.write_file("empty", ""))
+    with mock.patch("socket.create_connection", side_effect=TimeoutError("timed out")):
+        assert "--assume-stopped replica-2" in chain.run_command(*arguments, exit_code=1)
+        chain.run_command(*arguments, "--assume-stopped", "replica-2", "--assume-stopped", "replica-3")
+
+
+def test_forced_start_is_refused_on_another_host(tmp_path):
+    chain = Chain(tmp_path / "chain", 1)
+    path = chain.cluster.config_paths[0]
+    path.write_text(re.sub(r'\bhost = "[^"]+"', 'host = "192.0.2.1"', path.read_text()))  # It is only bound.
+    arguments = ("replicas", "force-start", path, "--changes", chain.write_file("empty", ""))
+    assert "not an address of this machine" in chain.run_command(*arguments, exit_code=1)
+    chain.run_command(*arguments, "--assume-local")

@@ -1,8 +1,14 @@
 """A store's budget after a restore of the coordinator."""
 
-from fedbandit.coordinator.changes import SetBudgets
+import shutil
+
+import pytest
+
+from fedbandit.coordinator.changes import ConfirmNewStores, SetBudgets
+from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.protocol.clock import DAY_S
-from tests.client.harness import STORE_ID, Coordinator, ManualClock, Store
+from tests.client.harness import STORE_ID, Coordinator, ManualClock, SnapshotClient, Store
 from tests.client.test_budget import RENEWING_CONFIG, spend_budget
 
 RENEWAL_MS = 28 * 86_400_000
@@ -19,3 +25,43 @@ def test_lower_period_index_does_not_renew_the_budget(tmp_path):
     store.run_for(130)
     store.skip_time(29 * DAY_S)
     assert store.status.epsilon_spent == 1
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_wiped_store_spends_nothing_in_the_period_of_a_restore(tmp_path, is_renewed):
+    coordinator = Coordinator(ManualClock(), renewal_ms=RENEWAL_MS)
+    backup = coordinator.create_backup()
+    assert spend_budget(Store(coordinator, tmp_path / "lost", config=RENEWING_CONFIG)) == 5
+    coordinator.restore_backup(backup)
+    store = Store(coordinator, tmp_path / "new", config=RENEWING_CONFIG)
+    store.restart_after_crash()
+    assert (spend_budget(store), store.status.reached_limit, store.status.epsilon_spent) == (0, "all_customers", 1)
+    store.skip_time((29 if is_renewed else 27) * DAY_S)
+    assert (spend_budget(store), store.status.lifetime_epsilon) == ((5, 2) if is_renewed else (0, 1))
+
+
+@pytest.mark.parametrize("is_confirmed_by_operator", [False, True])
+def test_store_that_is_known_to_be_new_shares_after_a_restore(coordinator, tmp_path, is_confirmed_by_operator):
+    settings = capture_settings(coordinator.machine.state)
+    coordinator.restore_backup(coordinator.create_backup())
+    coordinator.apply_command(ReportSettings("replica-1", 3, settings))
+    store = Store(coordinator, tmp_path)
+    assert spend_budget(store) == 0
+    if is_confirmed_by_operator:
+        coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
+    else:
+        coordinator.apply_command(ReportSettings("replica-2", 3, settings))
+    assert spend_budget(store) == 5
+
+
+def test_snapshot_spends_nothing_if_a_copy_of_the_settings_shows_later_grants(store, coordinator, tmp_path):
+    backup = coordinator.create_backup()
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "snapshot")
+    store.start_client()
+    spend_budget(store)
+    settings = capture_settings(coordinator.machine.state)
+    coordinator.restore_backup(backup)
+    coordinator.apply_command(ReportSettings("replica", 1, settings))
+    assert spend_budget(Store(coordinator, tmp_path / "snapshot", client_class=SnapshotClient)) == 0
+    assert coordinator.account.missing_count == 5

@@ -14,7 +14,7 @@ import msgspec
 from fedbandit.aggregator.status import SUMMARY_PATH, BatchSummary
 from fedbandit.client.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.changes import Change, ChangeSummary
+from fedbandit.coordinator.changes import Change, ChangeReply, ChangeSummary
 from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
@@ -145,6 +145,10 @@ class AdminClient(ServiceClient[AdminConfig]):
         """Retries carry the same command ID, so the change is applied once."""
         request = schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run)
         return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeSummary)
+
+    def submit_command(self, command_id: str, change: Change) -> ChangeReply:
+        request = schema.ChangeRequest(command_id, change)
+        return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeReply)
 
 
 def decode_body(content: bytes, body_type: type[T]) -> T:

@@ -1,24 +1,28 @@
 """Starts a new epoch on one stopped replica, from a backup or from its own log.
 
-Invariant: the new epoch holds every operator change that was recorded after its source, so a revoked token stays
-revoked and an enrolled store stays enrolled. The stores send again the increments that it lacks.
+Invariant: the new epoch holds every operator change that this host or the operator's records know, so a revoked token
+stays revoked and an enrolled store stays enrolled. The stores send again the increments that it lacks.
 """
 
 import asyncio
 import contextlib
 import socket
 import time
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
 from fedbandit.coordinator.admin.backup_file import decode_backup
-from fedbandit.coordinator.changes import SetAdminToken
-from fedbandit.coordinator.genesis import decode_state, encode_state, start_epoch
+from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.genesis import decode_state, encode_state
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.operator_commands import apply_change
 from fedbandit.coordinator.operator_records import ChangeRecords
+from fedbandit.coordinator.restoration import RestoreReport, RestoreSources, restore_state
+from fedbandit.coordinator.settings import Settings
+from fedbandit.coordinator.settings_mirror import read_settings_file, write_settings_file
 from fedbandit.coordinator.state import CoordinatorState
-from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.errors import FedbanditError, InputError
+from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
 from fedbandit.replication.log import Snapshot
 from fedbandit.replication.state_machine import ReplicatedState
@@ -29,57 +33,125 @@ PROBE_TIMEOUT_S = 2.0
 
 
 @dataclass(frozen=True)
+class RecoveryOptions:
+    admin_token: str | None = None
+    """Replaces the admin token, unless it is None."""
+    stopped_names: Collection[str] = ()
+    """The replicas that the operator knows to be stopped, although their hosts do not answer."""
+    is_host_confirmed: bool = False
+    min_epoch: int = 0
+
+
+DEFAULT_OPTIONS = RecoveryOptions()
+
+
+@dataclass(frozen=True)
 class Recovery:
-    epoch: int
-    source_time_s: float
-    merged_count: int
-    repeated_change_count: int
-    change_errors: list[str]
+    state: CoordinatorState
+    report: RestoreReport
+    settings_time_s: float
+    """The logged time of the newest copy of the settings."""
+    warnings: list[str]
+
+    @property
+    def epoch(self) -> int:
+        return self.state.version.epoch
 
 
 def restore_backup(
-    config: ReplicaConfig, backup_path: Path, changes: ChangeRecords, admin_token: str | None = None
+    config: ReplicaConfig, backup_path: Path, changes: ChangeRecords, options: RecoveryOptions = DEFAULT_OPTIONS
 ) -> Recovery:
     cluster_id, snapshot_state = decode_backup(backup_path.read_bytes(), backup_path)
     if cluster_id != config.replication.cluster_id:
         raise InputError(f"{backup_path} is of cluster {cluster_id!r}, not of {config.replication.cluster_id!r}")
-    _check_others_stopped(config)
-    return _start_epoch(config, decode_state(snapshot_state), changes, admin_token)
+    _check_hosts(config, options)
+    state, copies, warnings = decode_state(snapshot_state), [], []
+    if _get_data_directory(config).list_log_paths():
+        try:
+            copies.append(capture_settings(_read_own_state(config)))
+        except FedbanditError as error:
+            warnings.append(f"the settings in this replica's log are not used: {error}")
+    return _start_epoch(config, state, changes, options, copies, warnings)
 
 
-def force_start(config: ReplicaConfig, changes: ChangeRecords, admin_token: str | None = None) -> Recovery:
-    _check_others_stopped(config)
+def force_start(config: ReplicaConfig, changes: ChangeRecords, options: RecoveryOptions = DEFAULT_OPTIONS) -> Recovery:
+    _check_hosts(config, options)
+    return _start_epoch(config, _read_own_state(config), changes, options, [], [])
+
+
+def _get_data_directory(config: ReplicaConfig) -> DataDirectory:
+    return DataDirectory(Path(config.replication.data_directory))
+
+
+def _read_own_state(config: ReplicaConfig) -> CoordinatorState:
     replicated = ReplicatedState(CoordinatorMachine())
     for item in asyncio.run(read_log_offline(config.replication)):
         if isinstance(item, Snapshot):
             replicated.restore_snapshot(item)
         else:
             replicated.apply_entry(item)
-    return _start_epoch(config, replicated.machine.state, changes, admin_token)
+    return replicated.machine.state
 
 
-def _check_others_stopped(config: ReplicaConfig) -> None:
-    """Running replicas could keep acknowledging increments in the old epoch."""
+def _check_hosts(config: ReplicaConfig, options: RecoveryOptions) -> None:
+    """Running replicas could keep acknowledging in the old epoch. Only a refused connection shows a stopped one."""
+    if not (options.is_host_confirmed or _is_local_host(config.host)):
+        raise InputError(
+            f"{config.name} runs on {config.host}, which is not an address of this machine; run the command there, "
+            "or add --assume-local if this is that host, behind NAT or a proxy"
+        )
     for member in config.replication.members:
         if member.name != config.name:
-            with contextlib.suppress(OSError):
-                socket.create_connection((member.host, member.control_port), PROBE_TIMEOUT_S).close()
+            try:
+                socket.create_connection((member.host, member.control_port), PROBE_TIMEOUT_S, all_errors=True).close()
+            except (ExceptionGroup, OSError) as error:
+                errors = error.exceptions if isinstance(error, ExceptionGroup) else (error,)
+                is_refused = any(isinstance(each, ConnectionRefusedError) for each in errors)
+                if not is_refused and member.name not in options.stopped_names:
+                    raise InputError(
+                        f"{member.name} may be running on {member.host}, which does not answer ({errors[0]}); make "
+                        f"sure that it is stopped or lost, and add --assume-stopped {member.name}"
+                    ) from error
+            else:
                 raise InputError(f"{member.name} is running on {member.host}; stop every replica first")
 
 
+def _is_local_host(host: str) -> bool:
+    with contextlib.suppress(socket.gaierror):
+        for family, kind, _, _, address in socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM):
+            with contextlib.suppress(OSError), socket.socket(family, kind) as probe:
+                probe.bind(address)
+                return True
+    return False
+
+
 def _start_epoch(
-    config: ReplicaConfig, state: CoordinatorState, changes: ChangeRecords, admin_token: str | None
+    config: ReplicaConfig,
+    state: CoordinatorState,
+    changes: ChangeRecords,
+    options: RecoveryOptions,
+    copies: list[Settings],
+    warnings: list[str],
 ) -> Recovery:
-    """`admin_token` replaces the admin token, unless it is None."""
-    later_changes, errors = changes.list_changes_since(state.version.epoch, state.change_count), []
-    for change in later_changes:
-        try:
-            apply_change(state, change)
-        except InputError as error:
-            errors.append(str(error))
-    if admin_token is not None:
-        apply_change(state, SetAdminToken(hash_token(admin_token)))
-    start_epoch(state, unix_time_s=time.time())
-    epoch = state.version.epoch
-    initialize_data_directory(config.replication, encode_state(state), epoch=epoch, force=True)
-    return Recovery(epoch, state.time_ms / 1000, state.merged_count, len(later_changes) - len(errors), errors)
+    cluster_id, reporter = config.replication.cluster_id, None
+    try:
+        if (own_copy := read_settings_file(config)) is not None:
+            copies, reporter = [*copies, own_copy], (config.name, len(config.replication.members))
+    except (FedbanditError, OSError) as error:
+        warnings.append(f"this replica's copy of the settings is not used: {error}")
+    identity = _get_data_directory(config).read_identity(cluster_id)
+    sources = RestoreSources(
+        settings=[*changes.list_settings(cluster_id), *copies],
+        records=changes.list_changes(),
+        known_epoch=max(options.min_epoch - 1, 0 if identity is None else identity.epoch),
+        reporter=reporter,
+    )
+    token_hash = None if options.admin_token is None else hash_token(options.admin_token)
+    report = restore_state(state, sources, time.time(), token_hash)
+    initialize_data_directory(config.replication, encode_state(state), epoch=state.version.epoch, force=True)
+    try:
+        write_settings_file(config, capture_settings(state))
+    except OSError as error:
+        warnings.append(f"cannot write {config.settings_path}: {error.strerror}")
+    settings_time_ms = max([state.time_ms, *(each.time_ms for each in sources.settings)])
+    return Recovery(state, report, settings_time_ms / 1000, warnings)

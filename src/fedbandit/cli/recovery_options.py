@@ -1,8 +1,10 @@
 """What `backup restore` and `replicas force-start` share."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import click
+import msgspec
 
 from fedbandit.admin.recovery import Recovery
 from fedbandit.cli.csv_options import INPUT_FILE
@@ -25,16 +27,59 @@ admin_token_option = click.option(
     callback=lambda _context, _parameter, is_set: generate_token() if is_set else None,
     help="Replace a lost admin token, and print the new one.",
 )
+_OPTIONS = (
+    admin_token_option,
+    click.option(
+        "--assume-stopped",
+        "stopped_names",
+        metavar="NAME",
+        multiple=True,
+        help="A replica whose host does not answer, and which you know to be stopped or lost.",
+    ),
+    click.option(
+        "--assume-local",
+        "is_host_confirmed",
+        is_flag=True,
+        help="This is the replica's host, although it lacks the replica's address, as behind NAT.",
+    ),
+    click.option(
+        "--min-epoch",
+        type=click.IntRange(0, 2**52),
+        default=0,
+        help="Give one above the epoch in a store's last_error if that calls the replies older.",
+    ),
+)
+
+
+def add_recovery_options(function: Callable[..., None]) -> Callable[..., None]:
+    """Add an option for each field of `RecoveryOptions`."""
+    for option in reversed(_OPTIONS):
+        function = option(function)
+    return function
 
 
 def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str | None) -> None:
-    for error in recovery.change_errors:
-        click.echo(f"Skipped a recorded change: {error}", err=True)
+    state, report = recovery.state, recovery.report
+    for warning in recovery.warnings:
+        click.echo(f"Warning: {warning}", err=True)
+    for record, reason in report.skipped:
+        click.echo(
+            f"Skipped the recorded change {msgspec.json.encode(record.change).decode()[:200]}: {reason}", err=True
+        )
+    if report.missing_change_count:
+        click.echo(f"Warning: {report.missing_change_count:,} operator changes have no record here.", err=True)
+    if overlap_count := sum(account.previous_token_hash is not None for account in state.accounts.values()):
+        click.echo(
+            f"Warning: the previous tokens of {overlap_count:,} stores are valid until their new ones are used.",
+            err=True,
+        )
     click.echo(
-        f"Epoch {recovery.epoch} starts from the state of {format_minute(recovery.source_time_s)}, with "
-        f"{recovery.merged_count:,} increments and {recovery.repeated_change_count:,} repeated operator changes.\n"
-        f"It is in {Path(config.replication.data_directory).absolute()}, which must be on {config.host}.\n"
-        f"Start {config.name}, then the others. Stores send the missing increments again by themselves."
+        f"Epoch {recovery.epoch} starts from the state of {format_minute(state.time_ms / 1000)}, with "
+        f"{state.merged_count:,} increments and {report.recovered_change_count:,} repeated operator changes.\n"
+        f"A change that was made after {format_minute(recovery.settings_time_s)} through the API or from another "
+        "directory is lost, unless another replica still has its settings.backup.\n"
+        f"The new log is in {Path(config.replication.data_directory).absolute()}, which must be on {config.host}.\n"
+        f"Start {config.name}, then the others, before any new change. Stores send the missing increments again."
     )
     if admin_token is not None:
         click.echo(f'Put this line into admin.toml:\ntoken = "{admin_token}"')

@@ -41,6 +41,8 @@ class _Account(msgspec.Struct, array_like=True):
     """The coordinator's period at the first charge in this one."""
     max_sealed_cost: int = 0
     """The highest total, with common costs, of an account that the latest increment was charged to."""
+    has_unknown_charges: bool = False
+    """Whether this state began, in this period, with a ledger that may lack the grants of an earlier state."""
 
 
 class Accountant:
@@ -67,15 +69,15 @@ class Accountant:
     @property
     def lifetime_customer_cost(self) -> int:
         """The most that one customer can have lost over all periods."""
-        return self._account.closed_cost + self._account.period_cost
+        return self._account.closed_cost + self._open_cost
 
     @property
     def period_cost(self) -> int:
-        return self._carried_cost + self._account.period_cost
+        return self._carried_cost + self._open_cost
 
     @property
     def common_cost(self) -> int:
-        return self._carried_cost + self._account.common_cost
+        return self._carried_cost + self._account.common_cost + self._unknown_cost
 
     @property
     def period_limit(self) -> int:
@@ -85,7 +87,7 @@ class Accountant:
     @property
     def is_overdrawn(self) -> bool:
         """True if a foreign grant or a lower limit has left the latest increment without budget."""
-        return self._account.max_sealed_cost > self.period_limit
+        return self._account.max_sealed_cost + self._unknown_cost > self.period_limit
 
     @property
     def ledger_period_index(self) -> int:
@@ -95,6 +97,14 @@ class Accountant:
     def _carried_cost(self) -> int:
         """Without renewal, the limit also covers the periods that an earlier configuration closed."""
         return self._account.closed_cost if self._period_s == math.inf else 0
+
+    @property
+    def _unknown_cost(self) -> int:
+        return self._own_limit if self._account.has_unknown_charges else 0
+
+    @property
+    def _open_cost(self) -> int:
+        return max(self._account.period_cost, self._unknown_cost)
 
     def get_budget_left(self, key_hash: int | None) -> int:
         return self.keyless_budget_left if key_hash is None else self.budget_left - self.keys.get_cost(key_hash)
@@ -119,7 +129,8 @@ class Accountant:
         charged_index = account.ledger_period_index  # A restore can lower the ledger's.
         is_ledger_period_open = charged_index is not None and self.ledger_period_index <= charged_index
         if proven_s >= account.period_start_s + self._period_s and not is_ledger_period_open:
-            account.closed_cost += account.period_cost
+            account.closed_cost += self._open_cost
+            account.has_unknown_charges = False
             account.period_cost = account.common_cost = account.keyless_cost = account.max_key_cost = 0
             account.period_start_s, account.ledger_period_index = proven_s, None
             self.keys.clear_charges()
@@ -155,8 +166,15 @@ class Accountant:
         self._record_charge()
 
     def adopt_ledger(self, ledger: Ledger) -> None:
-        if ledger != self._account.ledger:
-            self._account.ledger = ledger
+        """If a new state's first ledger may lack grants, nothing is left until one does not, or the period ends."""
+        account = self._account
+        if ledger != account.ledger:
+            if ledger.grant_before_restore is None:
+                account.has_unknown_charges = False
+            elif account.ledger is None:
+                account.has_unknown_charges = True
+                account.period_start_s, account.ledger_period_index = math.inf, ledger.period_index
+            account.ledger = ledger
             self._save_account()
 
     def _record_charge(self) -> None:

@@ -170,7 +170,7 @@ class Uploader:
         if progress.is_copy and is_restored:  # The ledger may have lost the other copy's grants.
             self._accountant.charge_foreign_grants(None)
         progress.version, progress.is_copy = version, False
-        has_foreign_grant = self._charge_foreign_grants(ledger, own)
+        has_foreign_grant = self._charge_foreign_grants(ledger, own) | self._charge_lost_grant(ledger)
         self._save_progress()
         return has_foreign_grant or is_restored
 
@@ -233,6 +233,17 @@ class Uploader:
             progress.last_sequence = max(progress.last_sequence, ledger.granted_sequence)
             progress.adopted_digest = ledger.granted_digest
         return is_foreign or foreign_cost > 0
+
+    def _charge_lost_grant(self, ledger: Ledger) -> bool:
+        """Return True if a restore has lost a grant to another copy of this store, whose cost is therefore unknown."""
+        sequence, digest = ledger.grant_before_restore or (0, b"")
+        pending, progress = self.pending, self._progress
+        is_contested = pending is not None and pending.sequence == sequence and pending.digest != digest
+        if sequence <= progress.last_sequence and not is_contested:
+            return False
+        progress.last_sequence = max(progress.last_sequence, sequence)
+        self._accountant.charge_foreign_grants(None)
+        return True
 
     def _finish_release(self, release: Release) -> None:
         if release is self.pending:

@@ -36,6 +36,15 @@ class RetainedGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_keyless: bool = True
 
 
+class AccountRecovery(NamedTuple):
+    """The most that any copy of the settings shows of a store before a restore. It may have had further grants."""
+
+    may_have_connected: bool = False
+    highest_grant: tuple[int, bytes] = (0, b"")
+    """Its sequence number and digest."""
+    merged_count: int = 0
+
+
 @final
 class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Costs are in nanoepsilon, and times in milliseconds of logged time."""
@@ -76,6 +85,13 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     previous_token_hash: bytes | None = None
     """Also valid, from a rotation until the store uses its new token."""
     is_holdout: bool = False
+    recovery: AccountRecovery | None = None
+    """None if the account has every grant that the store ever received."""
+
+    @property
+    def missing_count(self) -> int:
+        """How many increments an earlier epoch is known to have merged, and this one lacks."""
+        return 0 if self.recovery is None else max(0, self.recovery.merged_count - self.merged_count)
 
     @property
     def granted_sequence(self) -> int:

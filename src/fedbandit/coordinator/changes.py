@@ -1,6 +1,6 @@
 """The changes that an operator can make. Each is atomic and repeatable. They also decode from JSON."""
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -100,6 +100,12 @@ class SetAdminToken(OperatorChange, frozen=True, tag="set_admin_token"):
     token_hash: Digest
 
 
+class ConfirmNewStores(OperatorChange, frozen=True, tag="confirm_new_stores"):
+    """States that these stores had never uploaded before the last restore, so their ledgers lack nothing."""
+
+    store_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_STORE_COUNT)]
+
+
 Change = (
     UpsertStores
     | SetStoreToken
@@ -113,6 +119,7 @@ Change = (
     | SetCampaign
     | SetHoldout
     | SetAdminToken
+    | ConfirmNewStores
 )
 
 
@@ -121,3 +128,22 @@ class ChangeSummary(msgspec.Struct, frozen=True):
     updated_count: int = 0
     retired_count: int = 0
     unchanged_count: int = 0
+
+
+class ChangePosition(NamedTuple):
+    """`number` is the state's `change_count` after the change."""
+
+    epoch: int
+    number: int
+
+
+class ChangeReceipt(msgspec.Struct, frozen=True):
+    """The `ChangePosition` and the logged time at which a change took effect."""
+
+    epoch: int
+    number: int
+    time_ms: int
+
+
+class ChangeReply(ChangeSummary, frozen=True):
+    receipt: ChangeReceipt | None = None

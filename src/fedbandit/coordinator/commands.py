@@ -9,6 +9,7 @@ from typing import final
 import msgspec
 
 from fedbandit.coordinator.changes import Change
+from fedbandit.coordinator.settings import Settings
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.view import TotalsRow, extract_released_model
 
@@ -140,6 +141,14 @@ class ApplyChange(LoggedCommand, frozen=True, tag=5):
     change: Change
 
 
+class ReportSettings(LoggedCommand, frozen=True, tag=13):
+    """A replica's copy of the settings of another epoch."""
+
+    replica_name: str
+    replica_count: int
+    settings: Settings
+
+
 class CloseCohorts(LoggedCommand, frozen=True, tag=6):
     """Fixes the members of the next batch, as the digests of pending increments."""
 
@@ -216,4 +225,5 @@ Command = (
     | RecordEstimates
     | Resend
     | FinishReplay
+    | ReportSettings
 )

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from fedbandit.coordinator.changes import Enrolment, SetCampaign, UpsertOffers, UpsertStores
+from fedbandit.coordinator.epochs import begin_epoch
 from fedbandit.coordinator.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.operator_commands import apply_change, check_new_change
@@ -37,17 +38,14 @@ def create_state(
     return state
 
 
-def start_epoch(state: CoordinatorState, *, unix_time_s: float) -> None:
+def start_epoch(state: CoordinatorState, *, unix_time_s: float) -> Recovery:
     """Turn a backup's state into the genesis of a new epoch.
 
     The epoch is at least `unix_time_s`, so that two restores of one backup do not share an epoch.
     """
-    state.version = ViewVersion(max(state.version.epoch + 1, int(unix_time_s)), 0)
-    if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
-        state.aggregation.unclaimed_row_count = sum(segment.row_count for segment in state.segments.values())
-    state.recovery = Recovery()
-    state.resend_allowance += 1
+    recovery = begin_epoch(state, max(state.version.epoch + 1, int(unix_time_s)))
     state.logged_time = LoggedTime(state.time_ms)
+    return recovery
 
 
 def decode_state(snapshot_state: bytes) -> CoordinatorState:

@@ -18,10 +18,12 @@ from fedbandit.coordinator.commands import (
     PublishEstimates,
     PublishReleasedEstimates,
     RecordEstimates,
+    ReportSettings,
     Resend,
     Reserve,
     Tick,
 )
+from fedbandit.coordinator.epochs import apply_settings_report
 from fedbandit.coordinator.operator_commands import apply_operator_command
 from fedbandit.coordinator.state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
 from fedbandit.coordinator.uploads import apply_merge, apply_resend, apply_reserve
@@ -61,6 +63,8 @@ class CoordinatorMachine:
                 state.history = state.history.add_point(command)
             elif isinstance(command, ApplyChange):
                 apply_operator_command(state, command)
+            elif isinstance(command, ReportSettings):
+                apply_settings_report(state, command)
             else:
                 apply_cohort_command(state, command)
 
@@ -90,6 +94,7 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     for store_id, token_hash in tick.first_used_tokens.items():
         if (account := state.accounts.get(store_id)) and account.token_hash == token_hash:
             state.accounts[store_id] = replace(account, previous_token_hash=None)
+            state.settings_revision += 1
 
 
 def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None:

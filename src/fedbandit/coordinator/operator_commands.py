@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator import changes
 from fedbandit.coordinator.accounts import Account
-from fedbandit.coordinator.changes import Change, ChangeSummary, Enrolment
+from fedbandit.coordinator.changes import Change, ChangeReceipt, ChangeSummary, Enrolment
 from fedbandit.coordinator.commands import ApplyChange
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, Offer
@@ -39,15 +39,34 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> Non
     if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
         return
     try:
-        state.change_outcomes[command.command_id] = apply_change(state, command.change)
+        summary = apply_change(state, command.change)
     except InputError as error:
-        state.change_outcomes[command.command_id] = str(error)
+        record_outcome(state, command.command_id, str(error), None)
+    else:
+        receipt = ChangeReceipt(state.version.epoch, state.change_count, state.time_ms)
+        record_outcome(state, command.command_id, summary, receipt)
+
+
+def record_outcome(
+    state: CoordinatorState, command_id: str, outcome: ChangeSummary | str, receipt: ChangeReceipt | None
+) -> None:
+    state.change_outcomes[command_id] = outcome
+    if receipt is not None:
+        state.change_receipts[command_id] = receipt
     if len(state.change_outcomes) > RETAINED_OUTCOME_COUNT:
-        del state.change_outcomes[next(iter(state.change_outcomes))]
+        oldest_id = next(iter(state.change_outcomes))
+        del state.change_outcomes[oldest_id]
+        state.change_receipts.pop(oldest_id, None)
 
 
 def apply_change(state: CoordinatorState, change: Change) -> ChangeSummary:
     plan = plan_change(state, change)
+    write_plan(state, plan)
+    state.change_count += 1
+    return plan.summary
+
+
+def write_plan(state: CoordinatorState, plan: Plan) -> None:
     is_served_differently = plan.holdout_offer_ids is not None
     if plan.holdout_offer_ids is not None:
         state.holdout_offer_ids = plan.holdout_offer_ids
@@ -66,8 +85,7 @@ def apply_change(state: CoordinatorState, change: Change) -> ChangeSummary:
         state.catalogue_revision += 1
     if plan.admin_token_hash is not None:
         state.admin_token_hash = plan.admin_token_hash
-    state.change_count += 1
-    return plan.summary
+    state.settings_revision += 1
 
 
 def plan_change(state: CoordinatorState, change: Change) -> Plan:
@@ -92,6 +110,9 @@ def plan_change(state: CoordinatorState, change: Change) -> Plan:
         case changes.SetExcluded():
             account = _get_existing(state.accounts, "store_id", change.store_id)
             return _plan_accounts(state, [replace(account, is_excluded=change.is_excluded)])
+        case changes.ConfirmNewStores():
+            accounts = [_get_existing(state.accounts, "store_id", each) for each in dict.fromkeys(change.store_ids)]
+            return _plan_accounts(state, list(map(_confirm_new_store, accounts)))
         case changes.SetBudgets():
             accounts = [_get_existing(state.accounts, "store_id", each) for each in dict.fromkeys(change.store_ids)]
             return _plan_accounts(state, [_set_budget(state, account, change) for account in accounts])
@@ -201,6 +222,12 @@ def _set_budget(state: CoordinatorState, account: Account, change: changes.SetBu
         period_offset=state.get_period_index(account) - state.count_renewals(renewal_ms),
         max_increment_count=change.max_increment_count or account.max_increment_count,
     )
+
+
+def _confirm_new_store(account: Account) -> Account:
+    if account.recovery is not None and account.recovery.highest_grant[0]:
+        raise InputError(f"store_id {account.store_id!r} is not new: it had a grant before the restore")
+    return replace(account, recovery=None)
 
 
 def _rotate_token(account: Account, token_hash: bytes) -> Account:

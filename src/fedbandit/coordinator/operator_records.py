@@ -1,4 +1,4 @@
-"""What the operator's machine remembers beside `admin.toml`: the tokens issued and the changes requested.
+"""What the operator's machine remembers beside `admin.toml`: tokens, changes and a copy of the settings.
 
 Invariant: a token is on disk before the cluster learns its hash, and a change before the cluster applies it. Every
 store.toml can therefore be written again after any crash, and a restore can repeat the changes that its backup lacks.
@@ -14,14 +14,15 @@ from typing import NamedTuple
 
 import msgspec
 
-from fedbandit.coordinator.changes import Change
+from fedbandit.coordinator.changes import Change, ChangePosition, ChangeReceipt
+from fedbandit.coordinator.settings import Settings, decode_settings
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.http import hash_token
 
 TOKENS_FILE_NAME = "tokens.sqlite"
 CHANGES_FILE_NAME = "changes.sqlite"
-FORMAT_VERSION = 2
+FIRST_FORMAT_VERSION = 2
 
 
 class IssuedToken(NamedTuple):
@@ -30,7 +31,10 @@ class IssuedToken(NamedTuple):
 
 
 class _RecordFile:
+    format_version = FIRST_FORMAT_VERSION
     table_definition: str
+    migration_statements: tuple[str, ...] = ()
+    """From `FIRST_FORMAT_VERSION` to `format_version`."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -46,16 +50,23 @@ class _RecordFile:
         try:
             with contextlib.closing(sqlite3.connect(self.path, timeout=60)) as connection, connection:
                 connection.execute("PRAGMA synchronous = EXTRA")
-                (version,) = connection.execute("PRAGMA user_version").fetchone()
-                if version == 0:
-                    connection.executescript(
-                        f"BEGIN; CREATE TABLE {self.table_definition}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
-                    )
-                elif version != FORMAT_VERSION:
-                    raise ConfigurationError(f"{self.path} has format version {version}; expected {FORMAT_VERSION}")
+                if connection.execute("PRAGMA user_version").fetchone() != (self.format_version,):
+                    self._migrate_schema(connection)
                 yield connection
         except (sqlite3.Error, msgspec.DecodeError) as error:
             raise ConfigurationError(f"cannot use {self.path}: {error}") from error
+
+    def _migrate_schema(self, connection: sqlite3.Connection) -> None:
+        connection.execute("BEGIN IMMEDIATE")
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FIRST_FORMAT_VERSION, self.format_version):
+            raise ConfigurationError(f"{self.path} has format version {version}; expected {self.format_version}")
+        if version == 0:
+            connection.execute(f"CREATE TABLE {self.table_definition}")
+        if version != self.format_version:
+            for statement in (*self.migration_statements, f"PRAGMA user_version = {self.format_version}"):
+                connection.execute(statement)
+        connection.commit()
 
 
 class TokenRecords(_RecordFile):
@@ -86,26 +97,74 @@ class TokenRecords(_RecordFile):
             return [(store_id, IssuedToken(token, decode_privacy(privacy))) for store_id, token, privacy in rows]
 
 
+class ChangeRecord(NamedTuple):
+    command_id: str | None
+    """None in format 2, whose records all count as confirmed."""
+    position: ChangePosition
+    """The one in the receipt. Without `time_ms`, the earliest that the change can have."""
+    time_ms: int | None
+    is_confirmed: bool
+    change: Change
+
+
 class ChangeRecords(_RecordFile):
     """Holds hashes of tokens, never tokens, so it may be copied to a replica's host."""
 
+    format_version = 3
     table_definition = "changes (epoch INTEGER NOT NULL, change_count INTEGER NOT NULL, change BLOB NOT NULL)"
+    migration_statements = (
+        "ALTER TABLE changes ADD command_id TEXT",
+        "ALTER TABLE changes ADD time_ms INTEGER",
+        "ALTER TABLE changes ADD is_confirmed INTEGER NOT NULL DEFAULT 1",
+        "CREATE TABLE settings (epoch INTEGER PRIMARY KEY, position, change_epoch, change_number, content)",
+    )
 
-    def add_change(self, epoch: int, change_count: int, change: Change) -> int:
-        """Record a change that is about to be requested of a state with `change_count`, and return the record's ID."""
+    def add_change(self, command_id: str, position: ChangePosition, change: Change) -> None:
+        """Record a change that is about to be requested, with the earliest position that it can get."""
+        row = (position.epoch, position.number - 1, msgspec.json.encode(change), command_id)
         with self._open_transaction() as connection:
-            row = (epoch, change_count, msgspec.json.encode(change))
-            record_id = connection.execute("INSERT INTO changes VALUES (?, ?, ?)", row).lastrowid
-            assert record_id is not None
-            return record_id
+            connection.execute("INSERT INTO changes VALUES (?, ?, ?, ?, NULL, 0)", row)
 
-    def remove_change(self, record_id: int) -> None:
+    def confirm_change(self, command_id: str, receipt: ChangeReceipt | None) -> None:
         with self._open_transaction() as connection:
-            connection.execute("DELETE FROM changes WHERE rowid = ?", [record_id])
+            connection.execute("UPDATE changes SET is_confirmed = 1 WHERE command_id = ?", [command_id])
+            if receipt is not None:
+                statement = "UPDATE changes SET epoch = ?, change_count = ?, time_ms = ? WHERE command_id = ?"
+                connection.execute(statement, [receipt.epoch, receipt.number - 1, receipt.time_ms, command_id])
 
-    def list_changes_since(self, epoch: int, change_count: int) -> list[Change]:
-        """Return, in order, the changes that a state with `epoch` and `change_count` lacks."""
-        query = "SELECT change FROM changes WHERE (epoch, change_count) >= (?, ?) ORDER BY rowid"
+    def remove_change(self, command_id: str) -> None:
         with self._open_transaction() as connection:
-            rows = connection.execute(query, [epoch, change_count])
-            return [msgspec.json.decode(encoded, type=Change) for (encoded,) in rows]
+            connection.execute("DELETE FROM changes WHERE command_id = ?", [command_id])
+
+    def list_changes(self) -> list[ChangeRecord]:
+        with self._open_transaction() as connection:
+            rows = connection.execute("SELECT * FROM changes ORDER BY rowid")
+            return [
+                ChangeRecord(
+                    command_id,
+                    ChangePosition(epoch, count + 1),
+                    time_ms,
+                    bool(is_confirmed),
+                    msgspec.json.decode(encoded, type=Change),
+                )
+                for epoch, count, encoded, command_id, time_ms, is_confirmed in rows
+            ]
+
+    def has_settings(self, epoch: int, change_count: int) -> bool:
+        with self._open_transaction() as connection:
+            query = "SELECT 1 FROM settings WHERE epoch = ? AND change_number >= ?"
+            return connection.execute(query, [epoch, change_count]).fetchone() is not None
+
+    def save_settings(self, content: bytes) -> None:
+        """Keep the encoded settings instead of the earlier copies, except those that have a later change."""
+        settings = decode_settings(content, None, "the cluster's settings")
+        key = (*settings.version, *settings.last_change)
+        with self._open_transaction() as connection:
+            condition = "(epoch, position) < (?, ?) AND (change_epoch, change_number) <= (?, ?)"
+            connection.execute(f"DELETE FROM settings WHERE {condition}", key)
+            connection.execute("INSERT OR IGNORE INTO settings VALUES (?, ?, ?, ?, ?)", [*key, content])
+
+    def list_settings(self, cluster_id: str) -> list[Settings]:
+        with self._open_transaction() as connection:
+            rows = connection.execute("SELECT content FROM settings ORDER BY epoch")
+            return [decode_settings(content, cluster_id, str(self.path)) for (content,) in rows]

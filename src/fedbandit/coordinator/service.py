@@ -20,6 +20,7 @@ from fedbandit.coordinator.commands import ApplyChange, Merge
 from fedbandit.coordinator.held_downloads import HeldDownloads
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.publisher import publish_estimates
+from fedbandit.coordinator.settings_mirror import SettingsMirror
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.coordinator.store_api import StoreRequest, answer_request, check_request
 from fedbandit.coordinator.uploads import authenticate_store
@@ -71,7 +72,10 @@ class Coordinator:
         return token_hash == self.state.admin_token_hash
 
     async def run(self) -> None:
+        mirror = SettingsMirror(self.group_commit, self.config)
+        await mirror.report_settings()
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(mirror.run())
             tasks.create_task(self._clock_reporter.run())
             tasks.create_task(self._held_uploads.run())
             tasks.create_task(self.held_downloads.run())

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator import evidence
 from fedbandit.coordinator.accounts import Account
-from fedbandit.coordinator.changes import ChangeSummary
+from fedbandit.coordinator.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.commands import EstimationBasis, Merge
 from fedbandit.coordinator.estimate_history import EstimateHistory
 from fedbandit.coordinator.logged_time import LoggedTime
@@ -118,7 +118,16 @@ class Aggregation(msgspec.Struct):
 
 
 class Recovery(msgspec.Struct):
-    """What the genesis of a restored epoch knows about the earlier ones."""
+    """What a restored epoch knows about the earlier ones."""
+
+    change_counts: dict[int, int] = {}
+    """For each earlier epoch whose operator changes it includes, the `change_count` after the last of them."""
+    admin_token_epoch: int = 0
+    """The last epoch that began with a new admin token."""
+    store_count: int = 0
+    """A store index from this one on meant another store in the earlier epochs."""
+    reporter_names: tuple[str, ...] = ()
+    """The replicas whose copies of the settings it includes."""
 
 
 class CoordinatorState(msgspec.Struct, kw_only=True):
@@ -148,6 +157,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     change_count: int = 0
     change_outcomes: dict[str, ChangeSummary | str] = {}
     """The summaries or error messages of the most recent operator commands, by command ID."""
+    change_receipts: dict[str, ChangeReceipt] = {}
+    """Of those that took effect."""
+    settings_revision: int = 0
+    """Rises whenever a copy of the settings becomes outdated, except through uploads and first contacts."""
     estimates_revision: int = 0
     estimation_basis: EstimationBasis = EstimationBasis()
     history: EstimateHistory = EstimateHistory()
@@ -172,6 +185,16 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     @property
     def time_ms(self) -> int:
         return self.logged_time.time_ms
+
+    @property
+    def last_change(self) -> ChangePosition:
+        return ChangePosition(*max(self.get_change_counts().items()))
+
+    def get_change_counts(self) -> dict[int, int]:
+        """Return `Recovery.change_counts`, with this epoch if it has made a change."""
+        counts = {} if self.recovery is None else self.recovery.change_counts
+        is_unchanged = counts and counts[max(counts)] == self.change_count
+        return counts if is_unchanged else counts | {self.version.epoch: self.change_count}
 
     @property
     def evidence(self) -> bytearray:
@@ -269,4 +292,5 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             account.next_grant_ms / 1000,
             account.period_increment_count if is_current else 0,
             account.max_increment_count,
+            None if account.recovery is None else account.recovery.highest_grant,
         )

@@ -60,6 +60,8 @@ class Ledger(Message, frozen=True):
     period_increment_count: Count = 0
     max_increment_count: Count = DEFAULT_MAX_INCREMENT_COUNT
     """Of grants in one period."""
+    grant_before_restore: tuple[Count, bytes] | None = None
+    """None unless a restore may have lost grants. Then the sequence number and digest of the highest known one."""
 
 
 class Hold(Message, frozen=True):

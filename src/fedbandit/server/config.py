@@ -40,6 +40,8 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """The number of ingress processes. Default: one less than the number of cores, at least 1 and at most 4."""
     min_snapshot_interval_bytes: Annotated[int, Meta(ge=1)] = DEFAULT_SNAPSHOT_INTERVAL_BYTES
     """A snapshot replaces the log when the log exceeds both this size and the size of the last snapshot."""
+    settings_path: str = "settings.backup"
+    """Where a coordinator's replica keeps a copy of the offers, stores and token hashes, for a restore."""
     clock_scale: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
     clock_origin_s: Seconds = 0.0
     replication: ReplicationConfiguration
@@ -88,5 +90,6 @@ def load_replica_config(path: Path) -> ReplicaConfig:
         config,
         certificate_path=str(directory / config.certificate_path),
         key_path=str(directory / config.key_path),
+        settings_path=str(directory / config.settings_path),
         replication=config.replication.resolve_paths(directory),
     )

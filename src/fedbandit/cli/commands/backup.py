@@ -1,6 +1,7 @@
 """fedbandit backup"""
 
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -8,7 +9,7 @@ from fedbandit.admin import recovery
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.csv_options import INPUT_FILE
-from fedbandit.cli.recovery_options import admin_token_option, changes_option, print_recovery, replica_argument
+from fedbandit.cli.recovery_options import add_recovery_options, changes_option, print_recovery, replica_argument
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
 from fedbandit.coordinator.operator_records import ChangeRecords
@@ -34,6 +35,7 @@ def create_backup(path: Path, session: AdminSession) -> None:
     content = session.client.send_request(BACKUP_PATH)
     decode_backup(content, path)
     write_atomically(path, content)
+    session.record_settings()
     click.echo(f"Wrote {len(content):,} bytes to {path}.")
 
 
@@ -41,12 +43,12 @@ def create_backup(path: Path, session: AdminSession) -> None:
 @click.argument("path", metavar="FILE", type=INPUT_FILE)
 @replica_argument
 @changes_option
-@admin_token_option
-def restore_backup(path: Path, replica_path: Path, changes_path: Path, admin_token: str | None) -> None:
+@add_recovery_options
+def restore_backup(path: Path, replica_path: Path, changes_path: Path, **options: Any) -> None:
     """Start a new epoch from a backup. Stop every replica, and run this on one replica's host.
 
     The replica's present log moves to a superseded-* directory inside its data directory.
     """
     config = load_replica_config(replica_path)
-    recovered = recovery.restore_backup(config, path, ChangeRecords(changes_path), admin_token)
-    print_recovery(recovered, config, admin_token)
+    recovered = recovery.restore_backup(config, path, ChangeRecords(changes_path), recovery.RecoveryOptions(**options))
+    print_recovery(recovered, config, options["admin_token"])

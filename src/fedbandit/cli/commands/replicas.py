@@ -1,6 +1,7 @@
 """fedbandit replicas"""
 
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -8,7 +9,7 @@ from fedbandit.admin import membership, recovery
 from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
-from fedbandit.cli.recovery_options import admin_token_option, changes_option, print_recovery, replica_argument
+from fedbandit.cli.recovery_options import add_recovery_options, changes_option, print_recovery, replica_argument
 from fedbandit.coordinator.operator_records import ChangeRecords
 from fedbandit.server.config import load_replica_config
 
@@ -51,14 +52,18 @@ def add_replicas(hosts: tuple[str, ...], port: int | None, session: AdminSession
 @command.command("force-start")
 @replica_argument
 @changes_option
-@admin_token_option
-def force_start(replica_path: Path, changes_path: Path, admin_token: str | None) -> None:
+@add_recovery_options
+def force_start(replica_path: Path, changes_path: Path, **options: Any) -> None:
     """Start a new epoch from this replica's log, when too many replicas are lost for a safe start.
 
     Stop every replica, and run this on the host of the one with the newest log. Stores send again what that log lacks.
     """
     config = load_replica_config(replica_path)
-    print_recovery(recovery.force_start(config, ChangeRecords(changes_path), admin_token), config, admin_token)
+    print_recovery(
+        recovery.force_start(config, ChangeRecords(changes_path), recovery.RecoveryOptions(**options)),
+        config,
+        options["admin_token"],
+    )
 
 
 def _print_steps(steps: list[str]) -> None:

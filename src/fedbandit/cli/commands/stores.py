@@ -13,7 +13,7 @@ from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_store
-from fedbandit.coordinator.changes import RevokePreviousTokens, SetBudgets, SetExcluded, SetStoreToken
+from fedbandit.coordinator.changes import ConfirmNewStores, RevokePreviousTokens, SetBudgets, SetExcluded, SetStoreToken
 from fedbandit.coordinator.enrolment import convert_to_renewal_ms
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.errors import InputError
@@ -143,6 +143,18 @@ def set_budget(
         f"Set the budget of {len(change.store_ids):,} stores. "
         "None spends more or renews sooner than [privacy] in its own store.toml allows."
     )
+
+
+@command.command("confirm-new")
+@click.argument("store_ids", metavar="STORE_ID...", nargs=-1, required=True, type=parse_argument_id)
+@session_option
+def confirm_new_stores(store_ids: tuple[str, ...], session: AdminSession) -> None:
+    """Let stores share that were enrolled before a restore, but first started after it.
+
+    Never name a store that has lost its state directory: it would charge its customers twice.
+    """
+    session.apply_change(ConfirmNewStores(store_ids))
+    click.echo(f"Confirmed {len(store_ids):,} stores as new.")
 
 
 @command.command("rotate-token")

@@ -17,8 +17,11 @@ from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterat
 from fedbandit.coordinator.admin.rankings import CHAIN
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
 from fedbandit.coordinator.admin.tokens import derive_token
+from fedbandit.coordinator.changes import ChangeReply
+from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.coordinator.operator_commands import check_new_change, plan_change
 from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.settings import encode_settings
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import (
@@ -74,6 +77,11 @@ async def get_backup(coordinator: Coordinator, request: HttpRequest) -> Response
     return build_operator_response(content, BINARY_TYPE)
 
 
+async def get_settings(coordinator: Coordinator, request: HttpRequest) -> Response:
+    settings, cluster_id = capture_settings(coordinator.state), coordinator.config.replication.cluster_id
+    return build_operator_response(await asyncio.to_thread(encode_settings, settings, cluster_id), BINARY_TYPE)
+
+
 async def post_change(coordinator: Coordinator, request: HttpRequest) -> Response:
     try:
         body = msgspec.json.decode(request.body or b"", type=schema.ChangeRequest)
@@ -86,6 +94,8 @@ async def post_change(coordinator: Coordinator, request: HttpRequest) -> Respons
         summary = await coordinator.submit_change(body.command_id, request.token_hash, body.change)
         fields = {"change": body.change.__struct_config__.tag, "command_id": body.command_id}
         logger.info("applied an operator's change", extra={"fields": fields | msgspec.structs.asdict(summary)})
+        receipt = coordinator.state.change_receipts.get(body.command_id)
+        summary = ChangeReply(**msgspec.structs.asdict(summary), receipt=receipt)
     return build_json_response(summary)
 
 

@@ -4,8 +4,9 @@ from fedbandit.coordinator.admin import dashboard, handlers, schema
 from fedbandit.coordinator.admin.dashboard import HTML_TYPE
 from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
-from fedbandit.coordinator.changes import ChangeSummary
+from fedbandit.coordinator.changes import ChangeReply
 from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.settings import SETTINGS_PATH
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.server.http import JSON_TYPE, HttpRequest, Response, build_json_response
 from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus
@@ -59,13 +60,17 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
             "POST",
             schema.CHANGES_PATH,
             "Apply one change atomically",
-            {JSON_TYPE: ChangeSummary},
+            {JSON_TYPE: ChangeReply},
             request=(JSON_TYPE, schema.ChangeRequest),
         ),
     ),
     (
         Route(handlers.get_backup),
         Operation("GET", schema.BACKUP_PATH, "Download the replicated state", {BINARY_TYPE: str}),
+    ),
+    (
+        Route(handlers.get_settings),
+        Operation("GET", SETTINGS_PATH, "Download the settings that a restore keeps", {BINARY_TYPE: str}),
     ),
     (
         Route(dashboard.get_overview, is_public=True, needs_quorum=False),

@@ -96,9 +96,11 @@ def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
             totals.append((row.offer_id, row.increment_count, 0, 0, 0))
             continue
         totals.append((row.offer_id, row.increment_count, row.decision_count, noised_count, noised_sum))
+        is_lost_store = state.recovery and state.is_replaying_batches and row.store_index >= state.recovery.store_count
+        store_index = -1 if is_lost_store else row.store_index
         if not cohort.is_excluded:
             evidence += EVIDENCE_ROW.pack(
-                row.store_index,
+                store_index,
                 row.sequence,
                 segment.index,
                 cohort.count_cost,
@@ -110,7 +112,7 @@ def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
                 row.keyless_share,
                 row.wait_ms / 1000,
                 row.slot_id,
-                owner_index if row.store_index < 0 else row.store_index,
+                owner_index if store_index < 0 else store_index,
                 number,
                 row.decision_count,
                 noised_count,

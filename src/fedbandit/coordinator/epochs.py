@@ -1,0 +1,127 @@
+"""Begins an epoch, and merges into it the copies of the settings that have survived the earlier ones.
+
+Invariants:
+- The settings are those of the copy with the latest change, in whichever order the copies are merged.
+- An account has `recovery` unless it is known to have lost no grant, so a store without its own state spends nothing.
+"""
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.accounts import Account, AccountRecovery
+from fedbandit.coordinator.changes import ChangeSummary
+from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.operator_commands import Plan, write_plan
+from fedbandit.coordinator.settings import Settings
+from fedbandit.coordinator.state import CoordinatorState, Recovery
+from fedbandit.protocol.view import ViewVersion
+
+_SETTING_NAMES = (
+    "segment",
+    "token_hash",
+    "previous_token_hash",
+    "period_limit",
+    "renewal_ms",
+    "period_offset",
+    "max_increment_count",
+    "is_excluded",
+    "is_holdout",
+)
+"""The fields of an account that operator changes write. Resends rebuild the others."""
+
+
+def capture_settings(state: CoordinatorState) -> Settings:
+    """The result shares only immutable values with `state`."""
+    return Settings(
+        version=state.version,
+        time_ms=state.time_ms,
+        change_counts=state.get_change_counts(),
+        change_outcomes=state.change_outcomes.copy(),
+        change_receipts=state.change_receipts.copy(),
+        admin_token_hash=state.admin_token_hash,
+        admin_token_epoch=0 if state.recovery is None else state.recovery.admin_token_epoch,
+        catalogue=state.catalogue,
+        holdout_offer_ids=state.holdout_offer_ids,
+        offer_ids=list(state.offer_numbers),
+        segment_names=list(state.segments),
+        accounts=list(state.accounts.values()),
+        contacted_store_ids=list(state.contacts),
+    )
+
+
+def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
+    settings = capture_settings(state)
+    if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
+        state.aggregation.unclaimed_row_count = sum(segment.row_count for segment in state.segments.values())
+    state.version = ViewVersion(epoch, 0)
+    state.recovery = Recovery(settings.change_counts, settings.admin_token_epoch, len(state.accounts))
+    state.resend_allowance += 1
+    _merge_ledgers(state, settings)
+    return state.recovery
+
+
+def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
+    last_change = state.last_change
+    if (settings.admin_token_epoch, settings.last_change) >= (recovery.admin_token_epoch, last_change):
+        state.admin_token_hash, recovery.admin_token_epoch = settings.admin_token_hash, settings.admin_token_epoch
+    # A store ends the overlap of a rotation without an operator change, so any copy can be the one that shows it.
+    accounts = [*state.accounts.values(), *settings.accounts]
+    sole_tokens = {(each.store_id, each.token_hash) for each in accounts if each.previous_token_hash is None}
+    if settings.last_change >= last_change:
+        _adopt_settings(state, recovery, settings)
+    for account in list(state.accounts.values()):
+        if account.previous_token_hash is not None and (account.store_id, account.token_hash) in sole_tokens:
+            state.accounts[account.store_id] = replace(account, previous_token_hash=None)
+    _merge_ledgers(state, settings)
+
+
+def record_reporter(state: CoordinatorState, recovery: Recovery, replica_name: str, replica_count: int) -> None:
+    """Call it after merging a replica's copy. A store that no copy of a majority has seen has never had a grant."""
+    if replica_name not in recovery.reporter_names:
+        recovery.reporter_names += (replica_name,)
+    if len(recovery.reporter_names) > replica_count // 2:
+        for account in list(state.accounts.values()):
+            if account.recovery is not None and not account.recovery.may_have_connected:
+                state.accounts[account.store_id] = replace(account, recovery=None)
+    state.settings_revision += 1
+
+
+def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> None:
+    if command.settings.version.epoch > state.version.epoch:  # Stores that have seen it would reject every reply.
+        begin_epoch(state, command.settings.version.epoch + 1)
+    if state.recovery is not None:
+        merge_settings(state, state.recovery, command.settings)
+        record_reporter(state, state.recovery, command.replica_name, command.replica_count)
+
+
+def _adopt_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
+    for name in settings.segment_names:
+        state.ensure_segment(name)
+    for offer_id in settings.offer_ids:
+        state.offer_numbers.setdefault(offer_id, len(state.offer_numbers))
+    offers = [replace(offer, number=state.offer_numbers[offer.offer_id]) for offer in settings.catalogue.offers]
+    catalogue = replace(settings.catalogue, offers=tuple(sorted(offers, key=lambda offer: offer.number)))
+    accounts, store_count = [], len(state.accounts)
+    has_other_holdout = settings.holdout_offer_ids != state.holdout_offer_ids
+    for source in settings.accounts:
+        fields = {name: getattr(source, name) for name in _SETTING_NAMES}
+        if (account := state.accounts.get(source.store_id)) is None:
+            account, store_count = Account(source.store_id, store_count, **fields), store_count + 1
+        has_other_holdout |= account.is_holdout != source.is_holdout
+        accounts.append(replace(account, **fields))
+    holdout_offer_ids = settings.holdout_offer_ids if has_other_holdout else None
+    write_plan(state, Plan(ChangeSummary(), accounts, catalogue, holdout_offer_ids=holdout_offer_ids))
+    state.change_outcomes, state.change_receipts = settings.change_outcomes.copy(), settings.change_receipts.copy()
+    state.change_count, recovery.change_counts = settings.last_change.number, settings.change_counts
+    recovery.store_count = store_count
+
+
+def _merge_ledgers(state: CoordinatorState, settings: Settings) -> None:
+    contacted_ids = set(settings.contacted_store_ids)
+    for source in settings.accounts:
+        if (account := state.accounts.get(source.store_id)) is not None:
+            may_have_connected = source.store_id in contacted_ids or bool(source.grants) or source.recovery is not None
+            digest = source.grants[-1].digest if source.grants else b""
+            shown = AccountRecovery(may_have_connected, (source.granted_sequence, digest), source.merged_count)
+            known = [each for each in (shown, source.recovery, account.recovery) if each is not None]
+            merged = AccountRecovery(*map(max, zip(*known, strict=True)))
+            state.accounts[source.store_id] = replace(account, recovery=merged)

@@ -1,0 +1,57 @@
+"""The part of the coordinator's state that no store can send again after a restore, and its stored form."""
+
+import msgspec
+
+from fedbandit.coordinator.accounts import Account
+from fedbandit.coordinator.changes import ChangePosition, ChangeReceipt, ChangeSummary
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.replication.checksums import add_checksum, verify_checksum
+from fedbandit.replication.state_machine import check_format_version
+
+FORMAT_VERSION = 1
+SETTINGS_PATH = "/admin/v2/settings"
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True):
+    """The result of all operator changes at one version. The fields are those of the state and of its `Recovery`."""
+
+    version: ViewVersion
+    time_ms: int
+    change_counts: dict[int, int]
+    change_outcomes: dict[str, ChangeSummary | str]
+    change_receipts: dict[str, ChangeReceipt]
+    admin_token_hash: bytes
+    admin_token_epoch: int
+    catalogue: Catalogue
+    holdout_offer_ids: tuple[str, ...]
+    offer_ids: list[str]
+    segment_names: list[str]
+    accounts: list[Account]
+    contacted_store_ids: list[str]
+
+    @property
+    def last_change(self) -> ChangePosition:
+        return ChangePosition(*max(self.change_counts.items()))
+
+
+class _SettingsFile(msgspec.Struct, frozen=True, array_like=True):
+    format_version: int
+    cluster_id: str
+    settings: Settings
+
+
+def encode_settings(settings: Settings, cluster_id: str) -> bytes:
+    return add_checksum(encode_message(_SettingsFile(FORMAT_VERSION, cluster_id, settings)))
+
+
+def decode_settings(content: bytes, cluster_id: str | None, description: str) -> Settings:
+    """Raise `FedbanditError` if `content` is damaged or of another cluster. `description` names it in the message."""
+    encoded = verify_checksum(content, description)
+    check_format_version(encoded, (FORMAT_VERSION,), description)
+    file = decode_message(encoded, _SettingsFile)
+    if cluster_id not in (None, file.cluster_id):
+        raise ProtocolError(f"{description} is of cluster {file.cluster_id!r}, not of {cluster_id!r}")
+    return file.settings

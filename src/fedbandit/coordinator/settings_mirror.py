@@ -1,0 +1,82 @@
+"""Keeps a copy of the settings outside the replica's log, and reports it to the next epoch.
+
+Invariant: a copy from another epoch is replaced only after the log holds it.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from pathlib import Path
+
+from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.settings import Settings, decode_settings, encode_settings
+from fedbandit.protocol.errors import FedbanditError
+from fedbandit.protocol.files import write_atomically
+from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.log import LogUnavailableError
+from fedbandit.server.config import ReplicaConfig
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.1
+MAX_DUTY_CYCLE = 0.05
+MAX_DELAY_S = 2.0
+RETRY_DELAY_S = 30.0
+LEDGER_INTERVAL_S = 600.0
+"""Uploads alone renew the copy only this often."""
+
+
+def read_settings_file(config: ReplicaConfig) -> Settings | None:
+    """Return None if there is none. Raises `FedbanditError` or `OSError`."""
+    path = Path(config.settings_path)
+    return decode_settings(path.read_bytes(), config.replication.cluster_id, str(path)) if path.exists() else None
+
+
+def write_settings_file(config: ReplicaConfig, settings: Settings) -> None:
+    write_atomically(Path(config.settings_path), encode_settings(settings, config.replication.cluster_id))
+
+
+class SettingsMirror:
+    def __init__(self, group_commit: GroupCommit[CoordinatorMachine], config: ReplicaConfig) -> None:
+        self._group_commit = group_commit
+        self._machine = group_commit.replicated.machine
+        self._config = config
+
+    async def report_settings(self) -> None:
+        """Wait until the state is current, and includes this replica's copy. Call it before `run`."""
+        try:
+            settings = await asyncio.to_thread(read_settings_file, self._config)
+        except (FedbanditError, OSError) as error:
+            logger.warning("ignoring the copy of the settings: %s", error)
+            settings = None
+        await self._group_commit.wait_for_state()
+        while True:
+            with contextlib.suppress(LogUnavailableError):
+                await self._group_commit.confirm_state()
+                if settings is not None and settings.version.epoch != self._machine.state.version.epoch:
+                    await self._commit_report(settings)
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def run(self) -> None:
+        written_key = None
+        while True:
+            state, start_s = self._machine.state, time.monotonic()
+            key = (state.version.epoch, state.settings_revision, len(state.contacts), start_s // LEDGER_INTERVAL_S)
+            try:
+                if key != written_key:
+                    await asyncio.to_thread(write_settings_file, self._config, capture_settings(state))
+                written_key = key
+            except OSError as error:
+                logger.warning("cannot write settings_path %s: %s", self._config.settings_path, error)
+                await asyncio.sleep(RETRY_DELAY_S)
+            await asyncio.sleep(min(POLL_INTERVAL_S + (time.monotonic() - start_s) / MAX_DUTY_CYCLE, MAX_DELAY_S))
+
+    async def _commit_report(self, settings: Settings) -> None:
+        config, (epoch, number) = self._config, settings.last_change
+        await self._group_commit.commit(ReportSettings(config.name, len(config.replication.members), settings))
+        if number > self._machine.state.get_change_counts().get(epoch, 0):
+            logger.error("operator changes of epoch %d are lost, because a later epoch has made its own", epoch)

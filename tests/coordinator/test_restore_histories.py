@@ -1,0 +1,195 @@
+"""Seeded histories with restores end in the state of the same history without them."""
+
+import random
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.coordinator import changes
+from fedbandit.coordinator.commands import ApplyChange, ReportSettings
+from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
+from fedbandit.coordinator.genesis import decode_state, encode_state
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.operator_records import ChangeRecords
+from fedbandit.coordinator.restoration import RestoreSources, restore_state
+from fedbandit.coordinator.settings import encode_settings
+from fedbandit.coordinator.state import add_to_totals
+from fedbandit.protocol import messages
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.view import KnownSections
+from fedbandit.server.http import hash_token
+from tests.aggregator.harness import MASK, InMemoryAggregator, InMemoryDriver
+from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
+
+STORE_IDS = "abcde"
+OFFER_IDS = ("tea", "coffee", "cocoa", "soap", "rice")
+
+
+def draw_change(source):
+    store_id, offer_id, token_hash = source.choice(STORE_IDS), source.choice(OFFER_IDS), source.randbytes(32)
+    enrolment = changes.Enrolment(store_id, source.choice(["city", "rural", "port"]), hash_token(store_id), 1_000)
+    return source.choice(
+        [
+            *[changes.UpsertStores((enrolment,))] * 2,
+            changes.SetStoreToken(store_id, source.choice([None, hash_token(store_id)])),
+            changes.RotateStoreTokens({store_id: token_hash}),
+            changes.RevokePreviousTokens(),
+            changes.SetExcluded(store_id, source.random() < 0.5),
+            *[changes.SetBudgets(tuple("abc"), renewal_ms=source.choice([0, 900_000, 5_000_000]))] * 2,
+            changes.SetBudgets((store_id,), source.choice([50, 200, 1_000]), None, source.choice([1, 100])),
+            changes.UpsertOffers((Offer(offer_id, value=source.randint(1, 9)),)),
+            changes.UpdateOffers((offer_id,), is_paused=source.random() < 0.5),
+            changes.RetireOffers((offer_id,)),
+            changes.SetCampaign(START_S, START_S + source.randint(1, 10**6)),
+            changes.SetHoldout((store_id,)),
+            changes.SetAdminToken(token_hash),
+        ]
+    )
+
+
+def describe_state(state):
+    totals = {}
+    for name in state.segments:  # A resend counts in the segment that its store is in by then.
+        add_to_totals(totals, list(state.get_totals(name).values()))
+    rows = np.frombuffer(bytes(state.evidence), EVIDENCE_ROW_DTYPE)[["store_index", "offer_number", "noised_count"]]
+    names = ("index", "segment", "token_hash", "previous_token_hash", "renewal_ms", "is_excluded", "is_holdout")
+    return {
+        "totals": totals,
+        "evidence": sorted(rows.tolist()),
+        "ledgers": [
+            replace(state.build_ledger(each), next_grant_s=0, grant_before_restore=None)
+            for each in state.accounts.values()
+        ],
+        "stores": [[getattr(account, name) for name in names] for account in state.accounts.values()],
+        "catalogue": state.catalogue,
+        "admin_token_hash": state.admin_token_hash,
+    }
+
+
+class History:
+    """`reference` gets the same changes and uploads as `restored`, and never loses its state."""
+
+    def __init__(self, directory, seed):
+        self.source = random.Random(seed)
+        self.restored, self.reference = InMemoryCoordinator(), InMemoryCoordinator()
+        self.aggregators = {self.restored: InMemoryAggregator(), self.reference: InMemoryAggregator()}
+        self.records = ChangeRecords(directory / "changes.sqlite")
+        self.records.create_file()
+        self.backups = [self.restored.create_backup()]
+        self.acknowledged = {store_id: [] for store_id in STORE_IDS}
+        self.started_commands = []
+        self.has_unrecorded_change = False
+
+    def advance_time(self):
+        for coordinator, aggregator in self.aggregators.items():
+            InMemoryDriver(coordinator, aggregator).run_steps()
+
+    def submit_change(self, command_id, change):
+        for coordinator in self.aggregators:
+            coordinator.apply(ApplyChange(command_id, coordinator.state.admin_token_hash, change))
+
+    def call_api(self):
+        self.submit_change(self.source.randbytes(8).hex(), draw_change(self.source))
+        self.has_unrecorded_change = True
+
+    def start_command(self, change=None):
+        command_id, change = self.source.randbytes(8).hex(), change or draw_change(self.source)
+        state = self.restored.state
+        self.records.add_change(command_id, changes.ChangePosition(state.version.epoch, state.change_count + 1), change)
+        self.started_commands.append((command_id, change))
+
+    def finish_command(self):
+        if self.started_commands:
+            command_id, change = self.started_commands.pop(self.source.randrange(len(self.started_commands)))
+            self.submit_change(command_id, change)
+            if receipt := self.restored.state.change_receipts.get(command_id):
+                self.records.confirm_change(command_id, receipt)
+            else:
+                self.records.remove_change(command_id)
+
+    def record_settings(self):
+        self.records.save_settings(encode_settings(capture_settings(self.restored.state), "chain"))
+        self.has_unrecorded_change = False
+
+    def create_backup(self):
+        self.backups.append(self.restored.create_backup())
+
+    def resend_increments(self, store_id):
+        self.advance_time()
+        for increment in self.acknowledged[store_id]:
+            self.restored.call(messages.RESEND_PATH, messages.ResendRequest(store_id, (increment,), KnownSections()))
+
+    def upload_increment(self):
+        state = self.reference.state
+        store_id = self.source.choice(list(state.accounts))
+        self.resend_increments(store_id)
+        values = {self.source.choice(list(state.offer_numbers)): (self.source.randrange(1_000), 1)}
+        options = {"mask": MASK} if self.source.random() < 0.5 else {}
+        sealed = seal_increment(store_id, len(self.acknowledged[store_id]) + 1, values, **options)
+        period_index = state.get_period_index(state.accounts[store_id])
+        for coordinator in self.aggregators:
+            coordinator.exchange(sealed, period_index=period_index)
+        self.advance_time()
+        if isinstance(self.restored.upload(sealed), messages.UploadReply):
+            epoch = self.restored.state.version.epoch
+            self.acknowledged[store_id].append(messages.ResentIncrement(sealed.sealed_bytes, period_index, epoch))
+
+    def restore_backup(self):
+        """A lagging log is a backup too. A replica's copy survives only if the operator's records lack a change."""
+        settings, state = capture_settings(self.restored.state), decode_state(self.source.choice(self.backups))
+        records = ChangeRecords(shutil.copy(self.records.path, self.records.path.with_name("copy")))
+        copies = records.list_settings("chain") + [settings] * (
+            self.has_unrecorded_change and self.source.random() < 0.5
+        )
+        self.source.shuffle(copies)
+        unix_time_s = self.restored.time_s + self.source.choice([-900_000, 0, 900_000])
+        report = restore_state(state, RestoreSources(settings=copies, records=records.list_changes()), unix_time_s)
+        self.restored.machine = CoordinatorMachine(decode_state(encode_state(state)))
+        if self.has_unrecorded_change:
+            self.restored.apply(ReportSettings("replica-2", 3, settings))
+        self.restored.advance_time(0)
+        assert self.restored.state.version.epoch > settings.version.epoch
+        self.started_commands.clear()
+        self.record_settings()
+        return report
+
+
+@pytest.mark.parametrize("seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 100))])
+def test_restores_change_no_total_evidence_ledger_offer_or_token(tmp_path, seed):
+    history = History(tmp_path, seed)
+    steps = [history.start_command, history.finish_command, history.upload_increment] * 4
+    steps += [history.call_api, history.record_settings, history.create_backup, history.restore_backup]
+    for step in [*history.source.choices(steps, k=100), history.restore_backup]:
+        step()
+        assert describe_state(history.restored.state)["stores"] == describe_state(history.reference.state)["stores"]
+    for store_id in history.reference.state.accounts:
+        history.submit_change(store_id, changes.SetStoreToken(store_id, hash_token(store_id)))
+        history.resend_increments(store_id)
+    assert history.reference.state.merged_count > 0
+    assert describe_state(history.restored.state) == describe_state(history.reference.state)
+
+
+def test_recorded_change_is_repeated_for_the_offers_that_are_known(tmp_path):
+    history = History(tmp_path, 0)
+    history.submit_change("unrecorded", changes.UpsertOffers((Offer("soap"),)))
+    history.start_command(changes.UpdateOffers(("tea", "soap"), is_paused=True))
+    history.finish_command()
+    history.start_command(changes.RetireOffers(("coffee",)))
+    report = history.restore_backup()
+    assert [offer.is_paused for offer in history.restored.state.catalogue.offers] == [True, False, False]
+    assert (report.missing_change_count, len(report.skipped)) == (1, 1)
+
+
+def test_replayed_rows_of_a_lost_store_belong_to_no_other(tmp_path):
+    history = History(tmp_path, 0)
+    enrolments = [changes.Enrolment(store_id, "city", hash_token(store_id), 1_000) for store_id in "de"]
+    history.submit_change("lost", changes.UpsertStores(enrolments[:1]))
+    history.restored.exchange(seal_increment("d", 1, mask=MASK))
+    history.advance_time()
+    history.restore_backup()
+    history.submit_change("other", changes.UpsertStores(enrolments[1:]))
+    history.advance_time()
+    assert describe_state(history.restored.state)["evidence"] == [(-1, 0, 10)]
