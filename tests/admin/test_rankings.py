@@ -88,3 +88,22 @@ def test_chart_breaks_a_line_where_the_offer_was_not_recorded():
     assert build_chart(points, CHAIN, [Offer("tea")]).lines == [
         (Offer("tea"), "M0.0 9.1h0L25.0 54.5M75.0 9.1h0L100.0 9.1")
     ]
+
+
+def test_offer_of_one_segment_counts_chain_wide_by_its_share_of_the_stores(coordinator):
+    coordinator.apply_change(UpsertOffers((Offer("coffee", segments=("rural",)),)))
+    rankings, by_name = build_rankings(coordinator)
+    first, second, _ = list_estimates(coordinator.state, rankings, by_name[CHAIN])
+    assert (first.offer_id, second.expected_value) == ("tea", pytest.approx(0.16 / 3))
+
+
+@pytest.mark.parametrize("fields", [{"is_paused": True}, {"end_s": 1.0}])
+def test_gain_stays_when_no_offer_is_active(coordinator, fields):
+    expected = Rankings.estimate_gain(*build_rankings(coordinator))
+    coordinator.apply_change(UpsertOffers(tuple(Offer(name, **fields) for name in ("tea", "coffee", "cocoa"))))
+    assert Rankings.estimate_gain(*build_rankings(coordinator)) == expected
+
+
+def test_single_offer_has_no_gain(coordinator):
+    coordinator.apply_change(UpsertOffers((Offer("tea"),), retires_others=True))
+    assert Rankings.estimate_gain(*build_rankings(coordinator))[2:] == (1, 1)

@@ -13,6 +13,7 @@ from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.changes import SetExcluded
 from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
+from fedbandit.coordinator.evidence_copy import EvidenceCopy, EvidenceSender
 from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.privacy.masking import create_mask
 from fedbandit.privacy.noise import NoisePool
@@ -183,14 +184,17 @@ def test_garbage_vector_leaves_only_its_cohort_out():
     assert np.frombuffer(coordinator.state.evidence, EVIDENCE_ROW_DTYPE)["segment_index"].tolist() == [1]
 
 
-def test_excluded_store_is_in_the_totals_but_not_in_the_evidence():
+def test_excluded_store_is_in_the_totals_but_not_in_the_evidence_until_it_is_included():
     coordinator = InMemoryCoordinator()
     coordinator.apply_change(SetExcluded("a", True))
     upload_masked(coordinator, "a")
     upload_masked(coordinator, "b", values={"tea": (5, 1)})
     merge_pending(coordinator, InMemoryAggregator())
     assert get_totals(coordinator) == {TEA: (2, 24, 15, 4)}
-    assert np.frombuffer(coordinator.state.evidence, EVIDENCE_ROW_DTYPE)["noised_count"].tolist() == [5]
+    for is_excluded, expected_counts in ((True, [5]), (False, [10, 5])):
+        coordinator.apply_change(SetExcluded("a", is_excluded))
+        rows = EvidenceCopy().apply_update(EvidenceSender().build_update(coordinator.state))
+        assert rows["noised_count"].tolist() == expected_counts
 
 
 def test_restore_recovers_the_same_noised_sums():

@@ -1,16 +1,22 @@
 """The messages between the leader's core and its estimator process."""
 
 import itertools
+import math
 from collections import Counter
 
 import msgspec
+import numpy as np
 
+from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.commands import EstimationBasis, PublishEstimates
 from fedbandit.coordinator.evidence_copy import EvidenceSender, EvidenceUpdate
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state import Contact, CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue
 
 BUDGET_SAMPLE_SIZE = 1_000
+CONNECTED_MS = 7 * 86_400_000
+"""A store counts for this long after its last contact, so that no night or outage leaves only faulty stores."""
+RECOUNT_INTERVAL_MS = 600_000
 
 
 class SegmentInput(msgspec.Struct, frozen=True):
@@ -37,6 +43,8 @@ class EstimationJob(msgspec.Struct, frozen=True):
     evidence: EvidenceUpdate
     new_store_ids: list[str]
     """The stores that no earlier job named, in the order of their indexes."""
+    connected_spans_s: bytes
+    """`ChainDescription.connected_spans_s` as float64, or empty before the first contact."""
 
 
 class EstimationResult(msgspec.Struct, frozen=True):
@@ -52,16 +60,18 @@ class JobBuilder:
         self._evidence_sender = EvidenceSender()
         self._change_count, self._sent_store_count = -1, 0
         self._store_counts: Counter[str] = Counter()
+        self._count_inputs: object = None
+        self._connected_spans_s = b""
 
     def build_job(self, state: CoordinatorState) -> EstimationJob:
         new_store_ids: list[str] = []
         if self._change_count != state.change_count:
             new_store_ids, self._sent_store_count = list(state.accounts)[self._sent_store_count :], len(state.accounts)
             self._change_count = state.change_count
-            accounts = state.accounts.values()
-            self._store_counts = Counter(
-                [item.segment for item in accounts if not (item.is_excluded or item.is_holdout)]
-            )
+        inputs = state.change_count, len(state.contacts), state.merged_count > 0, state.time_ms // RECOUNT_INTERVAL_MS
+        if inputs != self._count_inputs:
+            self._count_inputs = inputs
+            self._count_stores(state)
         return EstimationJob(
             state.estimates_revision,
             EstimationBasis(state.time_ms, state.merged_count, state.change_count),
@@ -71,7 +81,26 @@ class JobBuilder:
             self._has_aggregator and 2 * state.aggregation.received_count >= state.merged_count,
             self._evidence_sender.build_update(state),
             new_store_ids,
+            self._connected_spans_s,
         )
+
+    def _count_stores(self, state: CoordinatorState) -> None:
+        accounts, time_ms = state.accounts.values(), state.time_ms
+        spans_ms = np.array([_get_connected_span_ms(each, state.contacts.get(each.store_id)) for each in accounts])
+        first_ms = spans_ms.min()
+        is_launch = first_ms == math.inf or not state.merged_count  # Every enrolled store is then expected.
+        expected = itertools.compress(accounts, is_launch | (np.isfinite(spans_ms[:, 0]) & (spans_ms[:, 1] >= time_ms)))
+        self._store_counts = Counter(
+            [each.segment for each in expected if each.token_hash and not (each.is_excluded or each.is_holdout)]
+        )
+        self._connected_spans_s = b"" if first_ms == math.inf else (spans_ms / 1000).tobytes()
+
+
+def _get_connected_span_ms(account: Account, contact: Contact | None) -> tuple[float, float]:
+    if contact is None or account.is_excluded or account.is_holdout:
+        return math.inf, math.inf
+    # The state has no time of the first contact.
+    return 0, contact.time_ms + (CONNECTED_MS if account.token_hash else 0)
 
 
 def _sample_budgets(state: CoordinatorState) -> BudgetSample:

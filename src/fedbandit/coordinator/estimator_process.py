@@ -16,7 +16,7 @@ from fedbandit.learning.estimation.evidence import EVIDENCE_DTYPE, ChainDescript
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view.demand import MAX_WAIT_S, compute_store_key
-from fedbandit.learning.view.model import encode_model
+from fedbandit.learning.view.model import decode_model, encode_model
 from fedbandit.server.channel import Channel
 
 NICENESS = 10
@@ -53,6 +53,7 @@ class JobRunner:
             budget_end_s=job.budget.period_end_s or np.inf,
             is_aggregated=job.is_aggregated,
             segment_names=tuple(names),
+            connected_spans_s=np.frombuffer(job.connected_spans_s).reshape(-1, 2) if job.connected_spans_s else None,
         )
         if job.previous_revision != self._expected_revision:
             self._publication.forget_models()
@@ -65,6 +66,8 @@ class JobRunner:
                 segments = tuple(
                     map(SegmentEstimates, names, map(encode_model, estimate.models), estimate.cohort_rules)
                 )
+        for segment in segments or ():
+            decode_model(segment.estimates)  # A model that stores would reject fails the job, and the last one stays.
         self._expected_revision = job.previous_revision + (segments is not None)
         command = PublishEstimates(job.previous_revision, job.basis, segments)
         return EstimationResult(command, time.process_time() - start_s)

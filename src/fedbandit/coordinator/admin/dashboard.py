@@ -72,6 +72,8 @@ async def get_overview(coordinator: Coordinator, request: HttpRequest) -> Respon
 @serve_viewers
 async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response:
     query, state = handlers.parse_query(request, schema.StoresQuery), coordinator.state
+    if query.store_id and query.store_id not in state.accounts:
+        query = replace(query, store_id=query.store_id.strip())
     handlers.check_key(state.accounts, "store_id", query.store_id)
     records = []
     async for batch in iterate_store_records(state, query):
@@ -93,10 +95,15 @@ async def describe_campaign(state: CoordinatorState, name: str) -> dict[str, Any
         "selected": selected,
         "leaders": [(ranking, await _find_leader(rankings, ranking)) for ranking in by_name.values()],
         "estimates": estimates,
-        "axis_limit": max((item.value * (item.rate_upper or 0) for item in estimates), default=0),
+        "axis_limit": max(
+            ((item.expected_value or 0) * (item.rate_upper or 0) / item.rate for item in estimates if item.rate),
+            default=0,
+        )
+        or 1,
         "chart": history.build_chart([*points, latest], selected.name, rankings.offers),
         "gain": rankings.estimate_gain(by_name),
         "estimated_count": len(rankings.sort_offers(by_name[CHAIN])),
+        "ranked_count": int(rankings.is_ranked.sum()),
         "chain": await build_chain_status(state),
     }
 
@@ -107,7 +114,7 @@ async def _find_leader(rankings: Rankings, ranking: Ranking) -> dict[str, Any] |
         return None
     return {
         "offer": rankings.offers[order[0]],
-        "value": rankings.values[order[0]] * ranking.rate[order[0]],
+        "value": rankings.compute_values(ranking)[order[0]],
         "probability": rankings.compute_best_probabilities(ranking)[order[0]],
     }
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from fedbandit.coordinator.admin.rankings import Ranking, Rankings
 from fedbandit.coordinator.commands import RecordEstimates
 from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
@@ -26,11 +27,17 @@ async def record_history(group_commit: GroupCommit[CoordinatorMachine]) -> None:
     while True:
         await group_commit.wait_for_leadership()
         state = machine.state
-        if state.evidence and state.estimates_revision and state.history.is_due(state.time_ms):
+        if (
+            state.evidence
+            and state.estimates_revision
+            and state.history.is_due(state.time_ms)
+            and _has_active_offer(state)
+        ):
             try:
                 rankings = Rankings(state)
                 point = build_point(rankings, await rankings.build_all_rankings())
-                if machine.state is state:  # A restore changes the offers' numbers.
+                # A restore changes the offers' numbers.
+                if machine.state is state:
                     await group_commit.commit(point)
             except LogUnavailableError:
                 pass
@@ -39,10 +46,15 @@ async def record_history(group_commit: GroupCommit[CoordinatorMachine]) -> None:
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
+def _has_active_offer(state: CoordinatorState) -> bool:
+    """Points after a campaign's end would displace its own."""
+    return any(offer.is_active(state.time_ms / 1000) for offer in state.catalogue.limit_to_campaign().offers)
+
+
 def build_point(rankings: Rankings, by_name: dict[str, Ranking]) -> RecordEstimates:
     values = {
         name: {
-            rankings.offers[index].number: float(rankings.values[index] * ranking.rate[index])
+            rankings.offers[index].number: float(rankings.compute_values(ranking)[index])
             for index in rankings.sort_offers(ranking)[:RECORDED_OFFER_COUNT]
         }
         for name, ranking in by_name.items()

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 import numpy as np
 
 from fedbandit.coordinator.admin.formatting import get_offer_state
-from fedbandit.coordinator.admin.rankings import CHAIN, INTERVAL_SD, Ranking, Rankings
+from fedbandit.coordinator.admin.rankings import CHAIN, Ranking, Rankings
 from fedbandit.coordinator.admin.schema import ChainTotals, OfferEstimate, OfferTotals
 from fedbandit.coordinator.state import CoordinatorState
 
@@ -45,15 +45,15 @@ def list_estimates(
     others = [index for index in np.flatnonzero(ranking.is_served).tolist() if index not in ranks]
     segment_totals = list(map(state.get_totals, state.segments if ranking.name == CHAIN else [ranking.name]))
     is_estimated, probabilities = rankings.find_estimated(ranking), rankings.compute_best_probabilities(ranking)
-    factors, estimates = np.exp(INTERVAL_SD * ranking.log_sd), []
+    (lower, upper), values, estimates = rankings.compute_intervals(ranking), rankings.compute_values(ranking), []
     for index in [*ranks, *sorted(others, key=lambda index: not rankings.is_active[index])][:max_count]:
-        offer, rate, factor = rankings.offers[index], float(ranking.rate[index]), float(factors[index])
+        offer = rankings.offers[index]
         totals = [row for rows in segment_totals if (row := rows.get(offer.offer_id))]
         estimate = {
-            "rate": rate,
-            "rate_lower": rate / factor,
-            "rate_upper": min(rate * factor, 1.0),
-            "expected_value": rate * offer.value,
+            "rate": float(ranking.rate[index]),
+            "rate_lower": float(lower[index]),
+            "rate_upper": float(upper[index]),
+            "expected_value": float(values[index]),
             "evidence_age_s": float(rankings.evidence_age_s[index]),
             "best_probability": float(probabilities[index]),
         }

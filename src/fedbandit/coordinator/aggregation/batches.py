@@ -137,8 +137,10 @@ def _sum_cohorts(batch: ClosedBatch, layout: CohortLayout, sampler: Sampler) -> 
     cohorts = []
     for cohort, costs, row_range, values in zip(batch.cohorts, layout.costs, layout.row_ranges, sums, strict=True):
         account, digests = cohort[0][0], tuple(pending.merge.digest for _, pending in cohort)
+        # The rows of a single store name it, so the estimator applies its exclusion, which can be undone.
+        is_excluded = account.is_excluded and len(cohort) > 1
         cohort_rows = rows[row_range.start : row_range.stop]
-        cohorts.append(Cohort(account.segment, account.is_excluded, digests, *costs, cohort_rows, values))
+        cohorts.append(Cohort(account.segment, is_excluded, digests, *costs, cohort_rows, values))
     return cohorts
 
 

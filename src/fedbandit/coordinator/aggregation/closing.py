@@ -32,7 +32,8 @@ def choose_cohorts(state: CoordinatorState) -> tuple[tuple[bytes, ...], ...]:
         key = (account.segment, account.is_excluded, merge.count_cost.bit_length(), merge.sum_cost.bit_length())
         cohort = newest_cohorts.get(key)
         if cohort is None or cohort.is_full:
-            max_size = min(state.get_cohort_rule(pending).size, MAX_BATCH_INCREMENT_COUNT)
+            # An excluded store's rows must stay its own, for the case that it is included again.
+            max_size = 1 if account.is_excluded else min(state.get_cohort_rule(pending).size, MAX_BATCH_INCREMENT_COUNT)
             cohort = newest_cohorts[key] = _Cohort(max_size, state.get_cohort_deadline_ms(pending))
             cohorts.append(cohort)
         cohort.digests.append(merge.digest)

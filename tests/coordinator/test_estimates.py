@@ -1,0 +1,90 @@
+"""From the coordinator's state, through the real estimator, to the operator's reports."""
+
+import asyncio
+
+import pytest
+
+from fedbandit.coordinator.admin.offer_reports import rank_offers
+from fedbandit.coordinator.admin.store_reports import build_chain_status
+from fedbandit.coordinator.changes import Enrolment, SetBudgets, UpdateOffers, UpsertOffers, UpsertStores
+from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.estimation_job import JobBuilder
+from fedbandit.coordinator.estimator_process import JobRunner
+from fedbandit.coordinator.evidence import EVIDENCE_ROW
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.server.http import hash_token
+from tests.coordinator.harness import START_S, InMemoryCoordinator
+
+SLOT_ID = (2 * (START_S >> 12) + 1) << 12
+
+
+def connect_stores(coordinator, count):
+    coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, tuple(coordinator.state.accounts)[:count]))
+
+
+def append_row(coordinator, index, redemption_count):
+    columns = (index, 1, 0, 6 * 10**7, 94 * 10**7, 1000 * START_S, 3000, 1.0, 1.0, 0.0, 30.0, SLOT_ID, index)
+    coordinator.state.evidence.extend(EVIDENCE_ROW.pack(*columns, index % 3, 100, 100, redemption_count))
+
+
+def create_pilot(enrolled_count=100, redemption_count=30):
+    """Return a chain in which 100 stores have connected, and have each shared 100 decisions."""
+    coordinator = InMemoryCoordinator()
+    names = map(str, range(enrolled_count))
+    coordinator.apply_change(UpsertStores(tuple(Enrolment(name, "city", hash_token(name), 10**9) for name in names)))
+    connect_stores(coordinator, 100)
+    for index in range(100):
+        append_row(coordinator, index, redemption_count)
+    coordinator.advance_time()
+    return coordinator
+
+
+def estimate_tea(coordinator):
+    coordinator.apply(JobRunner().run_job(JobBuilder(False).build_job(coordinator.state)).command)
+    return next(each for each in rank_offers(coordinator.state, "city") if each.offer_id == "tea")
+
+
+def test_stores_that_never_connected_do_not_dilute_a_pilot():
+    assert estimate_tea(create_pilot(4000)).rate == pytest.approx(0.3, rel=0.25)
+
+
+def test_row_of_a_store_that_the_state_lacks_is_ignored():
+    coordinator = create_pilot()
+    expected = estimate_tea(coordinator)
+    append_row(coordinator, 600, 0)
+    assert estimate_tea(coordinator) == expected
+
+
+@pytest.mark.parametrize(
+    "change",
+    [SetBudgets(tuple(map(str, range(100))), 1), UpdateOffers(("coffee",), value=1e-300)],
+    ids=["budget", "value"],
+)
+def test_tiny_budget_or_value_gives_a_model_that_decodes(change):
+    coordinator = create_pilot()
+    coordinator.apply_change(change)
+    assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the state has no time of a store's first contact")
+def test_pilot_keeps_its_weight_when_the_other_stores_connect():
+    coordinator = create_pilot(4000)
+    connect_stores(coordinator, 4000)
+    assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the intervals omit the errors of the common level and of the delay")
+def test_interval_reaches_zero_without_any_redemption():
+    assert estimate_tea(create_pilot(redemption_count=0)).rate_lower < 1e-4
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an ended offer leaves the published model")
+def test_ended_offer_keeps_its_estimate():
+    coordinator = create_pilot()
+    coordinator.apply_change(UpsertOffers((Offer("tea", end_s=START_S + 1),)))
+    assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the state has no time of a store's enrolment")
+def test_new_store_has_not_been_silent_for_a_day():
+    assert asyncio.run(build_chain_status(create_pilot(200).state)).stores.counts_by_condition["silent"] == 0
