@@ -264,3 +264,26 @@ def test_absent_column_changes_nothing_and_an_empty_cell_clears(read_text):
         read_update("id,start\na,2027-01-01")
     with pytest.raises(InputError, match="needs the columns name and value"):
         read_update("id,value\nb,2.5")
+
+
+@pytest.mark.parametrize("cell", ["31/04/27", "29.02.27", "32/01/27", "27/02/30"])
+def test_impossible_date_is_not_read_in_another_order(read_text, cell):
+    with pytest.raises(InputError, match=r"line 2: .* not a valid date.*\n.*line 3: .* is ambiguous"):
+        read_text(f"{HEADER}a;n;1;;{cell}\nb;n;1;;15/05/27")
+
+
+@given(
+    order=st.sampled_from(["dmy", "mdy", "ymd"]),
+    day=st.integers(28, 33),
+    month=st.integers(1, 12),
+    year=st.integers(26, 33),
+)
+def test_date_is_read_as_written_or_refused(read_text, order, day, month, year):
+    parts = {"d": day, "m": month, "y": year}
+    cell = "/".join(f"{parts[part]:02}" for part in order)
+    try:
+        (offer,) = read_text(f"{HEADER}a;n;1;{cell}")
+    except InputError as error:
+        assert cell in str(error)
+    else:
+        assert datetime.fromtimestamp(offer.start_s, UTC).timetuple()[:3] == (2000 + year, month, day)

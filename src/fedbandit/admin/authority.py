@@ -6,11 +6,12 @@ signs its successor, and the replicas send those cross certificates after their 
 
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from cryptography import x509
 
-from fedbandit.admin.client import AdminClient
+from fedbandit.admin.client import ServiceClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.health import probe_replicas
 from fedbandit.protocol.errors import InputError
@@ -33,6 +34,7 @@ class Authority:
         self._key_path = directory.path / CA_KEY_FILE_NAME
         self._chain_path = directory.path / CROSS_CERTIFICATE_FILE_NAME
         self._credential = certificates.Credential.load(self._bundle_path, self._key_path)
+        _check_distinct_key_paths(directory)
 
     @property
     def expiry(self) -> datetime:
@@ -64,12 +66,12 @@ class Authority:
         self._credential = successor
         self.renew_certificates()
 
-    def distrust_predecessors(self, client: AdminClient) -> None:
+    def distrust_predecessors(self, client: ServiceClient[Any]) -> None:
         """Trust only the current authority, once every replica presents a certificate from it."""
         if not self._chain_path.exists():
             raise InputError("there is no rotation to finish; run `fedbandit certificates rotate-authority` first")
         config = msgspec.structs.replace(client.config, ca_certificate=self._credential.certificate_pem.decode())
-        for report in probe_replicas(AdminClient(config)):
+        for report in probe_replicas(type(client)(config)):
             if report.status is None:
                 raise InputError(
                     f"{report.url} does not answer with a certificate from the new authority ({report.error}); "
@@ -80,3 +82,15 @@ class Authority:
 
     def _read_chain(self) -> list[x509.Certificate]:
         return certificates.read_bundle(self._chain_path) if self._chain_path.exists() else []
+
+
+def _check_distinct_key_paths(directory: DeploymentDirectory) -> None:
+    """With one absolute path for several replicas, each one's key would overwrite that of the replica on this host."""
+    names_by_path: dict[Path, str] = {}
+    for config in map(load_replica_config, find_replica_configs(directory.path)):
+        for path in (config.key_path, config.replication.key_path):
+            if (name := names_by_path.setdefault(Path(path).resolve(), config.name)) != config.name:
+                raise InputError(
+                    f"{name} and {config.name} both have the key_path {path}; "
+                    "make the paths of keys and certificates relative to each replica.toml"
+                )

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedbandit.admin.authority import Authority
-from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.configuration import Member, choose_listen_address
@@ -17,29 +17,42 @@ from fedbandit.server.deployment import PORTS_PER_REPLICA, REPLICA_FILE_NAME, cr
 
 Configs = Mapping[Path, ReplicaConfig]
 
+ADDED_REPLICA_NAMES = ("replica-4", "replica-5")
+
 
 def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int | None) -> list[Path]:
-    """Grow from three replicas to five, and return the configuration paths of the new ones."""
-    configs = directory.read_replica_configs()
-    if len(configs) != 3:
-        raise InputError(
-            f"only a deployment of 3 replicas can grow, and this one has {len(configs)}; "
-            "to change a replica's host, use `fedbandit replicas replace NAME --host HOST`"
-        )
+    """Grow from three replicas to five, or complete an interrupted run. Return the new configuration paths."""
     if len(hosts) != 2:
         raise InputError(f"3 replicas grow to 5, so give --host twice; got {len(hosts)}")
-    template, new_paths = next(iter(configs.values())), []
-    for host in hosts:
-        name = f"replica-{len(configs) + 1}"
-        new_paths.append(directory.path / name / REPLICA_FILE_NAME)
-        member_port = _choose_port(configs, host, port, template.port)
-        configs[new_paths[-1]] = _relocate_config(template, name, host, member_port)
-    _write_configs(directory, _join_members(configs), new_paths)
+    with lock_directory(directory.path):
+        existing = directory.read_replica_configs()
+        new_paths = [directory.path / name / REPLICA_FILE_NAME for name in ADDED_REPLICA_NAMES]
+        configs = {path: config for path, config in existing.items() if path not in new_paths}
+        size_error = InputError(
+            f"only a deployment of 3 replicas can grow, and this one has {len(existing)}; "
+            "to change a replica's host, use `fedbandit replicas replace NAME --host HOST`"
+        )
+        if len(configs) != 3:
+            raise size_error
+        template = next(iter(configs.values()))
+        for path, host in zip(new_paths, hosts, strict=True):
+            member_port = _choose_port(configs, host, port, template.port)
+            configs[path] = _relocate_config(template, path.parent.name, host, member_port)
+        if existing.keys() == configs.keys():  # All five may be running, so their addresses and settings stay.
+            if any(existing[path].url != configs[path].url for path in new_paths):
+                raise size_error
+            configs = existing
+        _write_configs(directory, _join_members(configs), new_paths)
     return new_paths
 
 
 def replace_replica(directory: DeploymentDirectory, name: str, host: str | None, port: int | None) -> Path:
     """Prepare the replica's directory without data, so that it joins as a new member. Return its configuration path."""
+    with lock_directory(directory.path):
+        return _replace_replica(directory, name, host, port)
+
+
+def _replace_replica(directory: DeploymentDirectory, name: str, host: str | None, port: int | None) -> Path:
     configs = directory.read_replica_configs()
     paths = {config.name: path for path, config in configs.items()}
     if name not in paths:
@@ -52,9 +65,12 @@ def replace_replica(directory: DeploymentDirectory, name: str, host: str | None,
         host = host or old.host
         configs[path] = _relocate_config(old, name, host, _choose_port(others, host, port, old.port))
     joined = _join_members(configs)
-    data_directory = DataDirectory(path.parent / old.replication.data_directory)
-    with data_directory.lock():
-        data_directory.archive_log()
+    data_path = (path.parent / old.replication.data_directory).resolve()
+    # A path outside the replica's directory refers to its own host. On this host, it may hold another replica's log.
+    if data_path.is_relative_to(path.parent.resolve()):
+        data_directory = DataDirectory(data_path)
+        with data_directory.lock():
+            data_directory.archive_log()
     _write_configs(directory, joined, [path])
     return path
 

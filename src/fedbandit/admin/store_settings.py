@@ -3,25 +3,21 @@
 import functools
 import logging
 import re
-from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import asdict, replace
 
-from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.protocol.store_config import StoreConfig
 
 logger = logging.getLogger(__name__)
 
-GENERATED_FIELDS = ("format_version", "store_id", "token", "replica_urls", "ca_certificate", "catalogue", "privacy")
+GENERATED_FIELDS = ("format_version", "store_id", "token", "replica_urls", "ca_certificate", "catalogue")
 _IDENTITY_LINES = re.compile(rb'\Astore_id = ".*"\ntoken = ".*"\n')
 
 
-def keep_own_settings(config: StoreConfig, path: Path, issued_privacy: Collection[PrivacyConfig]) -> StoreConfig:
-    """Return `config` with the settings of the file at `path`.
-
-    A privacy setting is the store's own if its value is in none of `issued_privacy`.
-    """
+def keep_own_settings(config: StoreConfig, path: Path) -> StoreConfig:
+    """Return `config` with the settings of the file at `path`, including its budget and privacy mode."""
     content = path.read_bytes() if path.is_file() else b""
     if not content:
         return config
@@ -34,13 +30,8 @@ def keep_own_settings(config: StoreConfig, path: Path, issued_privacy: Collectio
             "%s is invalid, so it is kept as %s and its settings are not: %s", path, invalid_path.name, error
         )
         return config
-    own_privacy = {
-        name: value
-        for name, value in asdict(existing.privacy).items()
-        if all(getattr(issued, name) != value for issued in issued_privacy)
-    }
     own_fields = {name: value for name, value in asdict(existing).items() if name not in GENERATED_FIELDS}
-    return replace(config, privacy=replace(config.privacy, **own_privacy), **own_fields)
+    return replace(config, **own_fields)
 
 
 @functools.lru_cache(1024)

@@ -1,7 +1,8 @@
 """Enrols stores, replaces their tokens and writes their store.toml files.
 
 Invariant: a store.toml is written only for a token that the cluster holds, from the operator's records. Repeating an
-interrupted command therefore completes it.
+interrupted command therefore completes it. Writers hold a lock on the stores directory and read the tokens under it, so
+the last writer has the newest ones. No change to the cluster waits for that lock.
 """
 
 import functools
@@ -12,6 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_settings import keep_own_settings
@@ -100,7 +102,7 @@ def _issue_tokens(session: AdminSession, store_ids: Sequence[str]) -> dict[str, 
 
 
 def set_aggregator_key(session: AdminSession, stores: Sequence[StoreRecord], aggregator_key: str | None) -> None:
-    """Record the privacy mode that every later store.toml of `stores` states. Tokens and budgets stay."""
+    """Record the privacy mode of `stores`, and write it to their files. Tokens and budgets stay."""
     hashes = _get_token_hashes(stores)
     issued_tokens = session.tokens.find_tokens(hashes)
     tokens_by_privacy = defaultdict(list)
@@ -109,6 +111,7 @@ def set_aggregator_key(session: AdminSession, stores: Sequence[StoreRecord], agg
             tokens_by_privacy[issued.privacy].append((store_id, issued.token))
     for privacy, tokens in tokens_by_privacy.items():
         session.tokens.add_tokens(tokens, replace(privacy, aggregator_key=aggregator_key))
+    write_configs(session, stores, resets_privacy_mode=True)
 
 
 def has_config_file(session: AdminSession, store_id: str) -> bool:
@@ -117,13 +120,26 @@ def has_config_file(session: AdminSession, store_id: str) -> bool:
     return path.exists() and path.stat().st_size > 0
 
 
-def write_configs(session: AdminSession, stores: Sequence[StoreRecord]) -> tuple[int, list[str]]:
+def write_configs(
+    session: AdminSession, stores: Sequence[StoreRecord], *, resets_privacy_mode: bool = False
+) -> tuple[int, list[str]]:
     """Write store.toml for each store that is not revoked, keeping the settings that were edited in it.
 
+    With `resets_privacy_mode`, the recorded `aggregator_key` replaces the file's.
     Returns the number of files written, and the IDs of the stores whose token the operator's records lack.
     """
+    store_ids = {store.store_id for store in stores}
+    session.stores_directory.mkdir(exist_ok=True)
+    with lock_directory(session.stores_directory):
+        current = session.client.get_stores(store_id=stores[0].store_id if len(stores) == 1 else None)
+        return _write_configs(session, [store for store in current if store.store_id in store_ids], resets_privacy_mode)
+
+
+def _write_configs(
+    session: AdminSession, stores: Sequence[StoreRecord], resets_privacy_mode: bool
+) -> tuple[int, list[str]]:
     hashes = _get_token_hashes(stores)
-    issued_tokens, issued_privacy = session.tokens.find_tokens(hashes), session.tokens.list_privacy(hashes)
+    issued_tokens = session.tokens.find_tokens(hashes)
     specialize = functools.cache(session.client.get_catalogue().specialize)
     holdout_offer_ids = session.client.get_status().holdout_offer_ids
     plain_configs: list[StoreConfig] = []
@@ -137,7 +153,9 @@ def write_configs(session: AdminSession, stores: Sequence[StoreRecord]) -> tuple
         plain = build_store_config(session.client.config, store.store_id, issued.token, catalogue)
         plain = replace(plain, privacy=issued.privacy)
         path = get_store_config_path(session.stores_directory, store.store_id)
-        config = keep_own_settings(plain, path, issued_privacy[store.store_id])
+        config = keep_own_settings(plain, path)
+        if resets_privacy_mode:
+            config = replace(config, privacy=replace(config.privacy, aggregator_key=issued.privacy.aggregator_key))
         (plain_configs if config == plain else edited_configs).append(config)
     write_store_files(session.stores_directory, plain_configs)
     write_store_files(session.stores_directory, edited_configs, is_durable=True)

@@ -1,5 +1,6 @@
 """Options of the commands that call the admin API."""
 
+import functools
 from pathlib import Path
 
 import click
@@ -12,11 +13,15 @@ CONFIG_VARIABLE = "FEDBANDIT_ADMIN_CONFIG"
 
 
 def _open_session(context: click.Context, _parameter: click.Parameter, path: Path) -> AdminSession:
+    return AdminSession(find_admin_config(path))
+
+
+def find_admin_config(path: Path) -> Path:
     if path.is_dir():
         path /= ADMIN_FILE_NAME
     if not path.is_file():
         raise click.BadParameter(f"{path} is not a file; give the admin.toml that `fedbandit init` wrote")
-    return AdminSession(path)
+    return path
 
 
 def parse_argument_id(text: str) -> str:
@@ -26,15 +31,15 @@ def parse_argument_id(text: str) -> str:
     return text
 
 
-session_option = click.option(
+create_config_option = functools.partial(
+    click.option,
     "--config",
-    "session",
     type=click.Path(path_type=Path),
     default=ADMIN_FILE_NAME,
     show_default=True,
     envvar=CONFIG_VARIABLE,
     show_envvar=True,
-    callback=_open_session,
     help="The operator's configuration file, or the directory that holds it.",
 )
+session_option = create_config_option("session", callback=_open_session)
 dry_run_option = click.option("--dry-run", "is_dry_run", is_flag=True, help="Show the changes without applying them.")

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from urllib.parse import quote
 
 from fedbandit.client.coupon_codes import Coupon, compute_store_tag
+from fedbandit.protocol.files import limit_file_name
 from fedbandit.spreadsheets.table import Column, Row, read_table
 from fedbandit.spreadsheets.text_cells import is_total_label
 
@@ -51,7 +52,7 @@ def split_settlement(coupons: Iterable[SettledCoupon], store_ids: Collection[str
     """Return each file's outcomes by coupon code. A coupon that any row lists as redeemed is redeemed."""
     file_names = defaultdict(list)
     for store_id in store_ids:
-        file_names[compute_store_tag(store_id)].append(f"store-{quote(store_id, safe='')}.csv")
+        file_names[compute_store_tag(store_id)].append(limit_file_name(f"store-{quote(store_id, safe='')}", ".csv"))
     files: defaultdict[str, dict[str, bool]] = defaultdict(dict)
     for store_tag, code, redeemed in coupons:
         for file_name in file_names.get(store_tag, (UNKNOWN_STORES_FILE_NAME,)):

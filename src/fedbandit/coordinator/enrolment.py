@@ -13,7 +13,7 @@ from fedbandit.coordinator.logged_time import to_milliseconds
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.files import write_atomically, write_private_file
+from fedbandit.protocol.files import limit_file_name, write_atomically, write_private_file
 from fedbandit.protocol.limits import Seconds
 from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig, Token
 from fedbandit.server.http import hash_token
@@ -60,7 +60,7 @@ def build_store_config(admin: AdminConfig, store_id: str, token: str, catalogue:
 def get_store_config_path(stores_directory: Path, store_id: str) -> Path:
     """Each store has a directory, whose name is its ID with unsafe characters and a leading dot percent-encoded."""
     name = "".join(character if character.isalnum() else quote(character, safe="") for character in store_id)
-    return stores_directory / ("%2E" + name[1:] if name.startswith(".") else name) / STORE_FILE_NAME
+    return stores_directory / limit_file_name("%2E" + name[1:] if name.startswith(".") else name) / STORE_FILE_NAME
 
 
 def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *, is_durable: bool = False) -> None:

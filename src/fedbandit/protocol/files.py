@@ -1,7 +1,10 @@
 """File operations that survive power loss, and one that trades that for speed."""
 
+import hashlib
 import os
 from pathlib import Path
+
+MAX_FILE_NAME_BYTES = 255
 
 
 def sync_directory(directory: Path) -> None:
@@ -19,20 +22,32 @@ def sync_file(path: Path) -> None:
 
 def write_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
     """Replace `path`, so that a crash leaves either the previous or the new content."""
-    temporary_path = path.with_name(f".{path.name}.tmp")
-    temporary_path.unlink(missing_ok=True)
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
+    _replace_file(path, content, mode, is_durable=True)
     sync_directory(path.parent)
 
 
 def write_private_file(path: Path, content: bytes) -> None:
-    """Write a file that only its owner can read, without fsync. Use it only for files that can be generated again."""
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    """Replace `path` with a file that only its owner can read. Without fsync, a power loss can leave it empty."""
+    _replace_file(path, content, 0o600, is_durable=False)
+
+
+def _replace_file(path: Path, content: bytes, mode: int, *, is_durable: bool) -> None:
+    temporary_path = path.with_name(limit_file_name(f".{path.name}", ".tmp"))
+    temporary_path.unlink(missing_ok=True)
+    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
         file.write(content)
+        if is_durable:
+            file.flush()
+            os.fsync(file.fileno())
+    temporary_path.replace(path)
+
+
+def limit_file_name(stem: str, suffix: str = "") -> str:
+    """Return `stem + suffix`. Above MAX_FILE_NAME_BYTES, a digest of `stem` replaces the end of `stem`."""
+    if len((stem + suffix).encode()) <= MAX_FILE_NAME_BYTES:
+        return stem + suffix
+    suffix = f"+{hashlib.sha256(stem.encode()).hexdigest()[:32]}{suffix}"
+    return stem.encode()[: MAX_FILE_NAME_BYTES - len(suffix.encode())].decode(errors="ignore") + suffix
 
 
 def remove_durably(path: Path) -> None:

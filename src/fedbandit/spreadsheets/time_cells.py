@@ -29,8 +29,7 @@ class TimeParser:
         self._time_zone = time_zone
         matches = filter(None, map(_TIMESTAMP.fullmatch, set(texts)))
         dates = (match["date"] for match in matches if not re.match(r"\d{4}", match["date"]))
-        all_readings = map(_get_readings, dates)
-        self._proven_orders = {order for readings in all_readings if len(readings) == 1 for order in readings}
+        self._proven_orders = {orders[0] for orders in map(_list_possible_orders, dates) if len(orders) == 1}
 
     def parse_start_s(self, text: str) -> float:
         """Return the Unix time. A date without a time means the start of that day."""
@@ -65,11 +64,16 @@ class TimeParser:
             if self._date_order not in readings:
                 raise ValueError(f"is not a valid date with --date-order {self._date_order}")
             return readings[self._date_order]
-        if len(set(readings.values())) == 1:
+        orders = _list_possible_orders(text)
+        if len({readings.get(order) for order in orders}) == 1:
             return next(iter(readings.values()))
         if len(self._proven_orders) == 1 and self._proven_orders <= readings.keys():
             return readings[next(iter(self._proven_orders))]
         choices = " or ".join(f"{day} (--date-order {order})" for order, day in readings.items())
+        if invalid_orders := [order for order in orders if order not in readings]:
+            raise ValueError(
+                f"is not a valid date in the order {invalid_orders[0]}; correct it, or write it as {choices}"
+            )
         raise ValueError(f"is ambiguous; write it as {choices}")
 
 
@@ -105,16 +109,28 @@ def _parse_unambiguous_date(text: str) -> date | None:
     return None
 
 
+def _list_possible_orders(text: str) -> list[str]:
+    """Return the orders that `text` may be written in. A day beyond the month's end is a typo, and excludes none."""
+    match = _NUMERIC_DATE.fullmatch(text)
+    if match is None:
+        return []
+    all_parts = {order: dict(zip(order, match.group(1, 3, 4), strict=True)) for order in DATE_ORDERS}
+    return [
+        order
+        for order, parts in all_parts.items()
+        if len(parts["y"]) in (2, 4) and len(parts["d"]) <= 2 and len(parts["m"]) <= 2 and int(parts["m"]) <= 12
+    ]
+
+
 def _get_readings(text: str) -> dict[str, date]:
     """Return the date for each order under which an all-numeric `text` is valid. A year 27 means 2027."""
     match = _NUMERIC_DATE.fullmatch(text)
     if match is None:
         return {}
     readings = {}
-    for order in DATE_ORDERS:
+    for order in _list_possible_orders(text):
         parts = dict(zip(order, match.group(1, 3, 4), strict=True))
-        if len(parts["y"]) in (2, 4) and len(parts["d"]) <= 2 and len(parts["m"]) <= 2:
-            year = int(parts["y"]) + (2000 if len(parts["y"]) == 2 else 0)
-            with contextlib.suppress(ValueError):
-                readings[order] = date(year, int(parts["m"]), int(parts["d"]))
+        year = int(parts["y"]) + (2000 if len(parts["y"]) == 2 else 0)
+        with contextlib.suppress(ValueError):
+            readings[order] = date(year, int(parts["m"]), int(parts["d"]))
     return readings

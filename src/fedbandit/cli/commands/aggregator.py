@@ -6,7 +6,7 @@ import click
 from msgspec.structs import replace
 
 from fedbandit.admin.client import AggregatorClient
-from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
 from fedbandit.admin.health import wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import LINK_FILE_NAME, create_aggregator_deployment
@@ -16,6 +16,7 @@ from fedbandit.cli.output import json_option, write_json
 from fedbandit.cli.replica_health import exit_if_degraded, print_replicas, wait_option
 from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
 from fedbandit.coordinator.aggregation.connection import write_connection
+from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 from fedbandit.server.core import run_replica
@@ -79,7 +80,9 @@ def print_status(link_path: Path, timeout_s: float, json_path: Path | None) -> N
 def connect_chain(link_path: Path, session: AdminSession) -> None:
     """Connect an existing chain to an aggregator. Stores that are enrolled from now on use distributed privacy."""
     link, directory = load_toml(link_path, AggregatorLink), DeploymentDirectory(session.config_path)
-    write_connection(directory.read_replica_configs(), link)
-    directory.update_admin_config(privacy=replace(session.client.config.privacy, aggregator_key=link.public_key))
+    with lock_directory(directory.path):
+        write_connection(directory.read_replica_configs(), link)
+        privacy = load_toml(session.config_path, AdminConfig).privacy
+        directory.update_admin_config(privacy=replace(privacy, aggregator_key=link.public_key))
     click.echo("Copy each replica.toml to its host, and restart the replicas one at a time.")
     click.echo("Then switch the stores that are already enrolled with `fedbandit stores set-privacy distributed`.")

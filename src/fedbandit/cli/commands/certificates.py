@@ -1,13 +1,57 @@
 """fedbandit certificates"""
 
+from pathlib import Path
+from typing import NamedTuple
+
 import click
 
 from fedbandit.admin.authority import Authority
-from fedbandit.admin.deployment_directory import DeploymentDirectory
-from fedbandit.admin.session import AdminSession
-from fedbandit.cli.admin_options import session_option
+from fedbandit.admin.client import AdminClient, AggregatorClient
+from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
+from fedbandit.aggregator.deployment import LINK_FILE_NAME
+from fedbandit.cli.admin_options import create_config_option, find_admin_config
+from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME
+from fedbandit.coordinator.operator_records import TOKENS_FILE_NAME
+from fedbandit.protocol.aggregation import AggregatorLink
+from fedbandit.protocol.codec import load_toml
 
 _RESTART_ADVICE = "Copy each replica's *.crt and *.key files to its host, and restart the replicas one at a time."
+
+
+class _Service(NamedTuple):
+    authority: Authority
+    client: AdminClient | AggregatorClient
+    distribution_advice: str
+    """How the service's clients receive a new authority."""
+
+
+def _open_service(context: click.Context, _parameter: click.Parameter, path: Path) -> _Service:
+    """Open the directory of a chain or of an aggregator, and lock it until the command ends."""
+    link_path = _find_aggregator_link(path)
+    path = link_path or find_admin_config(path)
+    context.find_root().with_resource(lock_directory(path.parent))
+    if link_path is None:
+        advice = (
+            "Then run `fedbandit stores write-configs`. A store trusts the old authority until it has its new file."
+        )
+        return _Service(Authority(DeploymentDirectory(path)), AdminClient.open(path), advice)
+    advice = f"Then give {path} to the coordinator's operator, for `fedbandit aggregator connect`."
+    client = AggregatorClient(load_toml(path, AggregatorLink))
+    return _Service(Authority(DeploymentDirectory(path, AggregatorLink)), client, advice)
+
+
+def _find_aggregator_link(path: Path) -> Path | None:
+    """Return None for a chain's directory, which may hold a copy of link.toml."""
+    if not path.is_dir() and path.name not in (ADMIN_FILE_NAME, LINK_FILE_NAME):
+        return None
+    link_path = (path if path.is_dir() else path.parent) / LINK_FILE_NAME
+    is_chain = any(link_path.with_name(name).exists() for name in (ADMIN_FILE_NAME, TOKENS_FILE_NAME))
+    return link_path if link_path.is_file() and not is_chain else None
+
+
+_service_option = create_config_option(
+    "service", callback=_open_service, help="A chain's admin.toml, an aggregator's link.toml, or its directory."
+)
 
 
 @click.group()
@@ -16,10 +60,10 @@ def command() -> None:
 
 
 @command.command("renew")
-@session_option
-def renew_certificates(session: AdminSession) -> None:
+@_service_option
+def renew_certificates(service: _Service) -> None:
     """Issue new keys and certificates to every replica. Stores need no change."""
-    authority = _load_authority(session)
+    authority = service.authority
     authority.renew_certificates()
     click.echo(f"Issued new certificates. {_RESTART_ADVICE}")
     if authority.is_rotation_due:
@@ -29,23 +73,16 @@ def renew_certificates(session: AdminSession) -> None:
 
 
 @command.command("rotate-authority")
-@session_option
-def rotate_authority(session: AdminSession) -> None:
+@_service_option
+def rotate_authority(service: _Service) -> None:
     """Create a new authority, signed by the old one, and issue new certificates from it."""
-    _load_authority(session).rotate_authority()
+    service.authority.rotate_authority()
     click.echo(f"Created a new authority. {_RESTART_ADVICE}\nThen run `fedbandit certificates finish-rotation`.")
 
 
 @command.command("finish-rotation")
-@session_option
-def finish_rotation(session: AdminSession) -> None:
+@_service_option
+def finish_rotation(service: _Service) -> None:
     """Stop trusting the old authority, after every replica was restarted with its new certificates."""
-    _load_authority(session).distrust_predecessors(session.client)
-    click.echo(
-        f"Removed the old authority. {_RESTART_ADVICE}\n"
-        "Then run `fedbandit stores write-configs`. A store trusts the old authority until it has its new file."
-    )
-
-
-def _load_authority(session: AdminSession) -> Authority:
-    return Authority(DeploymentDirectory(session.config_path))
+    service.authority.distrust_predecessors(service.client)
+    click.echo(f"Removed the old authority. {_RESTART_ADVICE}\n{service.distribution_advice}")

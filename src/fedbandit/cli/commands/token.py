@@ -3,6 +3,7 @@
 import click
 import msgspec
 
+from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.coordinator.admin.tokens import derive_token
@@ -47,11 +48,20 @@ def rotate_admin_token(session: AdminSession) -> None:
 
     Repeat the command if it was interrupted.
     """
+    with lock_directory(session.config_path.parent):
+        _replace_admin_token(AdminSession(session.config_path))  # The lock's last holder may have changed the file.
+    click.echo(
+        f"Wrote the new admin token to {session.config_path}. Give Prometheus the new `fedbandit token metrics`, "
+        "and the dashboard's readers the new `fedbandit token viewer`."
+    )
+
+
+def _replace_admin_token(session: AdminSession) -> None:
+    """Of an interrupted run's pending file, only the token is reused, because the cluster may already hold it."""
     pending_path = session.config_path.with_name(f"{session.config_path.name}.pending")
-    if not pending_path.exists():
-        config = msgspec.structs.replace(session.client.config, token=generate_token())
-        write_atomically(pending_path, msgspec.toml.encode(config))
-    change = SetAdminToken(hash_token(load_toml(pending_path, AdminConfig).token))
+    token = load_toml(pending_path, AdminConfig).token if pending_path.exists() else generate_token()
+    write_atomically(pending_path, msgspec.toml.encode(msgspec.structs.replace(session.client.config, token=token)))
+    change = SetAdminToken(hash_token(token))
     try:
         session.apply_change(change)
     except RefusedError:
@@ -60,7 +70,3 @@ def rotate_admin_token(session: AdminSession) -> None:
         AdminSession(pending_path).apply_change(change)
     pending_path.replace(session.config_path)
     sync_directory(session.config_path.parent)
-    click.echo(
-        f"Wrote the new admin token to {session.config_path}. Give Prometheus the new `fedbandit token metrics`, "
-        "and the dashboard's readers the new `fedbandit token viewer`."
-    )
