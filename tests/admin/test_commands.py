@@ -172,7 +172,8 @@ def test_admin_token_rotation_is_recorded_for_a_restore_if_its_reply_was_lost(ch
     chain.write_file("admin.toml.pending", config_path.read_text().replace(chain.admin.config.token, "0" * 48))
     chain.admin.submit_change(change)
     chain.run_command("token", "rotate")
-    assert AdminSession(config_path).changes.list_changes_since(0, 0) == [change]
+    records = AdminSession(config_path).changes.list_changes()
+    assert [(record.change, record.is_confirmed) for record in records] == [(change, True)]
 
 
 def test_import_keeps_the_existing_spelling_of_a_segment(chain):

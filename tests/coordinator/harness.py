@@ -129,7 +129,7 @@ class InMemoryCoordinator(StoreApi):
 
     def apply_change(self, change, command_id=None):
         command_id = command_id or os.urandom(8).hex()
-        self.apply(ApplyChange(command_id, ADMIN_HASH, change))
+        self.apply(ApplyChange(command_id, ADMIN_HASH, change, keeps_period_start=True))
         return self.state.change_outcomes.get(command_id)
 
     def create_backup(self):

@@ -42,7 +42,6 @@ def test_upsert_is_repeatable_and_keeps_the_ledger(coordinator):
     [
         (UpsertStores((NEW_STORE, NEW_STORE)), "'d' appears 2 times"),
         (UpsertStores((NEW_STORE, Enrolment("e", "city", None, None))), "'e' is new"),
-        (UpsertStores((NEW_STORE, Enrolment("a", "city", None, BUDGET, 1_000))), "renewal period cannot change"),
         (
             UpsertStores(tuple(Enrolment(f"s{i}", f"g{i}", bytes(32), 1) for i in range(MAX_SEGMENT_COUNT))),
             "258 segments",

@@ -89,7 +89,9 @@ class History:
 
     def submit_change(self, command_id, change):
         for coordinator in self.aggregators:
-            coordinator.apply(ApplyChange(command_id, coordinator.state.admin_token_hash, change))
+            coordinator.apply(
+                ApplyChange(command_id, coordinator.state.admin_token_hash, change, keeps_period_start=True)
+            )
 
     def call_api(self):
         self.submit_change(self.source.randbytes(8).hex(), draw_change(self.source))

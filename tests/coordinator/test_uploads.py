@@ -251,7 +251,7 @@ def test_change_of_renewal_continues_the_current_period():
         coordinator.apply_change(SetBudgets(("a",), renewal_ms=int(renewal_days * DAY_S * 1000)))
         ledger = coordinator.download("a").ledger
         assert (ledger.period_index, ledger.period_cost) == (10, BUDGET)
-    coordinator.advance_time(4 * DAY_S)
+    coordinator.advance_time(7 * DAY_S)
     assert coordinator.exchange(seal_increment("a", 2, cost=BUDGET), period_index=11).ledger.period_index == 11
 
 

@@ -87,6 +87,8 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_holdout: bool = False
     recovery: AccountRecovery | None = None
     """None if the account has every grant that the store ever received."""
+    period_origin_ms: int = 0
+    """From the chain's creation to the time from which `renewal_ms` is counted."""
 
     @property
     def missing_count(self) -> int:

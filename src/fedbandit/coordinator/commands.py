@@ -139,6 +139,8 @@ class ApplyChange(LoggedCommand, frozen=True, tag=5):
     """Chosen by the operator's client, so that a request that it repeats is applied once."""
     admin_token_hash: bytes
     change: Change
+    keeps_period_start: bool = False
+    """False before log format 4, which counted a new renewal period from the chain's creation."""
 
 
 class ReportSettings(LoggedCommand, frozen=True, tag=13):

@@ -22,6 +22,7 @@ _SETTING_NAMES = (
     "period_limit",
     "renewal_ms",
     "period_offset",
+    "period_origin_ms",
     "max_increment_count",
     "is_excluded",
     "is_holdout",

@@ -107,5 +107,7 @@ def _sample_budgets(state: CoordinatorState) -> BudgetSample:
     step = len(state.accounts) // BUDGET_SAMPLE_SIZE + 1
     accounts = sorted(itertools.islice(state.accounts.values(), 0, None, step), key=lambda item: item.period_limit)
     median = accounts[len(accounts) // 2]
-    period_end_s = state.get_period_end_ms(median.renewal_ms) / 1000 if median.renewal_ms else None
+    period_end_s = (
+        state.get_period_end_ms(median.renewal_ms, median.period_origin_ms) / 1000 if median.renewal_ms else None
+    )
     return BudgetSample(median.period_limit, period_end_s)

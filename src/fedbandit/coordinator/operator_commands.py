@@ -39,7 +39,7 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> Non
     if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
         return
     try:
-        summary = apply_change(state, command.change)
+        summary = apply_change(state, command.change, command.keeps_period_start)
     except InputError as error:
         record_outcome(state, command.command_id, str(error), None)
     else:
@@ -59,8 +59,8 @@ def record_outcome(
         state.change_receipts.pop(oldest_id, None)
 
 
-def apply_change(state: CoordinatorState, change: Change) -> ChangeSummary:
-    plan = plan_change(state, change)
+def apply_change(state: CoordinatorState, change: Change, keeps_period_start: bool = True) -> ChangeSummary:
+    plan = plan_change(state, change, keeps_period_start)
     write_plan(state, plan)
     state.change_count += 1
     return plan.summary
@@ -88,12 +88,12 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
     state.settings_revision += 1
 
 
-def plan_change(state: CoordinatorState, change: Change) -> Plan:
+def plan_change(state: CoordinatorState, change: Change, keeps_period_start: bool = True) -> Plan:
     """Return what `change` would write, or raise `InputError`."""
     listed = {offer.offer_id: offer for offer in state.catalogue.offers}
     match change:
         case changes.UpsertStores():
-            return _plan_enrolments(state, change.stores)
+            return _plan_enrolments(state, change.stores, keeps_period_start)
         case changes.SetStoreToken():
             account = _get_existing(state.accounts, "store_id", change.store_id)
             return _plan_accounts(state, [replace(account, token_hash=change.token_hash, previous_token_hash=None)])
@@ -115,7 +115,7 @@ def plan_change(state: CoordinatorState, change: Change) -> Plan:
             return _plan_accounts(state, list(map(_confirm_new_store, accounts)))
         case changes.SetBudgets():
             accounts = [_get_existing(state.accounts, "store_id", each) for each in dict.fromkeys(change.store_ids)]
-            return _plan_accounts(state, [_set_budget(state, account, change) for account in accounts])
+            return _plan_accounts(state, [_set_budget(state, each, change, keeps_period_start) for each in accounts])
         case changes.UpsertOffers():
             _check_unique("offer_id", (offer.offer_id for offer in change.offers))
             upserted = {offer.offer_id: offer for offer in change.offers}
@@ -164,7 +164,7 @@ def _check_offer(offer: Offer, previous: Offer, segments: Sequence[str]) -> None
         )
 
 
-def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment]) -> Plan:
+def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment], keeps_period_start: bool) -> Plan:
     _check_unique("store_id", (enrolment.store_id for enrolment in enrolments))
     accounts = []
     store_count = len(state.accounts)
@@ -173,7 +173,7 @@ def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment]) -
             accounts.append(_create_account(state, enrolment, store_count))
             store_count += 1
         else:
-            accounts.append(_update_account(state, account, enrolment))
+            accounts.append(_update_account(state, account, enrolment, keeps_period_start))
     _check_limit("stores", store_count, MAX_STORE_COUNT)
     store_counts = Counter({name: segment.store_count for name, segment in state.segments.items()})
     store_counts.update(item.segment for item in enrolments)
@@ -199,13 +199,17 @@ def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int) -
     )
 
 
-def _update_account(state: CoordinatorState, account: Account, enrolment: Enrolment) -> Account:
+def _update_account(
+    state: CoordinatorState, account: Account, enrolment: Enrolment, keeps_period_start: bool
+) -> Account:
     account = replace(account, segment=enrolment.segment)
     if enrolment.token_hash not in (None, account.token_hash):
         account = replace(account, token_hash=enrolment.token_hash, previous_token_hash=None)
     if enrolment.period_limit is None:
         return account
-    if enrolment.renewal_ms != account.renewal_ms:
+    if keeps_period_start:
+        account = _set_renewal(state, account, enrolment.renewal_ms, keeps_period_start)
+    elif enrolment.renewal_ms != account.renewal_ms:
         if account.lifetime_cost:
             raise InputError(f"store_id {account.store_id!r} has spent budget, so its renewal period cannot change")
         period_index = state.count_renewals(enrolment.renewal_ms)
@@ -213,15 +217,26 @@ def _update_account(state: CoordinatorState, account: Account, enrolment: Enrolm
     return replace(account, period_limit=enrolment.period_limit)
 
 
-def _set_budget(state: CoordinatorState, account: Account, change: changes.SetBudgets) -> Account:
+def _set_budget(
+    state: CoordinatorState, account: Account, change: changes.SetBudgets, keeps_period_start: bool
+) -> Account:
     renewal_ms = account.renewal_ms if change.renewal_ms is None else change.renewal_ms or None
     return replace(
-        account,
+        _set_renewal(state, account, renewal_ms, keeps_period_start),
         period_limit=account.period_limit if change.period_limit is None else change.period_limit,
-        renewal_ms=renewal_ms,
-        period_offset=state.get_period_index(account) - state.count_renewals(renewal_ms),
         max_increment_count=change.max_increment_count or account.max_increment_count,
     )
+
+
+def _set_renewal(
+    state: CoordinatorState, account: Account, renewal_ms: int | None, keeps_period_start: bool
+) -> Account:
+    """The current period keeps its index, and ends at the next multiple of `renewal_ms` from its start."""
+    origin_ms = account.period_origin_ms
+    if keeps_period_start and account.renewal_ms and account.renewal_ms != renewal_ms:
+        origin_ms += state.count_renewals(account.renewal_ms, origin_ms) * account.renewal_ms
+    period_offset = state.get_period_index(account) - state.count_renewals(renewal_ms, origin_ms)
+    return replace(account, renewal_ms=renewal_ms, period_offset=period_offset, period_origin_ms=origin_ms)
 
 
 def _confirm_new_store(account: Account) -> Account:

@@ -83,7 +83,7 @@ def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRe
     state.logged_time = LoggedTime(state.time_ms if record.time_ms is None else record.time_ms)
     try:
         if not (is_replaced_token or isinstance(change, ConfirmNewStores)):  # That was true only of an earlier restore.
-            summary = apply_change(state, _omit_unknown_ids(state, change))
+            summary = apply_change(state, _omit_unknown_ids(state, change), record.command_id is not None)
             report.recovered_change_count += 1
             if record.command_id is not None:
                 record_outcome(state, record.command_id, summary, ChangeReceipt(epoch, number, state.time_ms))

@@ -88,7 +88,8 @@ class Coordinator:
         """Apply `change` once for `command_id`. Raises `InputError`, `RefusedError` or `LogUnavailableError`."""
         if command_id not in self.state.change_outcomes:
             # A committed command that does not decode would stop every replica.
-            command = decode_message(encode_message(ApplyChange(command_id, admin_token_hash, change)), ApplyChange)
+            command = ApplyChange(command_id, admin_token_hash, change, keeps_period_start=True)
+            command = decode_message(encode_message(command), ApplyChange)
             await self.group_commit.confirm_state()  # Answers the stores that waited while a large change was decoded.
             await self.group_commit.commit(command)
         outcome = self.state.change_outcomes.get(command_id)

@@ -254,17 +254,18 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             self.segments[name] = Segment(len(self.segments))
         return self.segments[name]
 
-    def count_renewals(self, renewal_ms: int | None) -> int:
-        return 0 if renewal_ms is None else (self.logged_time.time_ms - self.created_ms) // renewal_ms
+    def count_renewals(self, renewal_ms: int | None, origin_ms: int = 0) -> int:
+        return 0 if renewal_ms is None else (self.logged_time.time_ms - self.created_ms - origin_ms) // renewal_ms
 
     def get_period_index(self, account: Account) -> int:
         if account.renewal_ms is None:
             return account.period_offset
         # A restored state's time can be earlier than the change that set the offset.
-        return max(account.period_index, account.period_offset + self.count_renewals(account.renewal_ms))
+        renewal_count = self.count_renewals(account.renewal_ms, account.period_origin_ms)
+        return max(account.period_index, account.period_offset + renewal_count)
 
-    def get_period_end_ms(self, renewal_ms: int) -> int:
-        return self.created_ms + (self.count_renewals(renewal_ms) + 1) * renewal_ms
+    def get_period_end_ms(self, renewal_ms: int, origin_ms: int) -> int:
+        return self.created_ms + origin_ms + (self.count_renewals(renewal_ms, origin_ms) + 1) * renewal_ms
 
     def get_cohort_rule(self, pending: PendingIncrement) -> CohortRule:
         return self.aggregation.cohort_rules.get(self.accounts[pending.merge.store_id].segment, SINGLE_STORE_RULE)

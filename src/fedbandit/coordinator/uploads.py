@@ -60,7 +60,7 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
     is_waived = is_exempt and command.waives_resend_limits
     if account.renewal_ms and command.period_index > current_period_index and not is_waived:
         message = f"budget period {command.period_index} has not started"
-        wait_ms = state.get_period_end_ms(account.renewal_ms) - time_ms
+        wait_ms = state.get_period_end_ms(account.renewal_ms, account.period_origin_ms) - time_ms
         return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
     period_index, period_cost, count = account.period_index, account.period_cost, account.period_increment_count
     if command.period_index > period_index and current_period_index > period_index:

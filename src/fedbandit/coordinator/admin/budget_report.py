@@ -25,7 +25,7 @@ class BudgetTally:
         self._cost_per_ms = _compute_cost_per_ms(state)
         self._counts = np.zeros(len(_LIMITS), np.int64)
         self._limit_sum = self._left_sum = 0.0
-        self._renewals_ms: set[int | None] = set()
+        self._renewal_schedules: set[tuple[int, int]] = set()
 
     def add_accounts(self, accounts: Sequence[Account]) -> None:
         get_period_index = self._state.get_period_index
@@ -34,11 +34,13 @@ class BudgetTally:
         self._counts += count_in_ranges(left_fractions, _LIMITS)
         self._limit_sum += float(limits.sum())
         self._left_sum += float(left_fractions @ limits)
-        self._renewals_ms.update([account.renewal_ms for account in accounts])
+        self._renewal_schedules.update(
+            [(each.renewal_ms, each.period_origin_ms) for each in accounts if each.renewal_ms]
+        )
 
     def build_summary(self) -> BudgetSummary:
         state = self._state
-        renewal_s = min((state.get_period_end_ms(each) / 1000 for each in self._renewals_ms if each), default=None)
+        renewal_s = min((state.get_period_end_ms(*each) / 1000 for each in self._renewal_schedules), default=None)
         duration_ms = self._left_sum / self._cost_per_ms if self._cost_per_ms else math.inf
         is_exhausted = sum(self._counts) == self._counts[0] > 0
         exhaustion_s = (state.time_ms + (0 if is_exhausted else duration_ms)) / 1000
