@@ -104,7 +104,6 @@ def test_offers_can_end_before_the_first_redemption_is_reported():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="the learner usually misses the rise")
 def test_poor_offer_that_alone_becomes_the_best_is_typically_found_within_two_days():
     """The time of detection is random, and rounding changes it. About one run in ten takes longer."""
     workload = generate_workload("week", 1_500)

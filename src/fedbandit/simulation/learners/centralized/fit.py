@@ -64,6 +64,7 @@ class RawFit:
         walks: Its paths give the changes over time. It also holds the structure and the cycles.
         means: Its paths have one epoch, and give the present rates of the stores without a zero.
         retention: By offer, the share of a random decision's information that concerns the mean.
+        typical_share: By offer, the share of the latest decisions that the walks use.
     """
 
     def __init__(self, records: Records, offers: Offers, now_s: float, previous: "RawFit | None") -> None:
@@ -71,7 +72,7 @@ class RawFit:
         self._spans = list(itertools.starmap(slice, itertools.pairwise([0, *self.store_counts.cumsum()])))
         self.walks: Fit = start_fit(offers, len(self._spans), now_s, previous.walks if previous else None)
         self.means: Fit = start_fit(offers, len(self._spans), now_s, previous.means if previous else None)
-        self.retention = np.ones(len(offers.numbers))
+        self.retention, self.typical_share = np.ones((2, len(offers.numbers)))
         self._tables = posteriors.allocate_tables(len(records.segments), len(offers.numbers))
         self._refit_time_s, self._refit_decisions = now_s, np.zeros(len(offers.numbers))
 
@@ -135,10 +136,13 @@ class RawFit:
         walks, means, prior = self.walks.paths, self.means.paths, self.walks.offers.prior
         old_shape = np.exp(walks.log_rate - walks.log_rate[-1])
         mean_rate = np.minimum(np.exp(means.log_rate[0]), MAX_RATE)
-        expected = correction * self._infer_stores(correction * old_shape[epochs], mean_rate)
+        factors = correction * old_shape[epochs]
+        expected = correction * self._infer_stores(factors, mean_rate)
+        outlier_redeemed, outlier_expected, outlier_exposure = self._sum_outliers(mean_rate)
+        self.typical_share = 1 - outlier_exposure / (self._records.buckets[-1].exposure.sum(axis=0) + 1e-9)
         counts = Counts(*np.zeros((2, *old_shape.shape)))
-        counts.observed[epochs] = [bucket.redeemed for bucket in self._records.buckets]
-        counts.exposure[epochs] = expected / mean_rate
+        counts.observed[epochs] = [bucket.redeemed for bucket in self._records.buckets] - outlier_redeemed
+        counts.exposure[epochs] = np.maximum(expected - correction * outlier_expected, 0.0) / mean_rate
         walks = _fit_walks(walks, counts, prior, now_s, is_refit)
 
         sums = np.array([self._tables[span].sum(axis=0) for span in self._spans])[:, :, : len(self.retention)]
@@ -155,6 +159,27 @@ class RawFit:
         self.means = replace(self.means, paths=fit_paths(means, totals, prior, now_s, is_refit))
         self.walks = replace(self.walks, paths=walks)
         return np.asarray(expected.sum(axis=1))
+
+    def _sum_outliers(self, mean_rate: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Sum the cells in which a store's rate is far above its segment's, which the walks must leave out.
+
+        The stores that notice a chain-wide rise first look like that. Their posteriors absorb the rise, so their many
+        decisions would seem to prove that nothing has changed.
+
+        Returns:
+            The redemptions and the exposure times the posterior rates, by bucket, segment and offer, and the last
+            bucket's exposure by offer.
+        """
+        records, structure = self._records, self._widen_structure()
+        rates = self._tables[:, posteriors.RATE, : mean_rate.shape[1]]
+        limit = mean_rate * np.exp(constants.RESIDUAL_LIMIT * np.sqrt(structure.spread + structure.level_variance))
+        cells = stores, offers = np.nonzero(rates > limit[records.segments])
+        indices = records.segments[stores] * mean_rate.shape[1] + offers
+        counts = [each.store_redeemed[cells].astype(float) for each in records.buckets]
+        redeemed = [sum_by_index(indices, each, *mean_rate.shape) for each in counts]
+        exposures = [each.exposure[cells].astype(float) for each in records.buckets]
+        expected = [sum_by_index(indices, each * rates[cells], *mean_rate.shape) for each in exposures]
+        return np.array(redeemed), np.array(expected), sum_by_index(offers, exposures[-1], mean_rate.shape[1])
 
     def _widen_structure(self) -> Structure:
         structure = self.walks.structure

@@ -135,7 +135,7 @@ class CentralizedLearner(Learner):
             response_s=interval_checkout_count / checkouts_per_s + wait_s,
             remaining_s=np.clip(fit.offers.end_s - now_s - wait_s, 0, constants.STORE.max_horizon_s),
             age_s=now_s - np.maximum(fit.offers.prior.start_s, self._first_checkout_s),
-            private_shares=np.maximum(served / (served.sum() + 1) - self._plan.shares, 0),
+            private_shares=np.maximum(raw_fit.typical_share * served / (served.sum() + 1) - self._plan.shares, 0),
         )
         self._plan = plan_probes(raw_fit, supply, now_s)
         priors = build_priors(fit, self._plan.resolved_share, now_s, max(len(self._positions), MIN_SEARCH_STORE_COUNT))

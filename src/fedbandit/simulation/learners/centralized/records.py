@@ -11,11 +11,12 @@ from fedbandit.learning.view import delay
 
 @dataclass(slots=True)
 class Bucket:
-    """Consecutive steps. `exposure` is by store and offer, and `redeemed` by segment and offer."""
+    """Consecutive steps. The arrays are by store and offer, but `redeemed` is by segment and offer."""
 
     first_step: int
     exposure: NDArray[np.float32]
     """Decisions times the cycles' factor, as it was estimated at the time."""
+    store_redeemed: NDArray[np.float32]
     redeemed: FloatArray
 
 
@@ -63,6 +64,7 @@ class Records:
         self._timeline[2:] = map(move_columns, self._timeline[2:])
         for bucket in self.buckets:
             bucket.exposure = move_columns(bucket.exposure)  # type: ignore[arg-type, assignment]
+            bucket.store_redeemed = move_columns(bucket.store_redeemed)  # type: ignore[arg-type, assignment]
             bucket.redeemed = move_columns(bucket.redeemed)
 
     def add_decisions(
@@ -73,7 +75,8 @@ class Records:
             self._timeline = [np.concatenate([column, np.zeros_like(column)]) for column in self._timeline]
         if not self._new_decisions:
             redeemed = np.zeros((self.segments[-1] + 1, len(cycle)))
-            self.buckets.append(Bucket(self.step_count, np.zeros(self.redeemed.shape, np.float32), redeemed))
+            exposure = np.zeros(self.redeemed.shape, np.float32)
+            self.buckets.append(Bucket(self.step_count, exposure, np.zeros_like(exposure), redeemed))
         self.step_count += 1
         timeline, totals = self.timeline, np.bincount(offers, counts, len(cycle))
         timeline.span_s[-1], timeline.decisions[-1], timeline.exposure[-1] = span_s, totals, totals * cycle
@@ -83,15 +86,17 @@ class Records:
     def add_redemptions(self, stores: IntArray, offers: IntArray, counts: IntArray, steps: IndexArray) -> None:
         """`steps` holds the index of each decision's step."""
         offer_count, shape = self.redeemed.shape[1], self.buckets[0].redeemed.shape
-        amounts = counts.astype(float)
-        np.add.at(self.redeemed.reshape(-1), stores * offer_count + offers, amounts)
+        amounts, store_cells = counts.astype(float), stores * offer_count + offers
+        np.add.at(self.redeemed.reshape(-1), store_cells, amounts)
         np.add.at(self.timeline.redeemed.reshape(-1), steps * offer_count + offers, amounts)
         buckets = np.searchsorted([bucket.first_step for bucket in self.buckets], steps, "right") - 1
         first = int(buckets.min(initial=len(self.buckets) - 1))
         cells = ((buckets - first) * shape[0] + self.segments[stores]) * offer_count + offers
         sums = sum_by_index(cells, amounts, len(self.buckets) - first, *shape)
-        for bucket, redeemed in zip(self.buckets[first:], sums, strict=True):
+        for index, (bucket, redeemed) in enumerate(zip(self.buckets[first:], sums, strict=True), first):
             bucket.redeemed += redeemed
+            is_member = buckets == index
+            np.add.at(bucket.store_redeemed.reshape(-1), store_cells[is_member], amounts[is_member].astype(np.float32))
 
     def merge_buckets(self, epoch_start_s: FloatArray) -> IndexArray:
         """Merge the buckets whose first steps lie in one epoch. Return each remaining bucket's epoch."""
@@ -100,6 +105,7 @@ class Records:
         for index in np.flatnonzero(np.diff(epochs) == 0)[::-1]:
             later = self.buckets.pop(index + 1)
             self.buckets[index].exposure += later.exposure
+            self.buckets[index].store_redeemed += later.store_redeemed
             self.buckets[index].redeemed += later.redeemed
         return np.unique(epochs)
 
