@@ -8,6 +8,7 @@ import pytest
 from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.coordinator.admin.schema import CHANGES_PATH
 from fedbandit.coordinator.changes import SetHoldout
+from fedbandit.coordinator.settings import SETTINGS_PATH, decode_settings
 from fedbandit.protocol.refusals import RefusedError
 from tests.admin.harness import run_chain
 
@@ -20,7 +21,6 @@ def chain(tmp_path):
         yield chain
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an import sends whole offers without a precondition")
 def test_offer_import_keeps_a_concurrent_pause(chain, monkeypatch):
     def send_request(client, path, body=None):
         if body is not None:
@@ -33,7 +33,6 @@ def test_offer_import_keeps_a_concurrent_pause(chain, monkeypatch):
     assert chain.admin.get_catalogue().offers[0].is_paused
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a change has no precondition")
 def test_delayed_request_does_not_revert_a_pause(chain, monkeypatch):
     def send_request(client, path, body=None):
         if body is not None:
@@ -51,7 +50,6 @@ def test_delayed_request_does_not_revert_a_pause(chain, monkeypatch):
     assert chain.admin.get_catalogue().offers[0].is_paused
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an outcome is stored by command_id alone")
 def test_reused_command_id_confirms_only_an_applied_change(chain):
     for index, offer_id in enumerate(("apple", "bread")):
         change = {"type": "update_offers", "offer_ids": [offer_id], "is_paused": True}
@@ -60,9 +58,62 @@ def test_reused_command_id_confirms_only_an_applied_change(chain):
             assert chain.admin.get_catalogue().offers[index].is_paused
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a holdout's offer only has to be listed")
 def test_holdout_with_a_paused_offer_is_refused(chain):
     chain.run_command("offers", "pause", "apple")
     with contextlib.suppress(RefusedError):
         chain.admin.submit_change(SetHoldout(("001",), ("apple",)))
     assert not chain.admin.get_store("001").is_holdout
+
+
+def run_before_first_change(monkeypatch, run_other_command):
+    def send_request(client, path, body=None):
+        if body is not None:
+            monkeypatch.undo()
+            run_other_command()
+        return SEND_REQUEST(client, path, body)
+
+    monkeypatch.setattr(AdminClient, "send_request", send_request)
+
+
+def test_offer_import_keeps_a_concurrent_retirement(chain, monkeypatch):
+    run_before_first_change(monkeypatch, lambda: chain.run_command("offers", "retire", "apple"))
+    chain.run_command("offers", "import", chain.write_file("prices.csv", "id,value\napple,2\n"), exit_code=1)
+    assert [offer.offer_id for offer in chain.admin.get_catalogue().offers] == ["bread"]
+
+
+@pytest.mark.parametrize("command, exit_code", [("finish-rotation", 1), ("rotate-tokens", 0)])
+def test_concurrent_rotation_cuts_off_no_store(chain, monkeypatch, command, exit_code):
+    old_hashes = [bytes.fromhex(store.token_hash) for store in chain.admin.get_stores()]
+    run_before_first_change(monkeypatch, lambda: chain.run_command("stores", "rotate-tokens"))
+    chain.run_command("stores", command, exit_code=exit_code)
+    settings = decode_settings(chain.admin.send_request(SETTINGS_PATH), None, "the settings")
+    assert [account.previous_token_hash for account in settings.accounts] == old_hashes
+
+
+def test_concurrent_store_imports_issue_one_token(chain, monkeypatch):
+    arguments, contents = ("stores", "import", chain.write_file("new.csv", "id,segment\nnew,city\n")), []
+
+    def import_store():
+        chain.run_command(*arguments)
+        contents.append(chain.get_store_path("new").read_text())
+
+    run_before_first_change(monkeypatch, import_store)
+    chain.run_command(*arguments)
+    assert contents == [chain.get_store_path("new").read_text()]
+
+
+def test_repeated_command_is_confirmed_although_it_is_no_longer_valid(chain):
+    change = {"type": "upsert_offers", "offers": [{"offer_id": "apple", "segments": ["rural"]}]}
+    body = json.dumps({"command_id": "limit", "change": change}).encode()
+    reply = chain.admin.send_request(CHANGES_PATH, body)
+    chain.run_command("offers", "retire", "apple")
+    chain.run_command("stores", "import", chain.write_file("moved.csv", "id,segment\n003,city\n"))
+    assert chain.admin.send_request(CHANGES_PATH, body) == reply
+
+
+def test_holdout_with_an_offer_of_another_segment_is_refused(chain):
+    chain.run_command("offers", "import", chain.write_file("limits.csv", "id,segments\napple,rural\n"))
+    with pytest.raises(RefusedError, match="segment 'city'"):
+        chain.admin.submit_change(SetHoldout(("001", "003"), ("apple",)))
+    chain.admin.submit_change(SetHoldout(("003",), ("apple",)))
+    assert "Warning: the holdout's offers ['apple']" in chain.run_command("offers", "retire", "apple")

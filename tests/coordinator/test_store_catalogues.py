@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
+from fedbandit.coordinator.change_api import check_new_change
 from fedbandit.coordinator.changes import Enrolment, SetCampaign, SetHoldout, UpsertOffers, UpsertStores
-from fedbandit.coordinator.operator_commands import check_new_change
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import InputError
@@ -75,3 +75,13 @@ def test_store_of_the_release_gets_only_the_fields_that_it_knows():
     catalogue = msgspec.msgpack.decode(section.encoded)
     assert catalogue.keys() <= {"offers", "campaign_start_s", "campaign_end_s"}
     assert catalogue["offers"][0].keys() <= {"offer_id", "start_s", "is_paused"}
+
+
+@pytest.mark.parametrize("fields", [None, {"is_paused": True}, {"segments": ("rural",)}, {"end_s": 100.0}])
+def test_holdout_serves_the_other_offers_once_its_own_is_unavailable(fields):
+    def list_active_ids(offers, time_s):
+        catalogue = Catalogue((*offers, Offer("coffee"), Offer("cocoa", is_paused=True))).specialize("city", ("tea",))
+        return [offer.offer_id for offer in catalogue.offers if offer.is_active(time_s)]
+
+    assert list_active_ids([Offer("tea", end_s=100.0)], 99) == list_active_ids([Offer("tea")], 100) == ["tea"]
+    assert list_active_ids([] if fields is None else [Offer("tea", **fields)], 100) == ["coffee"]

@@ -14,7 +14,7 @@ import msgspec
 from fedbandit.aggregator.status import SUMMARY_PATH, BatchSummary
 from fedbandit.client.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.changes import Change, ChangeReply, ChangeSummary
+from fedbandit.coordinator.changes import Change, ChangePosition, ChangeReply, ChangeSummary
 from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
@@ -146,8 +146,8 @@ class AdminClient(ServiceClient[AdminConfig]):
         request = schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run)
         return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeSummary)
 
-    def submit_command(self, command_id: str, change: Change) -> ChangeReply:
-        request = schema.ChangeRequest(command_id, change)
+    def submit_command(self, command_id: str, change: Change, base_position: ChangePosition) -> ChangeReply:
+        request = schema.ChangeRequest(command_id, change, base_position=base_position)
         return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeReply)
 
 

@@ -1,7 +1,9 @@
 """An operator's connection to the cluster, together with the files beside `admin.toml`."""
 
 import contextlib
+import logging
 import secrets
+from collections.abc import Callable
 from pathlib import Path
 
 from fedbandit.admin.client import AdminClient
@@ -10,8 +12,12 @@ from fedbandit.coordinator.changes import Change, ChangePosition, ChangeSummary
 from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME
 from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.coordinator.settings import SETTINGS_PATH
-from fedbandit.protocol.errors import FedbanditError
-from fedbandit.protocol.refusals import RefusedError
+from fedbandit.protocol.errors import FedbanditError, InputError
+from fedbandit.protocol.refusals import RefusalCode, RefusedError
+
+logger = logging.getLogger(__name__)
+
+MAX_ATTEMPT_COUNT = 100
 
 
 class AdminSession:
@@ -23,12 +29,32 @@ class AdminSession:
         self.stores_directory = config_path.parent / STORES_DIRECTORY_NAME
 
     def apply_change(self, change: Change) -> ChangeSummary:
+        """Apply a change that does not depend on what the command has read."""
+        return self.run_transaction(lambda _: change)
+
+    def run_transaction(self, plan_change: Callable[[ChainStatus], Change | None]) -> ChangeSummary:
+        """Apply the result of `plan_change`, unless it is None. `plan_change` runs again after a conflict.
+
+        It must itself read all that its result depends on. A request that arrives late never undoes a newer change.
+        """
+        for _ in range(MAX_ATTEMPT_COUNT):
+            status = self.client.get_status()
+            if (change := plan_change(status)) is None:
+                return ChangeSummary()
+            try:
+                return self._submit_change(change, ChangePosition(status.epoch, status.change_count))
+            except RefusedError as error:
+                if error.refusal.code is not RefusalCode.CONFLICT:
+                    raise
+            logger.warning("a concurrent change conflicts with this one, which is planned again")
+        raise InputError(f"nothing was changed, because concurrent changes conflicted {MAX_ATTEMPT_COUNT} times")
+
+    def _submit_change(self, change: Change, base_position: ChangePosition) -> ChangeSummary:
         """Record `change` for a later restore, apply it, and record the cluster's confirmation."""
-        status = self.client.get_status()
-        command_id, position = secrets.token_hex(16), ChangePosition(status.epoch, status.change_count + 1)
-        self.changes.add_change(command_id, position, change)
+        command_id = secrets.token_hex(16)
+        self.changes.add_change(command_id, ChangePosition(base_position.epoch, base_position.number + 1), change)
         try:
-            reply = self.client.submit_command(command_id, change)
+            reply = self.client.submit_command(command_id, change, base_position)
         except RefusedError:
             self.changes.remove_change(command_id)
             raise

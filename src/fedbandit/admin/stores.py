@@ -17,7 +17,7 @@ from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_settings import keep_own_settings
-from fedbandit.coordinator.admin.schema import StoreRecord
+from fedbandit.coordinator.admin.schema import ChainStatus, StoreRecord
 from fedbandit.coordinator.changes import (
     Enrolment,
     RevokePreviousTokens,
@@ -61,7 +61,8 @@ def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) ->
     return StoreImport(added, moved, len(segments) - len(added) - len(moved), absent_ids)
 
 
-def run_import(session: AdminSession, plan: StoreImport, *, is_dry_run: bool) -> None:
+def prepare_import(session: AdminSession, plan: StoreImport, *, is_dry_run: bool) -> UpsertStores | None:
+    """Record the new stores' tokens and return the change, or None if nothing is to be applied."""
     privacy = session.client.config.privacy
     tokens = {store_id: generate_token() for store_id in plan.added}
     enrolments = [
@@ -73,7 +74,8 @@ def run_import(session: AdminSession, plan: StoreImport, *, is_dry_run: bool) ->
         session.client.submit_change(change, is_dry_run=True)
     elif enrolments:
         session.tokens.add_tokens(tokens.items(), privacy)
-        session.apply_change(change)
+        return change
+    return None
 
 
 def rotate_token(session: AdminSession, store_id: str) -> Path:
@@ -84,10 +86,25 @@ def rotate_token(session: AdminSession, store_id: str) -> Path:
     return get_store_config_path(session.stores_directory, store_id)
 
 
-def rotate_all_tokens(session: AdminSession) -> None:
-    store_ids = list(_get_token_hashes(session.client.get_stores()))
-    session.apply_change(RevokePreviousTokens())  # For a restore, which does not know that the last rotation ended.
-    session.apply_change(RotateStoreTokens(_issue_tokens(session, store_ids)))
+def rotate_all_tokens(session: AdminSession) -> int:
+    """Begin a rotation and return 0. If one is under way, return the number of stores on their old token instead."""
+    waiting_count = 0
+
+    def is_under_way(status: ChainStatus) -> bool:
+        nonlocal waiting_count
+        waiting_count = status.stores.counts_by_condition["previous-token"]
+        return waiting_count > 0
+
+    def plan_rotation(status: ChainStatus) -> RotateStoreTokens | None:
+        if is_under_way(status):
+            return None
+        return RotateStoreTokens(_issue_tokens(session, list(_get_token_hashes(session.client.get_stores()))))
+
+    # For a restore, which does not know that the last rotation ended.
+    session.run_transaction(lambda status: None if is_under_way(status) else RevokePreviousTokens())
+    if not waiting_count:
+        session.run_transaction(plan_rotation)
+    return waiting_count
 
 
 def _issue_tokens(session: AdminSession, store_ids: Sequence[str]) -> dict[str, bytes]:

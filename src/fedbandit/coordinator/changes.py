@@ -1,5 +1,6 @@
 """The changes that an operator can make. Each is atomic and repeatable. They also decode from JSON."""
 
+import hashlib
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -123,6 +124,10 @@ Change = (
 )
 
 
+def compute_change_digest(change: Change) -> bytes:
+    return hashlib.blake2b(msgspec.msgpack.encode(change, order="deterministic"), digest_size=16).digest()
+
+
 class ChangeSummary(msgspec.Struct, frozen=True):
     added_count: int = 0
     updated_count: int = 0
@@ -143,6 +148,7 @@ class ChangeReceipt(msgspec.Struct, frozen=True):
     epoch: int
     number: int
     time_ms: int
+    change_digest: bytes = b""
 
 
 class ChangeReply(ChangeSummary, frozen=True):

@@ -8,7 +8,7 @@ from typing import final
 
 import msgspec
 
-from fedbandit.coordinator.changes import Change
+from fedbandit.coordinator.changes import Change, ChangePosition
 from fedbandit.coordinator.settings import Settings
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.view import TotalsRow, extract_released_model
@@ -141,6 +141,8 @@ class ApplyChange(LoggedCommand, frozen=True, tag=5):
     change: Change
     keeps_period_start: bool = False
     """False before log format 4, which counted a new renewal period from the chain's creation."""
+    base_position: ChangePosition | None = None
+    """The last change before the operator read the state. None applies `change` at any position."""
 
 
 class ReportSettings(LoggedCommand, frozen=True, tag=13):

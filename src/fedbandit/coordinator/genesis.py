@@ -2,11 +2,12 @@
 
 from collections.abc import Sequence
 
+from fedbandit.coordinator.change_api import check_new_change
 from fedbandit.coordinator.changes import Enrolment, SetCampaign, UpsertOffers, UpsertStores
 from fedbandit.coordinator.epochs import begin_epoch
 from fedbandit.coordinator.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.operator_commands import apply_change, check_new_change
+from fedbandit.coordinator.operator_commands import apply_change
 from fedbandit.coordinator.state import CoordinatorState, Recovery
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.view import ViewVersion

@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator import changes
 from fedbandit.coordinator.accounts import Account
-from fedbandit.coordinator.changes import Change, ChangeReceipt, ChangeSummary, Enrolment
+from fedbandit.coordinator.change_conflicts import has_conflict, record_stripes
+from fedbandit.coordinator.changes import Change, ChangeReceipt, ChangeSummary, Enrolment, compute_change_digest
 from fedbandit.coordinator.commands import ApplyChange
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_OUTCOME_WINDOW_S, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
+from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
 
 RETAINED_OUTCOME_COUNT = 1_000
 MAX_SEGMENT_NAME_COUNT = 2**16
@@ -35,15 +36,19 @@ class Plan:
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
-    """Record the outcome of an authorized command in `state.change_outcomes`, unless its ID is already there."""
+    """Record the outcome of an authorized command in `state.change_outcomes`, unless it is there or conflicts."""
     if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
+        return
+    if has_conflict(state, command.change, command.base_position):
         return
     try:
         summary = apply_change(state, command.change, command.keeps_period_start)
     except InputError as error:
         record_outcome(state, command.command_id, str(error), None)
     else:
-        receipt = ChangeReceipt(state.version.epoch, state.change_count, state.time_ms)
+        record_stripes(state, command.change)
+        digest = compute_change_digest(command.change)
+        receipt = ChangeReceipt(state.version.epoch, state.change_count, state.time_ms, digest)
         record_outcome(state, command.command_id, summary, receipt)
 
 
@@ -141,27 +146,6 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             )
         case _:
             assert_never(change)
-
-
-def check_new_change(state: CoordinatorState, change: Change) -> None:
-    """Raise `InputError` for a change that must not enter the log, although an older log may hold it."""
-    if isinstance(change, changes.UpsertOffers):
-        listed = {offer.offer_id: offer for offer in state.catalogue.offers}
-        segments = state.list_populated_segments()
-        for offer in change.offers:
-            _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
-
-
-def _check_offer(offer: Offer, previous: Offer, segments: Sequence[str]) -> None:
-    """Check what differs from `previous`. `segments` is empty before the first store is enrolled."""
-    if offer.outcome_window_s > max(MAX_OUTCOME_WINDOW_S, previous.outcome_window_s):
-        raise InputError(
-            f"offer_id {offer.offer_id!r}: outcome_window_s exceeds the limit of {MAX_OUTCOME_WINDOW_S:.0f}"
-        )
-    if segments and (unknown := sorted(set(offer.segments).difference(segments, previous.segments))):
-        raise InputError(
-            f"offer_id {offer.offer_id!r}: no store is in the segment {unknown[0]!r}; there are {sorted(segments)}"
-        )
 
 
 def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment], keeps_period_start: bool) -> Plan:

@@ -86,7 +86,8 @@ def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRe
             summary = apply_change(state, _omit_unknown_ids(state, change), record.command_id is not None)
             report.recovered_change_count += 1
             if record.command_id is not None:
-                record_outcome(state, record.command_id, summary, ChangeReceipt(epoch, number, state.time_ms))
+                receipt = ChangeReceipt(epoch, number, state.time_ms, changes.compute_change_digest(change))
+                record_outcome(state, record.command_id, summary, receipt)
     except InputError as error:
         report.skipped.append((record, str(error)))
     state.logged_time, state.change_count = logged_time, number

@@ -14,7 +14,8 @@ from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.history import record_history
 from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.aggregation.holding import HeldUploads
-from fedbandit.coordinator.changes import Change, ChangeSummary
+from fedbandit.coordinator.change_api import build_change_reply, check_new_command
+from fedbandit.coordinator.changes import ChangeReply
 from fedbandit.coordinator.clock_reporter import ClockReporter
 from fedbandit.coordinator.commands import ApplyChange, Merge
 from fedbandit.coordinator.held_downloads import HeldDownloads
@@ -26,9 +27,7 @@ from fedbandit.coordinator.store_api import StoreRequest, answer_request, check_
 from fedbandit.coordinator.uploads import authenticate_store
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
-from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.messages import PENDING_HOLD_S
-from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import HELD_RESPONSE, UNAVAILABLE, Respond, encode_refusal
@@ -84,20 +83,15 @@ class Coordinator:
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
 
-    async def submit_change(self, command_id: str, admin_token_hash: bytes, change: Change) -> ChangeSummary:
-        """Apply `change` once for `command_id`. Raises `InputError`, `RefusedError` or `LogUnavailableError`."""
-        if command_id not in self.state.change_outcomes:
+    async def submit_change(self, command: ApplyChange) -> ChangeReply:
+        """Apply the change once for its ID. Raises `InputError`, `RefusedError` or `LogUnavailableError`."""
+        if command.command_id not in self.state.change_outcomes:
+            check_new_command(self.state, command)
             # A committed command that does not decode would stop every replica.
-            command = ApplyChange(command_id, admin_token_hash, change, keeps_period_start=True)
             command = decode_message(encode_message(command), ApplyChange)
             await self.group_commit.confirm_state()  # Answers the stores that waited while a large change was decoded.
             await self.group_commit.commit(command)
-        outcome = self.state.change_outcomes.get(command_id)
-        if outcome is None:
-            raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, "the admin token is no longer valid"))
-        if isinstance(outcome, str):
-            raise InputError(outcome)
-        return outcome
+        return build_change_reply(self.state, command)
 
     def handle_request(self, request: StoreRequest, respond: Respond) -> None:
         if not self.is_ready:

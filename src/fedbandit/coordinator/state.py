@@ -159,6 +159,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """The summaries or error messages of the most recent operator commands, by command ID."""
     change_receipts: dict[str, ChangeReceipt] = {}
     """Of those that took effect."""
+    stripe_positions: dict[int, ChangePosition] = {}
+    """The last change of each stripe of `change_conflicts`."""
     settings_revision: int = 0
     """Rises whenever a copy of the settings becomes outdated, except through uploads and first contacts."""
     estimates_revision: int = 0

@@ -83,9 +83,13 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
         """Return what a store of `segment` receives. An offer that it must not serve is paused.
 
         `holdout_offer_ids` is None unless the store is in the holdout. It is empty if the holdout serves every offer.
+        Otherwise the other offers start once all of these have ended, are paused or are not served in `segment`.
         """
-        offers = []
-        for offer in self.limit_to_campaign().offers:
-            is_served = offer.is_in_segment(segment) and (not holdout_offer_ids or offer.offer_id in holdout_offer_ids)
-            offers.append(replace(offer, segments=(), is_paused=offer.is_paused or not is_served))
+        offers = [
+            replace(offer, segments=(), is_paused=offer.is_paused or not offer.is_in_segment(segment))
+            for offer in self.limit_to_campaign().offers
+        ]
+        fixed_ids = set(holdout_offer_ids or ())
+        if ends_s := [each.end_s or math.inf for each in offers if each.offer_id in fixed_ids and not each.is_paused]:
+            offers = [each if each.offer_id in fixed_ids else each.limit_period(max(ends_s), None) for each in offers]
         return replace(self, offers=tuple(offers), limits_offers=False, is_holdout=holdout_offer_ids is not None)

@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.holdout.assignment import FILE_NAME, Assignment, draw_blocks, load_assignment, save_assignment
 from fedbandit.admin.holdout.comparison import compare_groups
 from fedbandit.admin.respelling import check_respelled_ids
@@ -53,6 +54,7 @@ def start_holdout(
     """
     if not 1e-6 <= share <= 0.5:
         raise InputError(f"--share must be above 0 and at most 0.5, not {share:g}")
+    click.get_current_context().with_resource(lock_directory(session.config_path.parent))
     path = session.config_path.with_name(FILE_NAME)
     assignment = load_assignment(path) if path.exists() else None
     if assignment is not None and assignment.end_s is None:
@@ -65,7 +67,8 @@ def start_holdout(
                 f"{csv_path}: {len(unknown_ids):,} stores are unknown or revoked, such as {unknown_ids[0]!r}"
             )
         blocks = draw_blocks({key: row[0] for key, row in totals.items()}, segments, share, random.SystemRandom())
-        session.client.submit_change(SetHoldout((), offer_ids), is_dry_run=True)
+        drawn_ids = tuple(store_id for block in blocks for store_id in block.holdout_ids)
+        session.client.submit_change(SetHoldout(drawn_ids, offer_ids), is_dry_run=True)
         if assignment is not None:
             click.echo(
                 f"The last holdout is now in {path.replace(path.with_stem(f'holdout-{assignment.start_s:.0f}'))}."
@@ -83,6 +86,7 @@ def start_holdout(
 @session_option
 def stop_holdout(session: AdminSession) -> None:
     """Let every store learn again. The draw stays in holdout.json for `compare`."""
+    click.get_current_context().with_resource(lock_directory(session.config_path.parent))
     summary = session.apply_change(SetHoldout(()))
     path = session.config_path.with_name(FILE_NAME)
     if path.exists() and (assignment := load_assignment(path)).end_s is None:

@@ -1,6 +1,6 @@
 """fedbandit offers"""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import click
@@ -12,7 +12,7 @@ from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import format_duration, format_minute, get_offer_state
-from fedbandit.coordinator.changes import Change, RetireOffers, SetCampaign, UpdateOffers
+from fedbandit.coordinator.changes import Change, ChangeSummary, RetireOffers, SetCampaign, UpdateOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offers
@@ -84,8 +84,7 @@ def import_offers(
 
     A column that the file lacks changes nothing. An empty cell removes the date or limit.
     """
-    offers = read_offers(csv_path, csv_options, session.client.get_catalogue().offers)
-    _upsert_offers(session, offers, is_dry_run, retire_missing)
+    _upsert_offers(session, lambda listed: read_offers(csv_path, csv_options, listed), is_dry_run, retire_missing)
 
 
 @command.command("add")
@@ -102,9 +101,13 @@ def import_offers(
 def add_offer(session: AdminSession, **cells: str) -> None:
     """Add one offer."""
     offer = parse_offer_cells(cells)
-    if any(listed.offer_id == offer.offer_id for listed in session.client.get_catalogue().offers):
-        raise InputError(f"offer_id {offer.offer_id!r} exists; change it with `offers revalue` or `offers import`")
-    _upsert_offers(session, [offer], is_dry_run=False, retires_others=False)
+
+    def build_offers(listed: Sequence[Offer]) -> list[Offer]:
+        if any(each.offer_id == offer.offer_id for each in listed):
+            raise InputError(f"offer_id {offer.offer_id!r} exists; change it with `offers revalue` or `offers import`")
+        return [offer]
+
+    _upsert_offers(session, build_offers, is_dry_run=False, retires_others=False)
 
 
 @command.command("pause")
@@ -147,11 +150,17 @@ def revalue_offer(offer_id: str, value: str, session: AdminSession) -> None:
 @session_option
 def set_campaign(start: str, end: str, session: AdminSession) -> None:
     """Set the period in which offers are served, and over which exploration and the privacy budget are planned."""
-    start_s, end_s = parse_period(start, end)
-    start_s = start_s or session.client.get_catalogue().campaign_start_s
-    if end_s is not None and end_s <= start_s:
-        raise InputError(f"--end {end} is not after the campaign's start, {format_minute(start_s)}")
-    session.apply_change(SetCampaign(start_s, end_s, limits_offers=True))
+    given_start_s, end_s = parse_period(start, end)
+    start_s = given_start_s
+
+    def plan_change(_status: schema.ChainStatus) -> Change:
+        nonlocal start_s
+        start_s = given_start_s or session.client.get_catalogue().campaign_start_s
+        if end_s is not None and end_s <= start_s:
+            raise InputError(f"--end {end} is not after the campaign's start, {format_minute(start_s)}")
+        return SetCampaign(start_s, end_s, limits_offers=True)
+
+    session.run_transaction(plan_change)
     click.echo(f"The campaign runs from {format_minute(start_s)} to {format_minute(end_s) if end_s else 'no end'}.")
 
 
@@ -174,21 +183,51 @@ def _format_estimate(item: schema.OfferEstimate) -> list[object]:
     return [*cells, f"{item.rate:.2%}", interval, f"{item.expected_value:.4f}", format_duration(item.evidence_age_s)]
 
 
-def _upsert_offers(session: AdminSession, offers: Sequence[Offer], is_dry_run: bool, retires_others: bool) -> None:
-    plan = plan_import(offers, session.client.get_catalogue(), retires_others=retires_others)
-    if plan.differences:
-        print_table(("action", "offer_id", "detail"), plan.differences)
-    _apply_change(session, plan.change, is_dry_run)
+def _upsert_offers(
+    session: AdminSession,
+    build_offers: Callable[[Sequence[Offer]], Sequence[Offer]],
+    is_dry_run: bool,
+    retires_others: bool,
+) -> None:
+    """`build_offers` gets the listed offers, and returns those to add or replace."""
+
+    def plan_change() -> Change:
+        catalogue = session.client.get_catalogue()
+        plan = plan_import(build_offers(catalogue.offers), catalogue, retires_others=retires_others)
+        if plan.differences:
+            print_table(("action", "offer_id", "detail"), plan.differences)
+        return plan.change
+
+    if is_dry_run:
+        summary = session.client.submit_change(plan_change(), is_dry_run=True)
+        click.echo(f"Dry run, nothing was changed. Offers: {_format_summary(summary)}.")
+    else:
+        _report_change(session, session.run_transaction(lambda _: plan_change()))
 
 
-def _apply_change(session: AdminSession, change: Change, is_dry_run: bool = False) -> None:
-    summary = session.client.submit_change(change, is_dry_run=True) if is_dry_run else session.apply_change(change)
-    counts = (
+def _apply_change(session: AdminSession, change: Change) -> None:
+    _report_change(session, session.apply_change(change))
+
+
+def _report_change(session: AdminSession, summary: ChangeSummary) -> None:
+    status = session.client.get_status()
+    click.echo(
+        f"Offers: {_format_summary(summary)}. "
+        f"Stores that have not received the current offers yet: {status.stores.outdated_catalogue_count:,}."
+    )
+    if status.holdout_offer_ids:
+        offers = session.client.get_catalogue().offers
+        served_ids = {offer.offer_id for offer in offers if offer.is_active(status.time_s)}
+        if inactive_ids := sorted(set(status.holdout_offer_ids) - served_ids):
+            click.echo(
+                f"Warning: the holdout's offers {inactive_ids} are not active. Its stores serve random offers where "
+                "none is left, which changes what `holdout compare` measures.",
+                err=True,
+            )
+
+
+def _format_summary(summary: ChangeSummary) -> str:
+    return (
         f"{summary.added_count} added, {summary.updated_count} updated, "
         f"{summary.retired_count} retired, {summary.unchanged_count} unchanged"
     )
-    if is_dry_run:
-        click.echo(f"Dry run, nothing was changed. Offers: {counts}.")
-    else:
-        outdated_count = session.client.get_status().stores.outdated_catalogue_count
-        click.echo(f"Offers: {counts}. Stores that have not received the current offers yet: {outdated_count:,}.")

@@ -13,7 +13,14 @@ from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_store
-from fedbandit.coordinator.changes import ConfirmNewStores, RevokePreviousTokens, SetBudgets, SetExcluded, SetStoreToken
+from fedbandit.coordinator.changes import (
+    Change,
+    ConfirmNewStores,
+    RevokePreviousTokens,
+    SetBudgets,
+    SetExcluded,
+    SetStoreToken,
+)
 from fedbandit.coordinator.enrolment import convert_to_renewal_ms
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.errors import InputError
@@ -46,17 +53,23 @@ def import_stores(
     none. Enrolled stores keep their token and their budget. Repeat the command if it was interrupted.
     """
     segments = read_stores(csv_path, CsvOptions(encoding))
-    enrolled = session.client.get_stores()
-    segments = unify_segments(csv_path, segments, {record.segment for record in enrolled})
-    plan = stores.plan_import(segments, enrolled)
-    _print_changes(plan)
-    write_json(json_path, plan)
-    stores.run_import(session, plan, is_dry_run=is_dry_run)
+    plan, populated = stores.StoreImport({}, {}, 0, []), set[str]()
+
+    def plan_change(_status: schema.ChainStatus) -> Change | None:
+        nonlocal plan, populated
+        enrolled = session.client.get_stores()
+        unified = unify_segments(csv_path, segments, {record.segment for record in enrolled})
+        plan = stores.plan_import(unified, enrolled)
+        populated = {*unified.values(), *(record.segment for record in enrolled if record.store_id not in unified)}
+        _print_changes(plan)
+        write_json(json_path, plan)
+        return stores.prepare_import(session, plan, is_dry_run=is_dry_run)
+
+    session.run_transaction(plan_change)
     click.echo(
         f"{'Dry run, nothing was changed. ' if is_dry_run else ''}Stores: {len(plan.added):,} added, "
         f"{len(plan.moved):,} moved, {plan.unchanged_count:,} unchanged, {len(plan.absent_ids):,} not in the file."
     )
-    populated = {*segments.values(), *(record.segment for record in enrolled if record.store_id not in segments)}
     for offer in session.client.get_catalogue().offers:
         if empty_names := sorted(set(offer.segments) - populated):
             click.echo(
@@ -173,10 +186,8 @@ def rotate_tokens(session: AdminSession) -> None:
 
     While a rotation is under way, the command only writes the files again.
     """
-    if waiting_count := session.client.get_status().stores.counts_by_condition["previous-token"]:
+    if waiting_count := stores.rotate_all_tokens(session):
         click.echo(f"A rotation is under way, so no token was issued. Stores on their old token: {waiting_count:,}.")
-    else:
-        stores.rotate_all_tokens(session)
     _write_configs(session, session.client.get_stores())
     click.echo("Copy each file to its store and restart its client. Then run `fedbandit stores finish-rotation`.")
 
@@ -186,13 +197,19 @@ def rotate_tokens(session: AdminSession) -> None:
 @session_option
 def finish_rotation(force: bool, session: AdminSession) -> None:
     """Check that every store has used its new token, and end the overlap."""
-    waiting_count = session.client.get_status().stores.counts_by_condition["previous-token"]
-    if waiting_count and not force:
-        raise InputError(
-            f"{waiting_count:,} stores have not used their new token, and would receive no more recalls; "
-            "`fedbandit stores list --condition previous-token` names them, and --force cuts them off"
-        )
-    session.apply_change(RevokePreviousTokens())  # Recorded, so that a restore does not revive an old token.
+    waiting_count = 0
+
+    def plan_change(status: schema.ChainStatus) -> Change:
+        nonlocal waiting_count
+        waiting_count = status.stores.counts_by_condition["previous-token"]
+        if waiting_count and not force:
+            raise InputError(
+                f"{waiting_count:,} stores have not used their new token, and would receive no more recalls; "
+                "`fedbandit stores list --condition previous-token` names them, and --force cuts them off"
+            )
+        return RevokePreviousTokens()  # Recorded, so that a restore does not revive an old token.
+
+    session.run_transaction(plan_change)
     click.echo(f"No old token is valid any more. Stores that are cut off: {waiting_count:,}.")
 
 

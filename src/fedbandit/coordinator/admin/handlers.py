@@ -17,9 +17,11 @@ from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterat
 from fedbandit.coordinator.admin.rankings import CHAIN
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
 from fedbandit.coordinator.admin.tokens import derive_token
-from fedbandit.coordinator.changes import ChangeReply
+from fedbandit.coordinator.change_api import check_new_command
+from fedbandit.coordinator.changes import ChangeSummary
+from fedbandit.coordinator.commands import ApplyChange
 from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.operator_commands import check_new_change, plan_change
+from fedbandit.coordinator.operator_commands import plan_change
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.settings import encode_settings
 from fedbandit.protocol.errors import ProtocolError
@@ -87,16 +89,17 @@ async def post_change(coordinator: Coordinator, request: HttpRequest) -> Respons
         body = msgspec.json.decode(request.body or b"", type=schema.ChangeRequest)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"invalid change request: {error}") from error
-    check_new_change(coordinator.state, body.change)
+    command = ApplyChange(
+        body.command_id, request.token_hash, body.change, keeps_period_start=True, base_position=body.base_position
+    )
     if body.is_dry_run:
-        summary = plan_change(coordinator.state, body.change).summary
-    else:
-        summary = await coordinator.submit_change(body.command_id, request.token_hash, body.change)
-        fields = {"change": body.change.__struct_config__.tag, "command_id": body.command_id}
-        logger.info("applied an operator's change", extra={"fields": fields | msgspec.structs.asdict(summary)})
-        receipt = coordinator.state.change_receipts.get(body.command_id)
-        summary = ChangeReply(**msgspec.structs.asdict(summary), receipt=receipt)
-    return build_json_response(summary)
+        check_new_command(coordinator.state, command)
+        return build_json_response(plan_change(coordinator.state, body.change).summary)
+    reply = await coordinator.submit_change(command)
+    counts = {name: getattr(reply, name) for name in ChangeSummary.__struct_fields__}
+    fields = {"change": body.change.__struct_config__.tag, "command_id": body.command_id}
+    logger.info("applied an operator's change", extra={"fields": fields | counts})
+    return build_json_response(reply)
 
 
 async def redirect_to_dashboard(coordinator: Coordinator, request: HttpRequest) -> Response:

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from fedbandit.coordinator.changes import Change
+from fedbandit.coordinator.changes import Change, ChangePosition
 
 STATUS_PATH = "/admin/v2/status"
 OFFERS_PATH = "/admin/v2/offers"
@@ -130,11 +130,16 @@ class OfferEstimate(Body, frozen=True):
 
 
 class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Requests with the same `command_id` are applied once."""
+    """Requests with the same `command_id` are applied once. Another change under that ID is refused.
+
+    `base_position` is the `epoch` and the `change_count` of an earlier status. The request gets 409 if a change since
+    then may have named the same offer, store or setting.
+    """
 
     command_id: Annotated[str, Meta(min_length=1, max_length=64)]
     change: Change
     is_dry_run: bool = False
+    base_position: ChangePosition | None = None
 
 
 class StoresQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

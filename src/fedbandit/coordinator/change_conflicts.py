@@ -1,0 +1,65 @@
+"""Optimistic concurrency control of operator changes.
+
+Invariant: a change with a base position takes effect only if no change after that position named one of its offers,
+stores or settings. IDs are hashed into a fixed number of stripes, so unrelated changes rarely conflict.
+"""
+
+import zlib
+from collections.abc import Iterable
+from typing import assert_never
+
+from fedbandit.coordinator import changes
+from fedbandit.coordinator.changes import Change, ChangePosition
+from fedbandit.coordinator.state import CoordinatorState
+
+_OFFER_STRIPES = range(1_024)
+_STORE_STRIPES = range(1_024, 2_048)
+_CAMPAIGN_STRIPE, _HOLDOUT_STRIPE, _ADMIN_TOKEN_STRIPE = range(2_048, 2_051)
+
+
+def has_conflict(state: CoordinatorState, change: Change, base: ChangePosition | None) -> bool:
+    if base is None:
+        return False
+    # A replica's copy of the settings can add the changes of an earlier epoch after this one has begun.
+    recovered = {} if state.recovery is None else state.recovery.change_counts
+    _, recovered_count = max(recovered.items(), default=(0, 0))
+    if base.epoch != state.version.epoch or not recovered_count <= base.number <= state.change_count:
+        return True
+    return any(state.stripe_positions.get(stripe, base) > base for stripe in _list_stripes(change))
+
+
+def record_stripes(state: CoordinatorState, change: Change) -> None:
+    """Call it after `change` took effect."""
+    position = ChangePosition(state.version.epoch, state.change_count)
+    state.stripe_positions.update(dict.fromkeys(_list_stripes(change), position))
+
+
+def _list_stripes(change: Change) -> Iterable[int]:
+    match change:
+        case changes.UpsertOffers():
+            offer_ids = (offer.offer_id for offer in change.offers)
+            return _OFFER_STRIPES if change.retires_others else _hash_ids(offer_ids, _OFFER_STRIPES)
+        case changes.UpdateOffers() | changes.RetireOffers():
+            return _hash_ids(change.offer_ids, _OFFER_STRIPES)
+        case changes.UpsertStores():
+            return _hash_ids((enrolment.store_id for enrolment in change.stores), _STORE_STRIPES)
+        case changes.SetStoreToken() | changes.SetExcluded():
+            return _hash_ids([change.store_id], _STORE_STRIPES)
+        case changes.SetBudgets() | changes.ConfirmNewStores():
+            return _hash_ids(change.store_ids, _STORE_STRIPES)
+        case changes.RotateStoreTokens():
+            return _hash_ids(change.token_hashes, _STORE_STRIPES)
+        case changes.RevokePreviousTokens():
+            return _STORE_STRIPES
+        case changes.SetCampaign():
+            return [_CAMPAIGN_STRIPE]
+        case changes.SetHoldout():
+            return [_HOLDOUT_STRIPE]
+        case changes.SetAdminToken():
+            return [_ADMIN_TOKEN_STRIPE]
+        case _:
+            assert_never(change)
+
+
+def _hash_ids(ids: Iterable[str], stripes: range) -> list[int]:
+    return sorted({stripes[zlib.crc32(each.encode()) % len(stripes)] for each in ids})
