@@ -1,4 +1,4 @@
-"""An aggregator that deviates from the protocol, with colluding stores, sees few draws of the coordinator's noise.
+"""An aggregator that deviates from the protocol, with colluding stores, sees one draw of the coordinator's noise.
 
 Store `a` is honest. Views show the totals, and the aggregator knows every other term of them.
 """
@@ -12,7 +12,14 @@ from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request
 from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.privacy.budget import STORE_NOISE_SHARE, compute_share_cost, convert_to_epsilon
 from fedbandit.protocol.aggregation import BatchReply
-from tests.aggregator.harness import MEMO_KEY, InMemoryAggregator, add_no_noise, close_batch, merge_pending
+from tests.aggregator.harness import (
+    MEMO_KEY,
+    InMemoryAggregator,
+    InMemoryDriver,
+    add_no_noise,
+    close_batch,
+    merge_pending,
+)
 from tests.aggregator.test_cohorts import get_totals, upload_masked
 from tests.coordinator.harness import InMemoryCoordinator
 
@@ -64,8 +71,7 @@ def test_restore_lets_at_most_one_unused_memo_be_merged():
     assert count_honest_merges(coordinator) == 1
 
 
-def test_denied_batch_gets_one_new_draw_after_a_restore():
-    """A stated limit: the restored coordinator cannot know that it has already released the increment."""
+def test_denied_batch_is_merged_once_after_a_restore():
     coordinator = InMemoryCoordinator()
     backup = coordinator.create_backup()
     sealed = upload_masked(coordinator, "a", values=HONEST_VALUES)
@@ -75,6 +81,35 @@ def test_denied_batch_gets_one_new_draw_after_a_restore():
         coordinator.exchange(sealed, granted_epoch=1)
         merge_pending(coordinator, InMemoryAggregator())
     assert count_honest_merges(coordinator) == 1
+
+
+@pytest.mark.parametrize("is_pending_in_backup", [False, True])
+def test_restores_give_no_new_draw_of_the_coordinators_noise(is_pending_in_backup):
+    """The aggregator denies every earlier batch, and adds no noise. Another increment changes each batch's layout."""
+    coordinator, released_totals = InMemoryCoordinator(), set()
+    backup = coordinator.create_backup()
+    sealed = upload_masked(coordinator, "a", values=HONEST_VALUES, cost=1_000)
+    backup = coordinator.create_backup() if is_pending_in_backup else backup
+    for index in range(4):
+        upload_masked(coordinator, "c", values=dict.fromkeys(["tea", "coffee"][index % 2 :], (1, 1)))
+        coordinator.exchange(sealed, granted_epoch=1)
+        InMemoryDriver(coordinator, InMemoryAggregator(), sampler=None).run_steps()
+        released_totals.add(get_totals(coordinator)[COCOA])
+        coordinator.restore_backup(backup)
+    ((_, _, noised_count, noised_sum),) = released_totals
+    assert (noised_count, noised_sum) != HONEST_VALUES["cocoa"]
+
+
+def test_coordinators_noise_depends_on_the_memo_key_and_the_increment():
+    def merge_batch(batch, memo_key):
+        return interpret_reply(batch, InMemoryAggregator().ask(build_request(batch, memo_key)), memo_key).cohorts
+
+    coordinator = InMemoryCoordinator()
+    for store_id in "ac":
+        upload_masked(coordinator, store_id, values=HONEST_VALUES, cost=1_000)
+    coordinator.advance_time()
+    batch = close_batch(coordinator.state, coordinator.apply)
+    assert len({cohort.values for key in (MEMO_KEY, "cd" * 32) for cohort in merge_batch(batch, key)}) == 4
 
 
 def test_documented_epsilon_if_both_servers_collude():

@@ -192,26 +192,20 @@ def _merge_cohorts_twice() -> None:
 
 def _omit_noise_signs() -> None:
     """The coordinator adds only the magnitude of its noise. The same bias at the aggregator would cancel it."""
-    from fedbandit.coordinator.aggregation import driver
+    from fedbandit.coordinator.aggregation import batches
 
-    class UnsignedNoisePool(driver.ServerNoisePool):
-        def _draw_noise(self, count, cost):
-            return abs(super()._draw_noise(count, cost))
-
-    driver.ServerNoisePool = UnsignedNoisePool
+    derive_noise = batches.derive_noise
+    batches.derive_noise = lambda *arguments: abs(derive_noise(*arguments))
 
 
 def _share_noise_draws() -> None:
     """Each server adds one draw to both a count and its sum."""
     sum_with_noise = CohortLayout.sum_with_noise
 
-    def sum_with_shared_noise(self, member_values, sampler) -> list[bytes]:
-        noise = [sampler([0], min(costs)) for costs in self.costs]
-        cohort_sums = sum_with_noise(self, member_values, lambda values, _: values)
-        return [
-            (np.frombuffer(sums, "<i4") + np.int32(draw)).tobytes()
-            for sums, draw in zip(cohort_sums, noise, strict=True)
-        ]
+    def sum_with_shared_noise(self, member_values, noise) -> list[bytes]:
+        for rows, costs in zip(self.row_ranges, self.costs, strict=True):
+            noise[rows] = noise[rows.start, np.argmin(costs)]
+        return sum_with_noise(self, member_values, noise)
 
     CohortLayout.sum_with_noise = sum_with_shared_noise
 

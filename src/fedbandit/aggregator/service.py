@@ -125,7 +125,8 @@ class Aggregator:
     def _sum_masks(self, request: BatchRequest, seeds: list[bytes | None]) -> bytes:
         layout = CohortLayout([[member.terms for member in cohort] for cohort in request.cohorts])
         members = zip((seed for seed in seeds if seed is not None), request.list_members(), strict=True)
-        mask_sums = layout.sum_with_noise((expand_mask(seed, member.terms) for seed, member in members), self._sampler)
+        masks = (expand_mask(seed, member.terms) for seed, member in members)
+        mask_sums = layout.sum_with_noise(masks, layout.draw_noise(self._sampler))
         return encode_message(BatchReply(request.memo, tuple(mask_sums)))
 
 

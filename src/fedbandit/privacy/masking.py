@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from msgspec.structs import replace
 
-from fedbandit.privacy.noise import Sampler
+from fedbandit.privacy.noise import Draws, Sampler
 from fedbandit.protocol.aggregation import MaskTerms
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ConfigurationError
@@ -80,18 +80,23 @@ class CohortLayout:
             row_by_offer = dict(zip(offer_ids, self.row_ranges[-1], strict=True))
             self.member_rows += (row_by_offer[offer_id] for terms in members for offer_id in terms.offer_ids)
 
-    def sum_with_noise(self, member_values: Iterable[bytes], sampler: Sampler) -> list[bytes]:
-        """Return each cohort's sums, with the noise of the member that demands the most.
+    def draw_noise(self, sampler: Sampler) -> Draws:
+        """Return the noise of each row's count and sum, for the member that demands the most.
 
         One outcome changes one count and one sum by at most 1, so no member pays more than its own costs.
         """
-        sums = np.zeros((len(self.offer_ids), 2), _VALUE_DTYPE)
+        noise = np.zeros((len(self.offer_ids), 2), np.int64)
         for column in range(2):
             rows_by_cost: defaultdict[int, list[int]] = defaultdict(list)  # A call costs as much as eight values.
             for rows, costs in zip(self.row_ranges, self.costs, strict=True):
                 rows_by_cost[costs[column]] += rows
             for cost, indexes in rows_by_cost.items():
-                sums[indexes, column] = np.array(sampler([0] * len(indexes), cost)).astype(_VALUE_DTYPE)
+                noise[indexes, column] = sampler([0] * len(indexes), cost)
+        return noise
+
+    def sum_with_noise(self, member_values: Iterable[bytes], noise: Draws) -> list[bytes]:
+        """Return each cohort's sums. `noise` has the shape and the costs of `draw_noise`."""
+        sums = noise.astype(_VALUE_DTYPE)
         np.add.at(sums, self.member_rows, _to_array(b"".join(member_values)))
         return [sums[rows.start : rows.stop].tobytes() for rows in self.row_ranges]
 

@@ -44,16 +44,17 @@ def draw_unit_noise(count: int) -> Draws:
     return np.array(create_unit_measurement()(np.zeros(count, np.int64)), dtype=np.int64)
 
 
-def fold_draws(draws: Draws, factor: int) -> Draws:
+def fold_draws(draws: Draws, factor: int | Draws) -> Draws:
     """Turn discrete Laplace draws with the ratio q into geometric variables with the ratio q ** factor, exactly.
 
     Mapping a negative draw x to -x - 1 gives a geometric variable with the ratio q. Its integer quotient by `factor` is
     geometric with the ratio q ** factor.
     """
-    return np.maximum(draws, ~draws) // factor
+    quotients: Draws = np.floor_divide(np.maximum(draws, ~draws), factor)
+    return quotients
 
 
-def rescale_noise(first_draws: Draws, second_draws: Draws, factor: int) -> Draws:
+def rescale_noise(first_draws: Draws, second_draws: Draws, factor: int | Draws) -> Draws:
     """Return discrete Laplace noise with the ratio q ** factor, as a difference of independent geometric variables."""
     return fold_draws(first_draws, factor) - fold_draws(second_draws, factor)
 

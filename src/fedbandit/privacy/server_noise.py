@@ -1,4 +1,4 @@
-"""The noise of the two servers of secure aggregation, whose largest CPU cost is OpenDP's draws.
+"""The aggregator's noise, whose largest CPU cost is OpenDP's draws.
 
 Invariant: the noise has the same exact distribution as a store's, from about half as many draws. The number of draws
 varies, which a store avoids, but it is independent of the noise that is returned.
@@ -27,7 +27,7 @@ def sign_magnitudes(magnitudes: Draws, is_negative: NDArray[np.bool_]) -> Draws:
 
 class ServerNoisePool(NoisePool):
     prefetch_fraction = 1.0
-    """Each server then draws for the next batch while it waits for the other server."""
+    """The aggregator then draws for the next batch while it waits for the coordinator."""
 
     def __init__(self) -> None:
         super().__init__(SERVER_BLOCK_SIZE)

@@ -2,7 +2,8 @@
 
 Invariant: the coordinator's noise is added before the aggregator is asked, and travels in the encrypted memo that the
 aggregator stores with the batch. Whichever leader or epoch merges a batch therefore merges the same noise, and every
-decision about a cohort reads only noised sums.
+decision about a cohort reads only noised sums. The noise is a function of `memo_key` and the cohort's increments, so a
+dishonest aggregator that has them merged again after a restore sees no second draw.
 """
 
 import io
@@ -24,8 +25,9 @@ from fedbandit.coordinator.state import Aggregation, CoordinatorState, PendingIn
 from fedbandit.learning.demand.cohorts import pool_cohort_rows
 from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.privacy.budget import compute_noise_bound
+from fedbandit.privacy.keyed_noise import derive_noise
 from fedbandit.privacy.masking import CohortLayout, subtract_values
-from fedbandit.privacy.noise import Sampler
+from fedbandit.privacy.noise import Draws, Sampler
 from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms, RangeReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -78,10 +80,12 @@ def _build_checkpoint(aggregation: Aggregation) -> dict[str, list[TotalsRow]] | 
     return {name: [*totals.values()] for name, totals in aggregation.totals.items()}
 
 
-def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler) -> BatchRequest:
+def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler | None = None) -> BatchRequest:
+    """`sampler` replaces the keyed noise, for audits and tests."""
     members = [tuple(_build_member(pending) for _, pending in cohort) for cohort in batch.cohorts]
     layout = CohortLayout([[member.terms for member in cohort] for cohort in members])
-    memo = _Memo(batch.previous_memo_id, _sum_cohorts(batch, layout, sampler), batch.checkpoint)
+    noise = _derive_batch_noise(batch, layout, memo_key) if sampler is None else layout.draw_noise(sampler)
+    memo = _Memo(batch.previous_memo_id, _sum_cohorts(batch, layout, noise), batch.checkpoint)
     nonce = secrets.token_bytes(NONCE_BYTES)
     ciphertext = AESGCM(bytes.fromhex(memo_key)).encrypt(nonce, encode_message(memo), _build_memo_label(batch.number))
     return BatchRequest(batch.number, tuple(members), nonce + ciphertext, batch.checkpoint is not None)
@@ -128,12 +132,21 @@ def _build_member(pending: PendingIncrement) -> CohortMember:
     return CohortMember(terms, merge.envelope)
 
 
-def _sum_cohorts(batch: ClosedBatch, layout: CohortLayout, sampler: Sampler) -> list[Cohort]:
+def _derive_batch_noise(batch: ClosedBatch, layout: CohortLayout, memo_key: str) -> Draws:
+    """A digest covers the values, offers and costs of its increment, so a seed never noises two different sums."""
+    noise = np.empty((len(layout.offer_ids), 2), np.int64)
+    for cohort, costs, rows in zip(batch.cohorts, layout.costs, layout.row_ranges, strict=True):
+        seed = bytes.fromhex(memo_key) + b"".join(sorted(pending.merge.digest for _, pending in cohort))
+        noise[rows.start : rows.stop] = derive_noise(seed, len(rows), costs)
+    return noise
+
+
+def _sum_cohorts(batch: ClosedBatch, layout: CohortLayout, noise: Draws) -> list[Cohort]:
     if not batch.cohorts:
         return []
     members = [member for cohort in batch.cohorts for member in cohort]
     rows = _describe_rows(members, layout)
-    sums = layout.sum_with_noise((pending.merge.noised_values for _, pending in members), sampler)
+    sums = layout.sum_with_noise((pending.merge.noised_values for _, pending in members), noise)
     cohorts = []
     for cohort, costs, row_range, values in zip(batch.cohorts, layout.costs, layout.row_ranges, sums, strict=True):
         account, digests = cohort[0][0], tuple(pending.merge.digest for _, pending in cohort)

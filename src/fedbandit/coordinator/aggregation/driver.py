@@ -17,7 +17,7 @@ from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.commands import CloseCohorts, DropIncrements, FinishReplay, MergeCohorts
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.privacy.server_noise import ServerNoisePool
+from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.aggregation import (
     BATCH_PATH,
     RANGE_PATH,
@@ -47,7 +47,7 @@ class CohortDriver:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._memo_key = connection.memo_key
-        self._sampler = ServerNoisePool().add_noise
+        self._sampler: Sampler | None = None
         self._transport = HttpsTransport(connection.link)
         self._failover = Failover(connection.link.replica_urls, random.Random(), clock_scale=1.0)
         self._is_stopped = threading.Event()
