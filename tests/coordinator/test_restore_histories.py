@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator import changes
-from fedbandit.coordinator.commands import ApplyChange, ReportSettings
+from fedbandit.coordinator.commands import ApplyChange, ReportSettings, Tick
 from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
 from fedbandit.coordinator.genesis import decode_state, encode_state
@@ -44,7 +44,7 @@ def draw_change(source):
             changes.UpdateOffers((offer_id,), is_paused=source.random() < 0.5),
             changes.RetireOffers((offer_id,)),
             changes.SetCampaign(START_S, START_S + source.randint(1, 10**6)),
-            changes.SetHoldout((store_id,)),
+            changes.SetHoldout((store_id,), source.choice([(), (offer_id,)])),
             changes.SetAdminToken(token_hash),
         ]
     )
@@ -64,7 +64,10 @@ def describe_state(state):
             for each in state.accounts.values()
         ],
         "stores": [[getattr(account, name) for name in names] for account in state.accounts.values()],
+        "merged_count": state.merged_count,
+        "missing_count": sum(account.missing_count for account in state.accounts.values()),
         "catalogue": state.catalogue,
+        "holdout_offer_ids": state.holdout_offer_ids,
         "admin_token_hash": state.admin_token_hash,
     }
 
@@ -76,10 +79,14 @@ class History:
         self.source = random.Random(seed)
         self.restored, self.reference = InMemoryCoordinator(), InMemoryCoordinator()
         self.aggregators = {self.restored: InMemoryAggregator(), self.reference: InMemoryAggregator()}
+        for coordinator in self.aggregators:  # Pooled rows would depend on when increments arrive.
+            coordinator.state.aggregation.cohort_rules = {}
         self.records = ChangeRecords(directory / "changes.sqlite")
         self.records.create_file()
         self.backups = [self.restored.create_backup()]
+        self.lagging_log = self.backups[0]
         self.acknowledged = {store_id: [] for store_id in STORE_IDS}
+        self.granted = {}
         self.started_commands = []
         self.has_unrecorded_change = False
 
@@ -87,30 +94,44 @@ class History:
         for coordinator, aggregator in self.aggregators.items():
             InMemoryDriver(coordinator, aggregator).run_steps()
 
-    def submit_change(self, command_id, change):
-        for coordinator in self.aggregators:
-            coordinator.apply(
-                ApplyChange(command_id, coordinator.state.admin_token_hash, change, keeps_period_start=True)
-            )
+    def run_batch_step(self):
+        for coordinator, aggregator in self.aggregators.items():
+            InMemoryDriver(coordinator, aggregator).run_steps(1)
+
+    def submit_change(self, command_id, change, base_positions=(None, None)):
+        for coordinator, base in zip(self.aggregators, base_positions, strict=True):
+            coordinator.apply(ApplyChange(command_id, coordinator.state.admin_token_hash, change, True, base))
 
     def call_api(self):
         self.submit_change(self.source.randbytes(8).hex(), draw_change(self.source))
         self.has_unrecorded_change = True
 
+    def use_new_token(self):
+        tokens = {each.store_id: each.token_hash for each in self.reference.state.accounts.values() if each.token_hash}
+        for coordinator in self.aggregators:
+            coordinator.apply(Tick("replica", 1, coordinator.time_s * 1000, first_used_tokens=tokens))
+        self.has_unrecorded_change = True
+
     def start_command(self, change=None):
         command_id, change = self.source.randbytes(8).hex(), change or draw_change(self.source)
-        state = self.restored.state
-        self.records.add_change(command_id, changes.ChangePosition(state.version.epoch, state.change_count + 1), change)
-        self.started_commands.append((command_id, change))
+        bases = [changes.ChangePosition(each.state.version.epoch, each.state.change_count) for each in self.aggregators]
+        self.records.add_change(command_id, changes.ChangePosition(bases[0].epoch, bases[0].number + 1), change)
+        self.started_commands.append((command_id, change, bases))
 
-    def finish_command(self):
+    def finish_command(self, is_interrupted=False):
+        """An interrupted command takes effect, but does not record the cluster's answer."""
         if self.started_commands:
-            command_id, change = self.started_commands.pop(self.source.randrange(len(self.started_commands)))
-            self.submit_change(command_id, change)
-            if receipt := self.restored.state.change_receipts.get(command_id):
+            command_id, change, bases = self.started_commands.pop(self.source.randrange(len(self.started_commands)))
+            self.submit_change(command_id, change, bases)
+            if is_interrupted:
+                self.has_unrecorded_change = True
+            elif receipt := self.restored.state.change_receipts.get(command_id):
                 self.records.confirm_change(command_id, receipt)
             else:
                 self.records.remove_change(command_id)
+
+    def interrupt_command(self):
+        self.finish_command(is_interrupted=True)
 
     def record_settings(self):
         self.records.save_settings(encode_settings(capture_settings(self.restored.state), "chain"))
@@ -119,59 +140,103 @@ class History:
     def create_backup(self):
         self.backups.append(self.restored.create_backup())
 
+    def stall_replica(self):
+        self.lagging_log = self.restored.create_backup()
+
     def resend_increments(self, store_id):
         self.advance_time()
-        for increment in self.acknowledged[store_id]:
-            self.restored.call(messages.RESEND_PATH, messages.ResendRequest(store_id, (increment,), KnownSections()))
+        increments, count = self.acknowledged[store_id], self.source.choice([1, 3, 32])
+        for start in range(0, len(increments), count):
+            request = messages.ResendRequest(store_id, tuple(increments[start : start + count]), KnownSections())
+            self.restored.call(messages.RESEND_PATH, request)
 
-    def upload_increment(self):
+    def start_upload(self):
+        """The store gets a grant, and may send its bytes, but receives no acknowledgement."""
         state = self.reference.state
         store_id = self.source.choice(list(state.accounts))
-        self.resend_increments(store_id)
+        self.finish_upload(store_id)
+        if store_id in self.granted:
+            return
         values = {self.source.choice(list(state.offer_numbers)): (self.source.randrange(1_000), 1)}
-        options = {"mask": MASK} if self.source.random() < 0.5 else {}
+        options = {"is_keyed": self.source.random() < 0.5} | ({"mask": MASK} if self.source.random() < 0.5 else {})
         sealed = seal_increment(store_id, len(self.acknowledged[store_id]) + 1, values, **options)
-        period_index = state.get_period_index(state.accounts[store_id])
-        for coordinator in self.aggregators:
-            coordinator.exchange(sealed, period_index=period_index)
-        self.advance_time()
-        if isinstance(self.restored.upload(sealed), messages.UploadReply):
-            epoch = self.restored.state.version.epoch
-            self.acknowledged[store_id].append(messages.ResentIncrement(sealed.sealed_bytes, period_index, epoch))
+        fields = {
+            "period_index": state.get_period_index(state.accounts[store_id]),
+            "has_keyless": not options["is_keyed"],
+        }
+        replies = [coordinator.reserve(sealed, **fields) for coordinator in self.aggregators]
+        assert type(replies[0]) is type(replies[1])
+        if isinstance(replies[0], messages.Grant):
+            self.granted[store_id] = (sealed, fields | {"granted_epoch": self.restored.state.version.epoch})
+            for coordinator in self.aggregators if self.source.random() < 0.7 else ():
+                coordinator.upload(sealed)
+
+    def finish_upload(self, store_id=None):
+        store_id = store_id or self.source.choice(list(self.reference.state.accounts))
+        self.resend_increments(store_id)
+        if store_id in self.granted:
+            sealed, fields = self.granted[store_id]
+            for coordinator in self.aggregators:
+                coordinator.exchange(sealed, **fields)
+            self.advance_time()
+            if isinstance(self.restored.upload(sealed), messages.UploadReply):
+                resent = messages.ResentIncrement(sealed.sealed_bytes, fields["period_index"], fields["granted_epoch"])
+                self.acknowledged[store_id].append(resent)
+                del self.granted[store_id]
 
     def restore_backup(self):
-        """A lagging log is a backup too. A replica's copy survives only if the operator's records lack a change."""
-        settings, state = capture_settings(self.restored.state), decode_state(self.source.choice(self.backups))
+        return self.start_epoch(self.source.choice(self.backups))
+
+    def force_start(self):
+        self.start_epoch(self.lagging_log)
+
+    def start_epoch(self, snapshot):
+        """The newest copy of the settings survives only if the operator's records lack a change.
+
+        It is on this host, or another replica reports it. Clocks can be wrong until after the first resends.
+        """
+        source, state = self.source, decode_state(snapshot)
+        newest, lagging = capture_settings(self.restored.state), capture_settings(decode_state(self.lagging_log))
         records = ChangeRecords(shutil.copy(self.records.path, self.records.path.with_name("copy")))
-        copies = records.list_settings("chain") + [settings] * (
-            self.has_unrecorded_change and self.source.random() < 0.5
-        )
-        self.source.shuffle(copies)
-        unix_time_s = self.restored.time_s + self.source.choice([-900_000, 0, 900_000])
+        copies = records.list_settings("chain") + [lagging] * source.randrange(2)
+        copies += [newest] * (self.has_unrecorded_change and source.random() < 0.5)
+        source.shuffle(copies)
+        unix_time_s = self.restored.time_s + source.choice([-900_000, 0, 900_000])
         report = restore_state(state, RestoreSources(settings=copies, records=records.list_changes()), unix_time_s)
         self.restored.machine = CoordinatorMachine(decode_state(encode_state(state)))
-        if self.has_unrecorded_change:
-            self.restored.apply(ReportSettings("replica-2", 3, settings))
+        reports = [newest] * self.has_unrecorded_change + [lagging] * source.randrange(2)
+        for index, settings in enumerate(source.sample(reports, len(reports))):
+            self.restored.apply(ReportSettings(f"replica-{index + 2}", 3, settings))
+        if source.random() < 0.5 and (increments := self.acknowledged["a"][:32]):
+            self.restored.call(messages.RESEND_PATH, messages.ResendRequest("a", tuple(increments), KnownSections()))
         self.restored.advance_time(0)
-        assert self.restored.state.version.epoch > settings.version.epoch
+        assert self.restored.state.version.epoch > newest.version.epoch
         self.started_commands.clear()
         self.record_settings()
         return report
 
 
-@pytest.mark.parametrize("seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 100))])
-def test_restores_change_no_total_evidence_ledger_offer_or_token(tmp_path, seed):
-    history = History(tmp_path, seed)
-    steps = [history.start_command, history.finish_command, history.upload_increment] * 4
-    steps += [history.call_api, history.record_settings, history.create_backup, history.restore_backup]
-    for step in [*history.source.choices(steps, k=100), history.restore_backup]:
+def run_history(directory, seed):
+    history = History(directory, seed)
+    steps = [history.start_command, history.finish_command, history.start_upload] * 5 + [history.finish_upload] * 2
+    steps += [history.call_api, history.interrupt_command, history.use_new_token, history.record_settings]
+    steps += [history.create_backup, history.stall_replica, history.restore_backup, history.force_start]
+    for step in [*history.source.choices([*steps, history.run_batch_step], k=150), history.restore_backup]:
         step()
-        assert describe_state(history.restored.state)["stores"] == describe_state(history.reference.state)["stores"]
+        restored, reference = describe_state(history.restored.state), describe_state(history.reference.state)
+        for name in ("stores", "catalogue", "holdout_offer_ids", "admin_token_hash"):
+            assert restored[name] == reference[name], (name, step.__name__)
     for store_id in history.reference.state.accounts:
         history.submit_change(store_id, changes.SetStoreToken(store_id, hash_token(store_id)))
-        history.resend_increments(store_id)
+        history.finish_upload(store_id)
     assert history.reference.state.merged_count > 0
+    assert not history.granted
     assert describe_state(history.restored.state) == describe_state(history.reference.state)
+
+
+@pytest.mark.parametrize("seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 100))])
+def test_restores_change_no_total_evidence_ledger_offer_or_token(tmp_path, seed):
+    run_history(tmp_path, seed)
 
 
 def test_recorded_change_is_repeated_for_the_offers_that_are_known(tmp_path):
