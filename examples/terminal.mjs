@@ -1,81 +1,224 @@
-// A checkout terminal for Node.js 18 or later: node examples/terminal.mjs [AGENT_URL]
-// It needs FEDBANDIT_AGENT_TOKEN if the agent has a token.
+// A checkout terminal for Node.js 18 or later: node examples/terminal.mjs [AGENT_URL [STATE_PATH [BLOCKLIST_PATH]]]
+// It needs FEDBANDIT_AGENT_TOKEN if the agent has a token. docs/agent.md describes the rules that it follows.
 import { randomBytes } from "node:crypto";
+import fs from "node:fs";
 import { uptime } from "node:os"; // Unlike performance.now(), it includes a suspend.
+import { dirname } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 
-const agentUrl = process.argv[2] ?? "http://127.0.0.1:8750";
-const headers = { authorization: `Bearer ${process.env.FEDBANDIT_AGENT_TOKEN}`, "content-type": "application/json" };
-const queuedReports = [];
-let deliveries = []; // Batches that the agent has taken, until it has synced them.
-let ranking = { offers: [], requestedS: 0, view_version: null };
-let isConnected = false;
-let offlineCount = 0;
-let offlinePrefix;
+const DECISION_TIMEOUT_MS = 100;
+const BACKGROUND_TIMEOUT_MS = 5000;
+const CLOSE_TIMEOUT_S = 8;
+const MIN_BATCH_REPORT_COUNT = 16;
+const MAX_BATCH_REPORT_COUNT = 1000;
+const WALL_CLOCK_TOLERANCE_S = 5;
 
-async function callAgent(path, message, timeoutMs) {
-  const options = { method: message ? "POST" : "GET", headers, body: JSON.stringify(message) };
-  const response = await fetch(agentUrl + path, { ...options, signal: AbortSignal.timeout(timeoutMs) });
-  if (!response.ok) throw new Error((await response.json()).error);
-  return response.json();
+export class Terminal {
+  isConnected = false;
+  #options;
+  #terminalId = drawHex(12);
+  #ranking = { offers: [], view_version: null, requestedS: 0 };
+  #savedVersion; // Undefined while a restart would find no ranking.
+  #queuedReports = [];
+  #deliveries = []; // Batches that the agent has taken, until it has synced them.
+  #batchReportCount = MIN_BATCH_REPORT_COUNT;
+  #idleStreams = [];
+  #offlineCount = 0;
+  #offlinePrefix;
+
+  constructor({ url = "http://127.0.0.1:8750", statePath, blocklistPath, timeoutMs = DECISION_TIMEOUT_MS } = {}) {
+    this.#options = { url, statePath, blocklistPath, timeoutMs };
+    if (!statePath || !fs.existsSync(statePath)) return;
+    const { terminalId, ranking, measuredAgeS, unixTimeS, reports } = JSON.parse(fs.readFileSync(statePath, "utf8"));
+    [this.#terminalId, this.#queuedReports, this.#savedVersion] = [terminalId, reports, ranking.view_version];
+    this.#ranking = { ...ranking, requestedS: uptime() - measuredAgeS, restoredUnixTimeS: unixTimeS };
+  }
+
+  async selectOffer(customerKey) {
+    const decision = (this.isConnected && (await this.#requestDecision(customerKey))) || this.#selectFromRanking();
+    const isUnsaved = this.#savedVersion !== undefined && isOlder(this.#savedVersion, decision.view_version);
+    return isUnsaved ? { ...decision, view_version: this.#savedVersion } : decision;
+  }
+
+  recordOutcome(decisionId, redeemed) {
+    if (decisionId !== null) this.#queuedReports.push({ decision_id: decisionId, redeemed });
+  }
+
+  // Call it every second, also while `synchronizeAgent` waits. It returns whether the state is on disk.
+  saveState() {
+    const { statePath } = this.#options;
+    if (!statePath) return false;
+    const [ranking, measuredAgeS] = [this.#ranking, uptime() - this.#ranking.requestedS];
+    const unixTimeS = ranking.restoredUnixTimeS ?? Date.now() / 1000 - measuredAgeS;
+    const reports = [...this.#deliveries.flatMap((each) => each.reports), ...this.#queuedReports];
+    const state = { terminalId: this.#terminalId, ranking, measuredAgeS, unixTimeS, reports };
+    try {
+      writeAtomically(statePath, JSON.stringify(state));
+    } catch (error) {
+      console.error(`cannot write ${statePath}: ${error.message}`);
+      return false;
+    }
+    this.#savedVersion = ranking.view_version;
+    return true;
+  }
+
+  // Call it every second, once the last call has returned.
+  async synchronizeAgent() {
+    try {
+      await this.#refreshRanking(BACKGROUND_TIMEOUT_MS);
+      this.isConnected = true;
+      this.#confirmDeliveries(this.#ranking.save_progress);
+      const endS = uptime() + 1;
+      while (this.#queuedReports.length && uptime() < endS) await this.#sendBatch();
+    } catch (error) {
+      console.error(`the agent is unavailable: ${error.message}`);
+      [this.isConnected, this.#batchReportCount] = [false, MIN_BATCH_REPORT_COUNT];
+    }
+  }
+
+  // Throws unless every report is on this terminal's disk or on the agent's.
+  async close() {
+    const endS = uptime() + CLOSE_TIMEOUT_S;
+    const isKept = () => this.saveState() || this.#hasAgentWrittenAll();
+    await this.synchronizeAgent();
+    while (this.isConnected && uptime() < endS && (this.#queuedReports.length || !isKept())) {
+      await sleep(100);
+      await this.synchronizeAgent();
+    }
+    if (!isKept()) throw new Error("reports are lost, because neither this terminal nor the agent has saved them");
+    if (!this.isConnected || this.#queuedReports.length) return;
+    await this.#callAgent("/v2/departures", {}, BACKGROUND_TIMEOUT_MS).catch(console.error);
+  }
+
+  async #requestDecision(customerKey) {
+    const stream = this.#idleStreams.pop() ?? { id: drawHex(12), count: 0 };
+    const [checkoutId, knownVersion] = [`c${stream.id}-${++stream.count}`, this.#ranking.view_version];
+    const [message, { timeoutMs }] = [{ customer_key: customerKey }, this.#options];
+    try {
+      const decision = await this.#callAgent("/v2/decisions", message, timeoutMs, { "checkout-id": checkoutId });
+      if (isOlder(decision.view_version, knownVersion)) throw new Error("its view is older than the terminal's");
+      if (describeRevision(decision) !== describeRevision(this.#ranking)) await this.#refreshRanking(timeoutMs);
+      this.#idleStreams.push(stream);
+      return decision;
+    } catch {
+      this.#queuedReports.push({ decision_id: checkoutId }); // The agent may decide it all the same.
+      this.isConnected = false;
+      return null;
+    }
+  }
+
+  #selectFromRanking() {
+    const { offers, requestedS, restoredUnixTimeS, store_tag, view_version } = this.#ranking;
+    const measuredAgeS = uptime() - requestedS;
+    const wallAgeS = restoredUnixTimeS === undefined ? measuredAgeS : Date.now() / 1000 - restoredUnixTimeS;
+    const ageS = wallAgeS < measuredAgeS - WALL_CLOCK_TOLERANCE_S ? Infinity : Math.max(measuredAgeS, wallAgeS);
+    const hasEnded = (offer) => offer.ends_in_s !== null && ageS >= offer.ends_in_s;
+    const isBlocked = readBlocklist(this.#options.blocklistPath ?? this.#findAgentBlocklist());
+    const offer = offers.find((each) => !hasEnded(each) && !isBlocked(each.offer_id));
+    if (!offer) return { decision_id: null, offer_id: null, view_version };
+    if (this.#offlineCount % 100 === 0) this.#offlinePrefix = `t${store_tag}${drawHex(5)}`;
+    const decision_id = `${this.#offlinePrefix}-${this.#offlineCount++ % 100}:${offer.offer_id}`;
+    this.#queuedReports.push({ decision_id });
+    return { decision_id, offer_id: offer.offer_id, view_version };
+  }
+
+  #findAgentBlocklist() {
+    const path = this.#ranking.blocklist_path;
+    if (!path || !/^(localhost|127\.[0-9.]+|\[::1\])$/.test(new URL(this.#options.url).hostname)) return undefined;
+    return fs.existsSync(`${dirname(path)}/.`) ? path : undefined; // False unless this process may enter it.
+  }
+
+  async #refreshRanking(timeoutMs) {
+    const [requestedS, knownVersion] = [uptime(), this.#ranking.view_version];
+    const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs), this.#ranking];
+    if (isOlder(reply.view_version, knownVersion)) throw new Error("its view is older than the terminal's");
+    const [[instanceId, number], previousRevision] = [reply.offers_revision, previous.offers_revision];
+    const isOvertaken = instanceId === previousRevision?.[0] && number < previousRevision[1];
+    if (isOvertaken || isOlder(reply.view_version, previous.view_version)) return;
+    this.#ranking = { ...reply, requestedS };
+    if (describeRevision(reply) !== describeRevision(previous)) this.saveState();
+  }
+
+  async #sendBatch() {
+    const [reports, startS] = [this.#queuedReports.slice(0, this.#batchReportCount), uptime()];
+    const { save_progress } = await this.#callAgent("/v2/reports", { reports }, BACKGROUND_TIMEOUT_MS);
+    this.#deliveries.push({ reports: this.#queuedReports.splice(0, reports.length), progress: save_progress });
+    const count = uptime() - startS > 1 ? reports.length >> 1 : 2 * reports.length;
+    this.#batchReportCount = Math.min(MAX_BATCH_REPORT_COUNT, Math.max(MIN_BATCH_REPORT_COUNT, count));
+  }
+
+  #confirmDeliveries({ instance_id, synced_count }) {
+    const isLost = ({ progress }) => progress.instance_id !== instance_id;
+    this.#queuedReports = [...this.#deliveries.filter(isLost).flatMap((each) => each.reports), ...this.#queuedReports];
+    this.#deliveries = this.#deliveries.filter((each) => !isLost(each) && synced_count <= each.progress.started_count);
+  }
+
+  #hasAgentWrittenAll() {
+    const { instance_id, written_count } = this.#ranking.save_progress ?? {};
+    const isWritten = ({ progress }) => progress.instance_id === instance_id && written_count > progress.started_count;
+    return !this.#queuedReports.length && this.#deliveries.every(isWritten);
+  }
+
+  async #callAgent(path, message, timeoutMs, extraHeaders) {
+    const headers = { "content-type": "application/json", "terminal-id": this.#terminalId, ...extraHeaders };
+    headers.authorization = `Bearer ${process.env.FEDBANDIT_AGENT_TOKEN}`;
+    const options = { method: message ? "POST" : "GET", headers, body: JSON.stringify(message) };
+    const response = await fetch(this.#options.url + path, { ...options, signal: AbortSignal.timeout(timeoutMs) });
+    if (!response.ok) throw new Error((await response.json()).error);
+    return response.json();
+  }
+}
+
+function drawHex(byteCount) {
+  return randomBytes(byteCount).toString("hex");
 }
 
 function isOlder(version, other) {
   return other !== null && (version === null || (version[0] - other[0] || version[1] - other[1]) < 0);
 }
 
-async function refreshRanking(timeoutMs) {
-  const reply = { requestedS: uptime(), ...(await callAgent("/v2/ranking", undefined, timeoutMs)) };
-  if (isOlder(reply.view_version, ranking.view_version)) throw new Error("its view is older than the terminal's");
-  ranking = reply;
+function describeRevision({ view_version, offers_revision }) {
+  return JSON.stringify([view_version, offers_revision]);
 }
 
-function confirmDeliveries({ instance_id, synced_count }) {
-  deliveries = deliveries.filter(({ reports, progress }) => {
-    if (progress.instance_id === instance_id) return synced_count <= progress.started_count;
-    queuedReports.push(...reports);
-    return false;
-  });
-}
-
-// Call it every second.
-async function synchronizeAgent() {
-  const reports = queuedReports.splice(0, 1000);
+// Returns a predicate on offer IDs. A file that is unreadable or not UTF-8 blocks every offer.
+function readBlocklist(path) {
   try {
-    await refreshRanking(1000);
-    confirmDeliveries(ranking.save_progress);
-    if (reports.length) {
-      deliveries.push({ reports, progress: (await callAgent("/v2/reports", { reports }, 1000)).save_progress });
-    }
-    isConnected = true;
+    if (!path || !fs.lstatSync(path, { throwIfNoEntry: false })) return () => false;
+    if (!fs.statSync(path).isFile()) throw new Error("it is not a regular file");
+    const text = new TextDecoder("utf-8", { fatal: true }).decode(fs.readFileSync(path));
+    if (text.includes("\0")) throw new Error("it is not UTF-8");
+    const offerIds = new Set(text.split(/[\r\n\uFEFF]/).map((line) => line.trim().normalize()));
+    return (offerId) => offerIds.has(offerId.normalize());
   } catch (error) {
-    console.error(`the agent is unavailable: ${error.message}`);
-    queuedReports.unshift(...reports);
-    isConnected = false;
+    console.error(`cannot read the blocklist ${path}, so every offer is withheld: ${error.message}`);
+    return () => true;
   }
 }
 
-async function selectOffer(customerKey) {
-  if (isConnected) {
-    try {
-      const knownVersion = ranking.view_version;
-      const decision = await callAgent("/v2/decisions", { customer_key: customerKey }, 100);
-      if (isOlder(knownVersion, decision.view_version)) await refreshRanking(100);
-      if (!isOlder(decision.view_version, knownVersion)) return decision;
-    } catch {
-      isConnected = false;
-    }
+function syncFile(path, flags) {
+  const descriptor = fs.openSync(path, flags);
+  try {
+    fs.fsyncSync(descriptor);
+  } finally {
+    fs.closeSync(descriptor);
   }
-  const ageS = uptime() - ranking.requestedS;
-  const offer = ranking.offers.find((each) => each.ends_in_s === null || ageS < each.ends_in_s);
-  if (!offer) return { decision_id: null, offer_id: null };
-  if (offlineCount % 100 === 0) offlinePrefix = `t${ranking.store_tag}${randomBytes(5).toString("hex")}`;
-  const decision_id = `${offlinePrefix}-${offlineCount++ % 100}:${offer.offer_id}`;
-  queuedReports.push({ decision_id });
-  return { decision_id, offer_id: offer.offer_id };
 }
 
-await synchronizeAgent();
-const decision = await selectOffer("card-4711");
-console.log(JSON.stringify(decision));
-if (decision.decision_id) queuedReports.push({ decision_id: decision.decision_id, redeemed: true });
-await synchronizeAgent();
+function writeAtomically(path, text) {
+  fs.writeFileSync(`${path}.tmp`, text, { mode: 0o600 });
+  syncFile(`${path}.tmp`, "r+");
+  fs.renameSync(`${path}.tmp`, path);
+  if (process.platform !== "win32") syncFile(dirname(path), "r");
+}
+
+if (process.argv[1] && fs.realpathSync(process.argv[1]) === fileURLToPath(import.meta.url)) {
+  const [url, statePath, blocklistPath] = process.argv.slice(2);
+  const terminal = new Terminal({ url, statePath, blocklistPath });
+  await terminal.synchronizeAgent();
+  const decision = await terminal.selectOffer("card-4711");
+  console.log(JSON.stringify(decision));
+  terminal.recordOutcome(decision.decision_id, true);
+  await terminal.close();
+}

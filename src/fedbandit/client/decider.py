@@ -15,6 +15,7 @@ from fedbandit.client.blocklist import Blocklist
 from fedbandit.client.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.kept_outcomes import KeptOutcomes
+from fedbandit.client.last_checkouts import LastCheckouts
 from fedbandit.client.offer_codes import OfferCodes
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import OpenDecisions
@@ -76,12 +77,15 @@ class Decider:
         self._planned_checkout_count = self.traffic.checkout_count
         self._store_tag = compute_store_tag(store_id)
         self._applied: tuple[Catalogue, SegmentModel | None] | None = None
+        self.offers_revision = 0
+        """Rises whenever the active offers or their ends may have changed, which does not always take a new view."""
         self._set_offers(timeline.get_campaign_s())  # Without a refresh, so that replayed decisions keep their bucket.
         self._open = OpenDecisions(
             self._learner, self._offer_codes, self._all_windows_s, timeline.get_elapsed_s, saved, self._store_tag
         )
         self._advance_learner(timeline.get_campaign_s())
         self._kept = KeptOutcomes(saved)
+        self._last_checkouts = LastCheckouts(saved)
         self.max_receipt_offer_count = 1
         self._shared = SharedDecisions(saved, is_unreleased=is_original)
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
@@ -109,13 +113,25 @@ class Decider:
         return self._max_window_s
 
     def select_offer(
-        self, eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
+        self,
+        eligible_offer_ids: Collection[str] | None,
+        customer_key: str | None,
+        is_private: bool,
+        checkout_id: str | None = None,
     ) -> Decision:
         with self._lock:
-            return self._decide_checkout(eligible_offer_ids, customer_key, is_private)
+            decision = self._decide_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
+            if checkout_id is not None:
+                self._last_checkouts.add_checkout(checkout_id, [decision])
+            return decision
 
     def select_offers(
-        self, count: int, eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
+        self,
+        count: int,
+        eligible_offer_ids: Collection[str] | None,
+        customer_key: str | None,
+        is_private: bool,
+        checkout_id: str | None = None,
     ) -> list[Decision]:
         """Only the first decision can be shared. Its companions then follow the view's prior instead of the learner.
 
@@ -123,7 +139,7 @@ class Decider:
         change many shared outcomes.
         """
         with self._lock:
-            first = self._decide_checkout(eligible_offer_ids, customer_key, is_private)
+            first = self._decide_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
             self.max_receipt_offer_count = max(self.max_receipt_offer_count, count)
             is_shared = first.decision_id in self._shared.awaiting_indexes
             candidates = dict.fromkeys(self._public_ranking)
@@ -134,7 +150,19 @@ class Decider:
                 candidates.pop(offer_id or "", None)
                 offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates)
                 decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
+            if checkout_id is not None:
+                self._last_checkouts.add_checkout(checkout_id, decisions)
             return [decision for decision in decisions if decision.offer_id is not None]
+
+    def withdraw_checkout(self, checkout_id: str) -> None:
+        with self._lock:
+            if self._is_closed:
+                raise ClosedError
+            for decision_id in self._last_checkouts.withdraw_checkout(checkout_id):
+                if decision_id in self._shared.awaiting_indexes:
+                    self._shared.withdraw_decision(decision_id)
+                if self._open.withdraw_decision(decision_id) and self._decision_log is not None:
+                    self._decision_log.add_withdrawal(self._timeline.get_campaign_s(), decision_id)
 
     def record_outcome(self, reference: str, redeemed: bool) -> OutcomeResult:
         """`reference` is a decision ID or a coupon code, of any store."""
@@ -211,7 +239,7 @@ class Decider:
             return min([delay_s, *max_delays_s])
 
     def advance_plan(
-        self, now_s: float, earliest_seal_s: float, *, can_save: bool
+        self, now_s: float, earliest_seal_s: float, *, can_save: bool, report_lag_s: float = 0.0
     ) -> tuple[Seal, list[SharedDecision]] | None:
         """If the planner returns a `Seal`, remove every unreleased shared decision, and return both."""
         with self._lock:
@@ -228,6 +256,7 @@ class Decider:
                 unspent_count=self._unspent_count,
                 accepts_keyless=self._shared.can_add_decision(None, now_s),
                 earliest_seal_s=earliest_seal_s + offset_s,
+                report_lag_s=report_lag_s,
                 view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s + self._timeline.missing_s,
             )
             self._planned_checkout_count, self._keyless_count, self._unspent_count = self.traffic.checkout_count, 0, 0
@@ -256,6 +285,7 @@ class Decider:
                 self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * scale
             self._offer_codes.save_state(unsaved)
             self._kept.save_state(unsaved)
+            self._last_checkouts.save_state(unsaved)
             self._open.save_state(now_s, unsaved)
             self._shared.save_state(unsaved)
             self.traffic.update_rate(now_s)
@@ -267,10 +297,16 @@ class Decider:
                 self._saved_plan = plan
 
     def _decide_checkout(
-        self, eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
+        self,
+        eligible_offer_ids: Collection[str] | None,
+        customer_key: str | None,
+        is_private: bool,
+        checkout_id: str | None,
     ) -> Decision:
         if self._is_closed:
             raise ClosedError
+        if checkout_id is not None:
+            self._last_checkouts.check_request(checkout_id)
         now_s = self._timeline.get_elapsed_s()
         campaign_s = now_s + self._timeline.campaign_offset_s
         if not self._active_since_s <= campaign_s < self._active_until_s:
@@ -378,6 +414,7 @@ class Decider:
         self._active_until_s: float = min((each for each in changes_s if each > campaign_s), default=math.inf)
         if is_unchanged:
             return
+        self.offers_revision += 1
         self._applied, self._offers = (catalogue, model), {offer.offer_id: offer for offer in offers}
         self._learner.set_clock_offset(timeline.campaign_offset_s)
         self._learner.set_offers(catalogue, model, campaign_s)

@@ -26,10 +26,15 @@ class _OutcomeEvent(msgspec.Struct, tag_field="event", tag="outcome", gc=False):
     redeemed: bool
 
 
+class _WithdrawalEvent(msgspec.Struct, tag_field="event", tag="withdrawal", gc=False):
+    time_s: float
+    decision_id: str
+
+
 class DecisionLog:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._events: deque[_DecisionEvent | _OutcomeEvent] = deque(maxlen=MAX_BUFFERED_EVENT_COUNT)
+        self._events: deque[_DecisionEvent | _OutcomeEvent | _WithdrawalEvent] = deque(maxlen=MAX_BUFFERED_EVENT_COUNT)
         self._unwritten = bytearray()
         self._dropped_count = 0
         self.error: str | None = None
@@ -39,6 +44,9 @@ class DecisionLog:
 
     def add_outcome(self, time_s: float, decision_id: str, redeemed: bool) -> None:
         self._events.append(_OutcomeEvent(time_s, decision_id, bool(redeemed)))
+
+    def add_withdrawal(self, time_s: float, decision_id: str) -> None:
+        self._events.append(_WithdrawalEvent(time_s, decision_id))
 
     def write_events(self) -> None:
         """Append whole lines only. Events that cannot be written wait in memory, up to `MAX_UNWRITTEN_BYTES`."""

@@ -72,6 +72,7 @@ class Dependencies:
     copy_detector: CopyDetector
     blocklist: Blocklist
     decision_log: DecisionLog | None
+    get_report_lag_real_s: Callable[[], float]
 
 
 class Engine:
@@ -357,7 +358,8 @@ class Engine:
 
     def _advance_plan(self, now_s: float) -> None:
         earliest_seal_s = self._get_earliest_seal_s()
-        planned_seal = self.decider.advance_plan(now_s, earliest_seal_s, can_save=self._database is not None)
+        lag_s, can_save = self._dependencies.get_report_lag_real_s() * self._clock.scale, self._database is not None
+        planned_seal = self.decider.advance_plan(now_s, earliest_seal_s, can_save=can_save, report_lag_s=lag_s)
         if planned_seal is not None and now_s >= earliest_seal_s:
             self._seal_increment(*planned_seal, now_s)
 

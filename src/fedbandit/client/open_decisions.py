@@ -149,6 +149,17 @@ class OpenDecisions:
         self.late_redemption_count += delay_s > self.windows_s.get(offer_id, delay_s)
         return _RECORDED
 
+    def withdraw_decision(self, decision_id: str) -> bool:
+        """Forget an unserved decision of `add_checkout`. Return False if it is evicted or has an outcome."""
+        prefix, _, index_text = decision_id.partition("-")
+        block, index = self._blocks.get(prefix), int(index_text)
+        if block is None or block.states[index] != PENDING:
+            return False
+        self._mark_changed(block)
+        block.states[index] = ABSENT
+        self._learner.remove_decision(*self._decode_entry(block, index))
+        return True
+
     def evict_blocks(self, now_s: float, unsaved: Records, excess_s: float = 0.0) -> None:
         """The caller must save the learner in the same snapshot. `now_s` overstates an age by at most `excess_s`."""
         max_window_s = max(self.windows_s.values(), default=0.0)
@@ -214,6 +225,8 @@ class OpenDecisions:
             offer_id, decision_s = self._decode_entry(block, index)
             if old_state == ABSENT:
                 self._learner.ranking.add_decision(offer_id)
+            if state == ABSENT:
+                self._learner.remove_decision(offer_id, decision_s)
             if state >= REDEEMED:
                 self._learner.add_redemption(
                     offer_id, decision_s, None if state == REDEEMED else state - FIRST_DELAY_BIN

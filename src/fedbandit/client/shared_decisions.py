@@ -25,7 +25,7 @@ class SharedDecision(msgspec.Struct, array_like=True, gc=False):
     """In campaign time."""
     key_hash: int | None
     decision_id: str | None
-    """None if the customer was ineligible, and was served privately."""
+    """None if the customer was ineligible, and was served privately, or if the terminal withdrew the decision."""
     redeemed: bool | None = None
 
 
@@ -89,6 +89,12 @@ class SharedDecisions:
         """Take the first outcome of a decision in `awaiting_indexes`."""
         index = self.awaiting_indexes.pop(decision_id)
         self._decisions[index].redeemed = bool(redeemed)
+        self._unsaved_indexes.add(index)
+
+    def withdraw_decision(self, decision_id: str) -> None:
+        """A decision in `awaiting_indexes` that was never served contributes like an ineligible customer."""
+        index = self.awaiting_indexes.pop(decision_id)
+        self._decisions[index].decision_id = None
         self._unsaved_indexes.add(index)
 
     def take_decisions(self) -> list[SharedDecision]:

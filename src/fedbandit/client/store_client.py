@@ -4,7 +4,7 @@ import logging
 import os
 import random
 import threading
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import closing
 from pathlib import Path
 from types import TracebackType
@@ -67,8 +67,9 @@ class StoreClient:
         random_source: random.Random | None = None,
         planner: StorePlanner | None = None,
         start_thread: bool = True,
+        get_report_lag_real_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
-        """The parameters after `decision_log_path` are for simulations and tests. No configuration file sets them."""
+        """The parameters after `decision_log_path` are for the agent, simulations and tests. No file sets them."""
         random_source = random_source or random.SystemRandom()
         generator = np.random.default_rng(random_source.getrandbits(128))
 
@@ -90,6 +91,7 @@ class StoreClient:
             copy_detector=self.copy_detector_class(state_directory),
             blocklist=blocklist.Blocklist(state_directory / blocklist.FILE_NAME),
             decision_log=None if decision_log_path is None else DecisionLog(Path(decision_log_path).absolute()),
+            get_report_lag_real_s=get_report_lag_real_s,
         )
         self._database = self.database_class(state_directory)
         try:
@@ -120,6 +122,7 @@ class StoreClient:
         customer_key: str | None = None,
         *,
         is_private: bool = False,
+        checkout_id: str | None = None,
     ) -> Decision:
         """Decide one checkout, without network or disk access. Call it once per checkout, even if nothing is eligible.
 
@@ -130,10 +133,11 @@ class StoreClient:
                 visits to this store. Without it, the budget covers one checkout per increment.
             is_private: Keeps the checkout out of every increment. It must itself depend on no outcome, offer or
                 eligibility: for "never the same coupon twice", set it for each customer who has visited before.
+            checkout_id: A terminal's ID of the checkout, which the agent passes for `withdraw_checkout`.
         """
         self._process.check_owner()
         eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
-        return self._decider.select_offer(eligible_offer_ids, customer_key, is_private)
+        return self._decider.select_offer(eligible_offer_ids, customer_key, is_private, checkout_id)
 
     def select_offers(
         self,
@@ -142,6 +146,7 @@ class StoreClient:
         customer_key: str | None = None,
         *,
         is_private: bool = False,
+        checkout_id: str | None = None,
     ) -> list[Decision]:
         """Decide one checkout with `count` distinct offers, or with all eligible ones if there are fewer.
 
@@ -149,7 +154,8 @@ class StoreClient:
         """
         self._process.check_owner()
         eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
-        return self._decider.select_offers(check_offer_count(count), eligible_offer_ids, customer_key, is_private)
+        count = check_offer_count(count)
+        return self._decider.select_offers(count, eligible_offer_ids, customer_key, is_private, checkout_id)
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
         """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second.
@@ -166,6 +172,15 @@ class StoreClient:
         """Register a private decision that a terminal made by itself, once. Return its ID for `record_outcome`."""
         self._process.check_owner()
         return self._decider.import_decision(decision)
+
+    def withdraw_checkout(self, checkout_id: str) -> None:
+        """Forget the decisions of a checkout whose terminal got no reply in time, or refuse it if it is yet to come."""
+        self._process.check_owner()
+        self._decider.withdraw_checkout(checkout_id)
+
+    def get_offers_revision(self) -> tuple[str, int]:
+        """Return this process's ID, and a number that rises whenever the offers of `get_ranking` may have changed."""
+        return self.get_save_progress().instance_id, self._decider.offers_revision
 
     def get_status(self) -> StoreStatus:
         self._process.check_owner()

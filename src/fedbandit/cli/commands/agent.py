@@ -2,14 +2,16 @@ import logging
 import os
 import signal
 import ssl
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import click
 
 from fedbandit.client import database
 from fedbandit.client.agent import api
+from fedbandit.client.agent.background_task import BackgroundTask
 from fedbandit.client.agent.server import AgentServer, load_token
+from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.store_client import StoreClient, load_store_config
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.files import write_atomically
@@ -17,6 +19,7 @@ from fedbandit.protocol.files import write_atomically
 logger = logging.getLogger(__name__)
 
 TOKEN_FILE_NAME = "agent-token"
+REGISTRY_SAVE_TIMEOUT_S = 5.0
 
 _FILE = click.Path(dir_okay=False, path_type=Path)
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -55,12 +58,24 @@ def command(
         token_path, backup_path = state_directory / TOKEN_FILE_NAME, Path(f"{config_path}.{TOKEN_FILE_NAME}")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    terminals = TerminalRegistry(state_directory)
     with (
         suppress(KeyboardInterrupt),
-        StoreClient(config, state_directory, decision_log_path=decision_log_path) as client,
+        StoreClient(
+            config,
+            state_directory,
+            decision_log_path=decision_log_path,
+            get_report_lag_real_s=terminals.get_report_lag_s,
+        ) as client,
+        ExitStack() as stack,
     ):
+        if not client.get_status().unreleased_decision_count:
+            terminals.end_hold()
+        save_task = BackgroundTask("terminal-registry", terminals.save_ids, REGISTRY_SAVE_TIMEOUT_S)
+        save_task.start_thread()
+        stack.callback(save_task.stop_thread, REGISTRY_SAVE_TIMEOUT_S)
         token = None if token_path is None else _load_or_restore_token(token_path, backup_path, is_new_state)
-        with AgentServer(client, host, port, token, tls_context) as server:
+        with AgentServer(client, host, port, token, tls_context, terminals) as server:
             click.echo(f"The agent of store {config.store_id} listens on {server.url}")
             if token_path is not None:
                 click.echo(f"Terminals need the token in {token_path}")

@@ -12,7 +12,7 @@ import click
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.client import settlement
 from fedbandit.client.agent import api
-from fedbandit.client.agent.connection import AgentEndpoint
+from fedbandit.client.agent.connection import AgentEndpoint, AgentError
 from fedbandit.client.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.kept_outcomes import read_kept_outcomes
 from fedbandit.client.results import OutcomeResult, SaveProgress
@@ -21,6 +21,8 @@ from fedbandit.protocol.files import write_private_file
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores
 
 AGENT_TIMEOUT_S = 30.0
+SYNC_TIMEOUT_S = 120.0
+"""The agent syncs its disk every 30 s."""
 SAVE_POLL_INTERVAL_S = 0.1
 
 _config_argument = click.argument(
@@ -101,14 +103,13 @@ def import_coupons(
         with closing(endpoint.open_connection(AGENT_TIMEOUT_S)) as connection:
             status = endpoint.send_request(connection, api.STATUS_PATH, None, dict)
             _check_storage(status["storage_error"])
-            (outcomes, skipped_count), results = _select_outcomes(coupons, status["store_id"]), []
-            deliveries = []
-            for start in range(0, len(outcomes), api.MAX_REPORT_COUNT):
-                reports = api.Reports(outcomes[start : start + api.MAX_REPORT_COUNT])
-                reply = endpoint.send_request(connection, api.REPORTS_PATH, reports, api.ReportsReply)
-                results += filter(None, reply.results)
-                deliveries.append(reply.save_progress)
-            _wait_for_save(endpoint, connection, list(filter(None, deliveries)))
+            outcomes, skipped_count = _select_outcomes(coupons, status["store_id"])
+            try:
+                results = _send_outcomes(endpoint, connection, outcomes)
+            except AgentError as error:
+                raise click.ClickException(
+                    f"the agent has not saved the outcomes, so repeat the import: {error}"
+                ) from error
     counts = Counter(results)
     click.echo(
         f"Coupons: {counts[OutcomeResult.RECORDED]:,} recorded, {counts[OutcomeResult.DUPLICATE]:,} already recorded, "
@@ -123,15 +124,30 @@ def _select_outcomes(coupons: Sequence[settlement.SettledCoupon], store_id: str)
     return [api.Report(each.coupon_code, each.redeemed) for each in own], len(coupons) - len(own)
 
 
+def _send_outcomes(
+    endpoint: AgentEndpoint, connection: HTTPConnection, outcomes: list[api.Report]
+) -> list[OutcomeResult]:
+    """Return once they survive a power cut at the agent, because the operator may then delete the file."""
+    batches = (
+        outcomes[start : start + api.MAX_REPORT_COUNT] for start in range(0, len(outcomes), api.MAX_REPORT_COUNT)
+    )
+    replies = [
+        endpoint.send_request(connection, api.REPORTS_PATH, api.Reports(each), api.ReportsReply) for each in batches
+    ]
+    if replies:
+        click.echo("Waiting up to 30 s for the agent to sync its disk.", err=True)
+        _wait_for_save(endpoint, connection, [each.save_progress for each in replies if each.save_progress is not None])
+    return [result for reply in replies for result in reply.results if result is not None]
+
+
 def _wait_for_save(endpoint: AgentEndpoint, connection: HTTPConnection, deliveries: Sequence[SaveProgress]) -> None:
-    end_s = time.monotonic() + AGENT_TIMEOUT_S
+    end_s = time.monotonic() + SYNC_TIMEOUT_S
     while deliveries:
         ranking = endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking)
-        if ranking.save_progress is not None and all(map(ranking.save_progress.has_written, deliveries)):
+        if ranking.save_progress is not None and all(map(ranking.save_progress.has_synced, deliveries)):
             return
         if ranking.storage_error is not None or time.monotonic() > end_s:
-            reason = ranking.storage_error or f"no confirmation within {AGENT_TIMEOUT_S:.0f} s"
-            raise click.ClickException(f"the agent has not saved the outcomes, so repeat the import: {reason}")
+            raise AgentError(ranking.storage_error or f"no confirmation within {SYNC_TIMEOUT_S:.0f} s")
         time.sleep(SAVE_POLL_INTERVAL_S)
 
 

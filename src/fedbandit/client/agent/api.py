@@ -1,6 +1,7 @@
 """The agent's JSON messages. The path prefix is the API's version."""
 
 import ipaddress
+import re
 from typing import Annotated
 
 import msgspec
@@ -15,9 +16,15 @@ RECEIPTS_PATH = "/v2/receipts"
 OUTCOMES_PATH = "/v2/outcomes"
 REPORTS_PATH = "/v2/reports"
 RANKING_PATH = "/v2/ranking"
+DEPARTURES_PATH = "/v2/departures"
 STATUS_PATH = "/v2/status"
 HEALTH_PATH = "/healthz"
 METRICS_PATH = "/metrics"
+
+CHECKOUT_ID_HEADER = "Checkout-Id"
+TERMINAL_ID_HEADER = "Terminal-Id"
+"""Both are headers, which an agent of release 0.2 ignores. It refuses an unknown field of a body."""
+TERMINAL_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
 DEFAULT_HOST = "127.0.0.1"
 DEFAULT_PORT = 8750
@@ -28,6 +35,8 @@ MAX_DECISION_ID_LENGTH = 128
 IDLE_TIMEOUT_S = 120.0
 
 DecisionId = Annotated[str, Meta(max_length=MAX_DECISION_ID_LENGTH)]
+OffersRevision = tuple[str, int]
+"""The agent's process, and a number that rises whenever its active offers or their ends may have changed."""
 
 
 def is_loopback_host(host: str) -> bool:
@@ -53,6 +62,16 @@ class Receipt(msgspec.Struct, frozen=True):
     """Like a single decision in a reply, each also has the key `coupon_code`."""
 
     decisions: list[Decision]
+    offers_revision: OffersRevision | None = None
+    """Read after the decisions."""
+
+
+class DecisionReply(Decision, frozen=True):
+    offers_revision: OffersRevision | None = None
+
+    def convert_to_receipt(self) -> Receipt:
+        decision = Decision(self.decision_id, self.offer_id, self.view_version, self.view_age_s)
+        return Receipt([decision], self.offers_revision)
 
 
 class Outcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -67,7 +86,7 @@ class OutcomeReply(msgspec.Struct, frozen=True):
 
 
 class Report(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
-    """An outcome, or with `redeemed` None, a decision that a terminal made by itself."""
+    """An outcome, or with `redeemed` None, a terminal's own decision or the ID of a checkout that it withdraws."""
 
     decision_id: DecisionId
     redeemed: bool | None = None
@@ -93,6 +112,17 @@ class Ranking(msgspec.Struct, frozen=True):
     """Starts the ID of an offline decision, which then has a coupon code."""
     save_progress: SaveProgress | None = None
     storage_error: str | None = None
+    offers_revision: OffersRevision | None = None
+    """Read before `offers`."""
+
+    def has_same_revision(self, other: "Ranking") -> bool:
+        return (self.view_version, self.offers_revision) == (other.view_version, other.offers_revision)
+
+    def is_older_than(self, other: "Ranking") -> bool:
+        if self.view_version != other.view_version:
+            return (self.view_version or ()) < (other.view_version or ())
+        revision, other_revision = self.offers_revision or ("", 0), other.offers_revision or ("", 0)
+        return revision[0] == other_revision[0] and revision[1] < other_revision[1]
 
 
 class ErrorReply(msgspec.Struct, frozen=True):

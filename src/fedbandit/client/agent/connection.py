@@ -14,7 +14,6 @@ from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 T = TypeVar("T")
 
 DEFAULT_URL = f"http://{api.DEFAULT_HOST}:{api.DEFAULT_PORT}"
-BACKGROUND_TIMEOUT_S = 1.0
 
 
 class AgentError(FedbanditError):
@@ -32,7 +31,7 @@ class AgentEndpoint:
         if token is not None:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
 
-    def open_connection(self, timeout_s: float = BACKGROUND_TIMEOUT_S) -> http.client.HTTPConnection:
+    def open_connection(self, timeout_s: float) -> http.client.HTTPConnection:
         try:
             if self._tls_context is None:
                 connection = http.client.HTTPConnection(self._address, timeout=timeout_s)
@@ -45,12 +44,17 @@ class AgentEndpoint:
         return connection
 
     def send_request(
-        self, connection: http.client.HTTPConnection, path: str, message: object, reply_type: type[T]
+        self,
+        connection: http.client.HTTPConnection,
+        path: str,
+        message: object,
+        reply_type: type[T],
+        headers: dict[str, str] | None = None,
     ) -> T:
         """A `message` of None makes it a GET. A failure closes `connection`."""
         try:
             body = None if message is None else JSON_ENCODER.encode(message)
-            connection.request("GET" if body is None else "POST", path, body, self._headers)
+            connection.request("GET" if body is None else "POST", path, body, self._headers | (headers or {}))
             response = connection.getresponse()
             reply = response.read(api.MAX_BODY_BYTES * 2)
             if response.status == http.HTTPStatus.OK:

@@ -11,10 +11,14 @@ MAX_QUEUED_REPORT_COUNT = 200_000
 
 
 class ReportQueue:
-    """Thread-safe with one sender. Reports have consecutive numbers, so that a file can save only what has changed."""
+    """Thread-safe with one sender. Reports have consecutive numbers, so that a file can save only what has changed.
+
+    `add_report` takes no lock, so that a signal handler which interrupts it can close the terminal.
+    """
 
     def __init__(self, first_number: int, reports: Iterable[api.Report]) -> None:
         self._lock = threading.Lock()
+        self._incoming: deque[api.Report] = deque()
         self._reports = dict(enumerate(reports, first_number))
         self._retained_number = self._unsent_number = first_number
         self._end_number = first_number + len(self._reports)
@@ -24,30 +28,37 @@ class ReportQueue:
         self.dropped_count = 0
 
     def __len__(self) -> int:
-        return self._end_number - self._unsent_number
+        return len(self._incoming) + self._end_number - self._unsent_number
 
     @property
     def unwritten_count(self) -> int:
         """The number of reports that a crash of the agent could lose."""
-        return self._end_number - max(self._written_number, self._retained_number)
+        return len(self._incoming) + self._end_number - max(self._written_number, self._retained_number)
 
     def add_report(self, report: api.Report) -> None:
-        """A full queue drops its oldest report."""
-        with self._lock:
-            self._reports[self._end_number] = report
-            self._end_number += 1
-            if len(self._reports) > MAX_QUEUED_REPORT_COUNT:
-                self.dropped_count += self._retained_number >= self._written_number
-                self._delete_reports(self._retained_number + 1)
+        self._incoming.append(report)
 
-    def get_batch(self) -> tuple[list[api.Report], int]:
-        """Return the oldest unsent reports, and the number that follows them."""
+    def collect_reports(self) -> None:
+        """Number the added reports. A full queue drops its oldest report."""
         with self._lock:
-            end_number = min(self._end_number, self._unsent_number + api.MAX_REPORT_COUNT)
+            for _ in range(len(self._incoming)):
+                self._reports[self._end_number] = self._incoming[0]
+                self._end_number += 1
+                self._incoming.popleft()  # Last, so that no reader of the counts misses the report.
+                if len(self._reports) > MAX_QUEUED_REPORT_COUNT:
+                    self.dropped_count += self._retained_number >= self._written_number
+                    self._delete_reports(self._retained_number + 1)
+
+    def get_batch(self, max_count: int = api.MAX_REPORT_COUNT) -> tuple[list[api.Report], int]:
+        """Return the oldest unsent reports, and the number that follows them."""
+        self.collect_reports()
+        with self._lock:
+            end_number = min(self._end_number, self._unsent_number + max_count)
             return [self._reports[number] for number in range(self._unsent_number, end_number)], end_number
 
     def get_changes(self, saved_numbers: range) -> tuple[range, dict[int, api.Report]]:
         """Return the numbers of all reports, and those of the reports that are not in `saved_numbers`."""
+        self.collect_reports()
         with self._lock:
             start, end = self._retained_number, self._end_number
             numbers = (*range(start, min(saved_numbers.start, end)), *range(max(start, saved_numbers.stop), end))
@@ -72,8 +83,13 @@ class ReportQueue:
 
     def requeue_retained(self) -> None:
         with self._lock:
-            self._unsent_number = self._retained_number
+            self._unsent_number = self._written_number = self._retained_number
             self._deliveries.clear()
+
+    def requeue_unconfirmable(self) -> None:
+        """Call it after a failure. An agent of release 0.2 reports no progress, which would show its restart."""
+        if any(progress is None for progress, _ in self._deliveries):
+            self.requeue_retained()
 
     def _delete_reports(self, end_number: int) -> None:
         for number in range(self._retained_number, end_number):

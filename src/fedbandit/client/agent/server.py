@@ -9,18 +9,21 @@ import socketserver
 import ssl
 import sys
 from collections.abc import Callable
+from email.message import Message
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
 from fedbandit.client import blocklist
 from fedbandit.client.agent import api, metrics
 from fedbandit.client.agent.connection_table import ConnectionTable
+from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.coupon_codes import compute_store_tag
+from fedbandit.client.last_checkouts import CHECKOUT_ID_PATTERN
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.results import Decision, OutcomeResult
 from fedbandit.client.store_client import StoreClient
@@ -42,6 +45,19 @@ class _RequestError(Exception):
         self.status = status
 
 
+class _Request(NamedTuple):
+    body: bytes
+    headers: Message
+    terminals: TerminalRegistry | None
+
+    def get_terminal_id(self) -> str | None:
+        terminal_id: str | None = self.headers.get(api.TERMINAL_ID_HEADER)
+        if terminal_id is not None and not api.TERMINAL_ID_PATTERN.fullmatch(terminal_id):
+            message = f"the header {api.TERMINAL_ID_HEADER} must match {api.TERMINAL_ID_PATTERN.pattern}"
+            raise _RequestError(HTTPStatus.BAD_REQUEST, message)
+        return terminal_id
+
+
 def load_token(path: Path) -> str:
     """Return the token in `path`. If the file does not exist, create it with a random one."""
     if not path.exists():
@@ -52,33 +68,44 @@ def load_token(path: Path) -> str:
     return token
 
 
-def _select_offer(client: StoreClient, body: bytes) -> dict[str, object]:
-    checkout = msgspec.json.decode(body or b"{}", type=api.Checkout)
-    decision = client.select_offer(checkout.eligible_offer_ids, checkout.customer_key, is_private=checkout.is_private)
-    return _describe_decision(decision)
-
-
-def _select_offers(client: StoreClient, body: bytes) -> dict[str, object]:
-    checkout = msgspec.json.decode(body, type=api.ReceiptCheckout)
-    decisions = client.select_offers(
-        checkout.count, checkout.eligible_offer_ids, checkout.customer_key, is_private=checkout.is_private
+def _select_offer(client: StoreClient, request: _Request) -> dict[str, object]:
+    checkout = msgspec.json.decode(request.body or b"{}", type=api.Checkout)
+    decision = client.select_offer(
+        checkout.eligible_offer_ids,
+        checkout.customer_key,
+        is_private=checkout.is_private,
+        checkout_id=request.headers.get(api.CHECKOUT_ID_HEADER),
     )
-    return {"decisions": list(map(_describe_decision, decisions))}
+    return _describe_decision(decision) | {"offers_revision": client.get_offers_revision()}
+
+
+def _select_offers(client: StoreClient, request: _Request) -> dict[str, object]:
+    checkout = msgspec.json.decode(request.body, type=api.ReceiptCheckout)
+    decisions = client.select_offers(
+        checkout.count,
+        checkout.eligible_offer_ids,
+        checkout.customer_key,
+        is_private=checkout.is_private,
+        checkout_id=request.headers.get(api.CHECKOUT_ID_HEADER),
+    )
+    return {"decisions": list(map(_describe_decision, decisions)), "offers_revision": client.get_offers_revision()}
 
 
 def _describe_decision(decision: Decision) -> dict[str, object]:
     return msgspec.structs.asdict(decision) | {"coupon_code": decision.coupon_code}
 
 
-def _record_outcome(client: StoreClient, body: bytes) -> api.OutcomeReply:
-    outcome = msgspec.json.decode(body, type=api.Outcome)
+def _record_outcome(client: StoreClient, request: _Request) -> api.OutcomeReply:
+    outcome = msgspec.json.decode(request.body, type=api.Outcome)
     decision_id = None if outcome.decision_id is None else _resolve_id(client, outcome.decision_id)
     return api.OutcomeReply(client.record_outcome(decision_id, outcome.redeemed))
 
 
-def _record_reports(client: StoreClient, body: bytes) -> api.ReportsReply:
+def _record_reports(client: StoreClient, request: _Request) -> api.ReportsReply:
     results: list[OutcomeResult | None] = []
-    for report in msgspec.json.decode(body, type=api.Reports).reports:
+    for report in msgspec.json.decode(request.body, type=api.Reports).reports:
+        if report.redeemed is None and CHECKOUT_ID_PATTERN.fullmatch(report.decision_id):
+            client.withdraw_checkout(report.decision_id)
         decision_id = _resolve_id(client, report.decision_id)
         results.append(None if report.redeemed is None else client.record_outcome(decision_id, report.redeemed))
     return api.ReportsReply(results, client.get_save_progress())
@@ -89,7 +116,10 @@ def _resolve_id(client: StoreClient, decision_id: str) -> str:
     return decision_id if decision is None else client.import_decision(decision)
 
 
-def _get_ranking(client: StoreClient, body: bytes) -> api.Ranking:
+def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
+    if (terminal_id := request.get_terminal_id()) is not None and request.terminals is not None:
+        request.terminals.record_contact(terminal_id)
+    offers_revision = client.get_offers_revision()
     status, blocklist_path = client.get_status(), str(client.state_directory / blocklist.FILE_NAME)
     store_tag = compute_store_tag(status.store_id)
     return api.Ranking(
@@ -100,25 +130,35 @@ def _get_ranking(client: StoreClient, body: bytes) -> api.Ranking:
         store_tag,
         client.get_save_progress(),
         status.storage_error,
+        offers_revision,
     )
 
 
-def _check_health(client: StoreClient, body: bytes) -> dict[str, str]:
+def _record_departure(client: StoreClient, request: _Request) -> dict[str, str]:
+    if (terminal_id := request.get_terminal_id()) is None:
+        raise _RequestError(HTTPStatus.BAD_REQUEST, f"{api.DEPARTURES_PATH} needs the header {api.TERMINAL_ID_HEADER}")
+    if request.terminals is not None:
+        request.terminals.remove_terminal(terminal_id)
+    return {}
+
+
+def _check_health(client: StoreClient, request: _Request) -> dict[str, str]:
     """An unreachable coordinator is no fault of the agent. The reply needs no token, so it names no cause."""
     if client.get_status().storage_error is not None:
         raise _RequestError(HTTPStatus.SERVICE_UNAVAILABLE, f"the state cannot be saved; see {api.STATUS_PATH}")
     return {"status": "ok"}
 
 
-_ROUTES: dict[str, tuple[str, Callable[[StoreClient, bytes], object]]] = {
+_ROUTES: dict[str, tuple[str, Callable[[StoreClient, _Request], object]]] = {
     api.DECISIONS_PATH: ("POST", _select_offer),
     api.RECEIPTS_PATH: ("POST", _select_offers),
     api.OUTCOMES_PATH: ("POST", _record_outcome),
     api.REPORTS_PATH: ("POST", _record_reports),
     api.RANKING_PATH: ("GET", _get_ranking),
-    api.STATUS_PATH: ("GET", lambda client, body: client.get_status()),
+    api.DEPARTURES_PATH: ("POST", _record_departure),
+    api.STATUS_PATH: ("GET", lambda client, request: client.get_status()),
     api.HEALTH_PATH: ("GET", _check_health),
-    api.METRICS_PATH: ("GET", lambda client, body: metrics.format_metrics(client.get_status())),
+    api.METRICS_PATH: ("GET", lambda client, request: metrics.format_metrics(client.get_status())),
 }
 
 
@@ -128,12 +168,18 @@ class AgentServer(socketserver.ThreadingTCPServer):
     request_queue_size = 128
 
     def __init__(
-        self, client: StoreClient, host: str, port: int, token: str | None, tls_context: ssl.SSLContext | None
+        self,
+        client: StoreClient,
+        host: str,
+        port: int,
+        token: str | None,
+        tls_context: ssl.SSLContext | None,
+        terminals: TerminalRegistry | None = None,
     ) -> None:
         if token is None and not api.is_loopback_host(host):
             raise ConfigurationError(f"host {host!r} is not a loopback address, so the agent needs a token")
         self.client, self.token, self._tls_context = client, token, tls_context
-        self.connections = ConnectionTable()
+        self.connections, self.terminals = ConnectionTable(), terminals
         self._has_error = False
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
@@ -184,10 +230,10 @@ class _Handler(BaseHTTPRequestHandler):
             if not is_public:
                 self._check_access()
             route = self._find_route()
-            body = self._read_body()
+            request = _Request(self._read_body(), self.headers, self.server.terminals)
             if not is_public:
                 self.server.connections.record_request(self.connection)
-            self._send_reply(HTTPStatus.OK, route(self.server.client, body))
+            self._send_reply(HTTPStatus.OK, route(self.server.client, request))
         except _RequestError as error:
             self.send_error(error.status, str(error))
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
@@ -215,7 +261,7 @@ class _Handler(BaseHTTPRequestHandler):
             raise _RequestError(HTTPStatus.FORBIDDEN, "without a token, Host must be loopback and Origin absent")
         self.connection.settimeout(api.IDLE_TIMEOUT_S)
 
-    def _find_route(self) -> Callable[[StoreClient, bytes], object]:
+    def _find_route(self) -> Callable[[StoreClient, _Request], object]:
         if self.path not in _ROUTES:
             raise _RequestError(HTTPStatus.NOT_FOUND, f"the path must be one of {', '.join(_ROUTES)}")
         method, route = _ROUTES[self.path]

@@ -2,7 +2,7 @@
 
 import sqlite3
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -30,13 +30,18 @@ class SavedRanking(msgspec.Struct, frozen=True):
     reports: list[api.Report] = []
     """Format version 1 kept the queue here."""
     format_version: Literal[1, 2] = 2
+    measured_age_s: float = 0.0
+    """The part of the ranking's age that terminals measured while they ran, up to this save."""
+    terminal_id: Annotated[str, msgspec.Meta(pattern=rf"\A{api.TERMINAL_ID_PATTERN.pattern}\Z")] | None = None
 
     def is_equivalent(self, other: "SavedRanking") -> bool:
-        """Ignore the durations in the ranking, which change at every refresh. A changed end date needs a new view."""
+        """Ignore the durations in the ranking, which change at every refresh. A changed end is a new revision."""
         return (
             abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < RANKING_SAVE_INTERVAL_S
-            and (self.format_version, self.ranking.store_tag) == (other.format_version, other.ranking.store_tag)
-            and self.ranking.view_version == other.ranking.view_version
+            and self.measured_age_s - other.measured_age_s < RANKING_SAVE_INTERVAL_S
+            and (self.format_version, self.terminal_id) == (other.format_version, other.terminal_id)
+            and self.ranking.store_tag == other.ranking.store_tag
+            and self.ranking.has_same_revision(other.ranking)
             and [offer.offer_id for offer in self.ranking.offers] == [offer.offer_id for offer in other.ranking.offers]
         )
 
@@ -55,9 +60,8 @@ class TerminalStateFile:
         self._path = path.absolute()
         self._saved_numbers = range(0)
         self._is_writable = True
+        self._inode: int | None = None
         try:
-            if not path.exists():  # Closing a second descriptor would release this process's lock on the file.
-                path.touch(mode=0o600)
             self._connection = self._open_connection()
         except (OSError, sqlite3.Error) as error:
             raise ConfigurationError(f"cannot open state_path {path}: {error}") from error
@@ -75,9 +79,10 @@ class TerminalStateFile:
 
     def save_state(self, ranking: SavedRanking) -> None:
         """Write `ranking` if it has changed, and the changes of `queue`."""
+        if not self._is_writable or not self._check_inode():
+            return
         numbers, new_reports = self.queue.get_changes(self._saved_numbers)
-        is_saved = self.error is None and numbers == self._saved_numbers and ranking.is_equivalent(self.ranking)
-        if is_saved or not self._is_writable:
+        if self.error is None and numbers == self._saved_numbers and ranking.is_equivalent(self.ranking):
             return
         try:
             if self.error is not None:  # A connection that was opened on a read-only disk stays read-only.
@@ -92,7 +97,7 @@ class TerminalStateFile:
                 connection.execute("DELETE FROM reports WHERE number < ?", [numbers.start])
                 rows = ((number, encode_message(report)) for number, report in new_reports.items())
                 connection.executemany("REPLACE INTO reports VALUES (?, ?)", rows)
-        except sqlite3.Error as error:
+        except (OSError, sqlite3.Error) as error:
             self.error = f"cannot write {self._path}: {error}"
         else:
             self.ranking, self._saved_numbers, self.error = ranking, numbers, None
@@ -100,7 +105,23 @@ class TerminalStateFile:
     def close(self) -> None:
         self._connection.close()
 
+    def _check_inode(self) -> bool:
+        """Writes to an unlinked file succeed but are lost. A deleted file is written anew, but not a replaced one."""
+        try:
+            if self._path.stat().st_ino == self._inode:
+                return True
+            self.error = f"{self._path} was replaced, so nothing is saved; delete it or restart the terminal"
+        except FileNotFoundError:
+            self.ranking, self._saved_numbers, self.error = EMPTY_RANKING, range(0), f"{self._path} was deleted"
+            return True
+        except OSError as error:
+            self.error = f"cannot write {self._path}: {error}"
+        return False
+
     def _open_connection(self) -> sqlite3.Connection:
+        if not self._path.exists():  # Closing a second descriptor would release this process's lock on the file.
+            self._path.touch(mode=0o600)
+        self._inode = self._path.stat().st_ino
         return sqlite3.connect(self._path, timeout=0, check_same_thread=False)
 
     def _load_state(self) -> None:

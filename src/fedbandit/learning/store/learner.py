@@ -140,6 +140,15 @@ class StoreLearner:
         if offer_id is not None:
             self.ranking.add_decision(offer_id)
 
+    def remove_decision(self, offer_id: str, decision_s: float) -> None:
+        """Forget a decision that was never served. Its checkout still counts."""
+        if (column := self.ranking.columns.get(offer_id)) is None:
+            return
+        if decision_s >= self._last_bucket_start_s:
+            self.ranking.remove_decision(column)
+        else:
+            layout.remove_decision(self._table, self._store, column, decision_s + (self._clock_offset_s or 0.0))
+
     def add_redemption(self, offer_id: str, decision_s: float, delay_bin: int | None) -> None:
         """`delay_bin` is the bin of `view.delay` that holds the time from the decision to this report, if known."""
         if (column := self.ranking.columns.get(offer_id)) is None:

@@ -47,6 +47,7 @@ class SharingStatus:
         keyless_count: Those that have no key and are not private.
         unspent_count: Those whose key could contribute.
         accepts_keyless: False once the unreleased increment takes no more keyless decisions, as after a restart.
+        report_lag_s: Terminals may still hold reports from this long ago, so a seal is later by as much.
     """
 
     now_s: float
@@ -61,6 +62,7 @@ class SharingStatus:
     keyless_count: int = 0
     unspent_count: int = 0
     accepts_keyless: bool = True
+    report_lag_s: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -164,7 +166,7 @@ class StorePlanner:
             if not (is_serving and self._queue):
                 self.cancel_plan()
             return None
-        if now_s < max(self._seal_s, status.earliest_seal_s):
+        if now_s < max(self._seal_s + status.report_lag_s, status.earliest_seal_s):
             return None
         offer_ids = tuple(offer_id for offer_id in self._plan_offer_ids if status.shared_counts.get(offer_id))
         self.cancel_plan()

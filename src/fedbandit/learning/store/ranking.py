@@ -46,6 +46,12 @@ class Ranking:
         elif counters[NEW_COUNT] > self._cleared_count:
             self._verify_leader(counters)
 
+    def remove_decision(self, column: int) -> None:
+        counters = self._counters[column]
+        counters[NEW_COUNT] = max(0.0, counters[NEW_COUNT] - 1.0)
+        if column != self._leader:
+            self._update_follower(column)
+
     def add_redemption(self, column: int) -> None:
         self._counters[column][NEW_REDEEMED] += 1.0
         if column != self._leader:

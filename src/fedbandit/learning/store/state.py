@@ -149,6 +149,18 @@ def add_redemptions(
     tables: FloatArray, vectors: FloatArray, stores: IntArray, columns: IntArray, decision_s: FloatArray
 ) -> None:
     """Count each redemption in the bucket of its decision. `tables` and `vectors` are by store."""
-    buckets = (vectors[stores, BUCKET_START_S + 1 : BUCKET_TIME_S] <= decision_s[:, None]).sum(axis=1)
+    buckets = _find_buckets(vectors[stores, :BUCKET_TIME_S], decision_s)
     rows = np.where(buckets == BUCKET_COUNT - 1, NEW_REDEEMED, REDEEMED + buckets)
     np.add.at(tables, (stores, rows, columns), tables[stores, WEIGHT + buckets, columns])
+
+
+def remove_decision(table: FloatArray, vector: FloatArray, column: int, decision_s: float) -> None:
+    """Take an unredeemed decision out of a closed bucket, which keeps the exposure of its redemptions."""
+    (bucket,) = _find_buckets(vector[None], np.array([decision_s]))
+    exposure, redeemed, weight = table[[EXPOSURE + bucket, REDEEMED + bucket, WEIGHT + bucket], column]
+    table[EXPOSURE + bucket, column] = max(exposure - weight, min(exposure, redeemed))
+
+
+def _find_buckets(vectors: FloatArray, decision_s: FloatArray) -> IntArray:
+    buckets: IntArray = (vectors[:, BUCKET_START_S + 1 : BUCKET_TIME_S] <= decision_s[:, None]).sum(axis=1)
+    return buckets

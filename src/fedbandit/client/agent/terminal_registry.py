@@ -1,0 +1,97 @@
+"""Which terminals may hold reports that the agent lacks. An increment is sealed only once they could deliver them.
+
+Invariant: the lag depends only on when terminals refresh their rankings, which they do every second, and never on
+their reports. The coordinator sees the time of a seal.
+"""
+
+import logging
+import math
+import threading
+from collections.abc import Callable
+from pathlib import Path
+
+from fedbandit.client.agent import api
+from fedbandit.protocol.clock import read_uptime_s
+from fedbandit.protocol.files import write_private_file
+
+logger = logging.getLogger(__name__)
+
+FILE_NAME = "terminals.txt"
+SILENCE_TIMEOUT_S = 5.0
+REPORT_LAG_S = 2 * SILENCE_TIMEOUT_S
+"""A terminal that is not silent has refreshed within one half of it, and had the other half to deliver."""
+CATCH_UP_DURATION_S = 60.0
+"""For the backlog of a terminal that returns."""
+MAX_HOLD_S = 1_800.0
+"""After so long without a seal being possible, silent terminals count as switched off."""
+MAX_TERMINAL_COUNT = 1_024
+SAVE_INTERVAL_S = 0.5
+
+
+class TerminalRegistry:
+    """Thread-safe. It starts as after an outage, with every saved terminal silent."""
+
+    def __init__(self, state_directory: Path, get_time_s: Callable[[], float] = read_uptime_s) -> None:
+        self._path, self._get_time_s = state_directory.absolute() / FILE_NAME, get_time_s
+        self._lock = threading.Lock()
+        self._saved_ids = self._load_ids()
+        self._contact_times_s = dict.fromkeys(self._saved_ids, -math.inf)
+        self._catch_up_end_s = get_time_s() + CATCH_UP_DURATION_S
+        self._hold_start_s = math.inf
+        self._has_save_failed = False
+
+    def record_contact(self, terminal_id: str) -> None:
+        with self._lock:
+            now_s = self._get_time_s()
+            if now_s - self._contact_times_s.pop(terminal_id, now_s) > SILENCE_TIMEOUT_S:
+                self._catch_up_end_s = now_s + CATCH_UP_DURATION_S
+            self._contact_times_s[terminal_id] = now_s
+            if len(self._contact_times_s) > MAX_TERMINAL_COUNT:
+                del self._contact_times_s[next(iter(self._contact_times_s))]
+
+    def remove_terminal(self, terminal_id: str) -> None:
+        with self._lock:
+            self._contact_times_s.pop(terminal_id, None)
+
+    def end_hold(self) -> None:
+        """Forget the silent terminals, and wait for no backlog."""
+        with self._lock:
+            self._end_hold(self._get_time_s())
+
+    def get_report_lag_s(self) -> float:
+        with self._lock:
+            now_s = self._get_time_s()
+            if now_s - self._hold_start_s > MAX_HOLD_S:
+                self._end_hold(now_s)
+            silent_s = now_s - min(self._contact_times_s.values(), default=now_s)
+            is_held = silent_s > SILENCE_TIMEOUT_S or now_s < self._catch_up_end_s
+            self._hold_start_s = min(self._hold_start_s, now_s) if is_held else math.inf
+            return math.inf if is_held else REPORT_LAG_S
+
+    def save_ids(self) -> float:
+        """Return the seconds until the next call."""
+        with self._lock:
+            terminal_ids = sorted(self._contact_times_s)
+        if terminal_ids != self._saved_ids:
+            try:
+                write_private_file(self._path, "\n".join(terminal_ids).encode())
+                self._saved_ids, self._has_save_failed = terminal_ids, False
+            except OSError as error:
+                if not self._has_save_failed:
+                    logger.warning("cannot write %s: %s", self._path, error)
+                self._has_save_failed = True
+        return SAVE_INTERVAL_S
+
+    def _end_hold(self, now_s: float) -> None:
+        contacts = self._contact_times_s.items()
+        self._contact_times_s = {each: time_s for each, time_s in contacts if now_s - time_s <= SILENCE_TIMEOUT_S}
+        self._catch_up_end_s, self._hold_start_s = -math.inf, math.inf
+
+    def _load_ids(self) -> list[str]:
+        try:
+            return list(filter(api.TERMINAL_ID_PATTERN.fullmatch, self._path.read_text("ascii", "replace").split()))
+        except FileNotFoundError:
+            return []
+        except OSError as error:
+            logger.warning("cannot read %s, so seals wait only %.0f s: %s", self._path, CATCH_UP_DURATION_S, error)
+            return []
