@@ -9,7 +9,8 @@ import pytest
 
 from fedbandit import Decision, OutcomeResult, StoreClient
 from fedbandit.client.arguments import ClosedError
-from fedbandit.client.database import FILE_NAME, read_records
+from fedbandit.client.database import FILE_NAME
+from fedbandit.client.database_reader import read_records
 from fedbandit.client.decider import LEARNER_SAVE_INTERVAL_REAL_S
 from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
 from fedbandit.client.open_decisions import MAX_ENTRY_COUNT, RETENTION_S

@@ -119,7 +119,8 @@ def test_damaged_state_is_kept_and_nothing_is_released(store, damage_file, expec
     assert store.client.select_offer().view_version is not None
     assert expected_error in store.status.storage_error
     assert len(store.link.list_increments()) == 1
-    store.client.close()
+    with pytest.raises(StorageError, match="are lost"):
+        store.client.close()
     assert path.read_bytes() == content
 
 

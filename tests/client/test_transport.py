@@ -12,7 +12,8 @@ from http.server import BaseHTTPRequestHandler
 import pytest
 
 from fedbandit import StoreClient
-from fedbandit.client.database import FILE_NAME, read_records
+from fedbandit.client.database import FILE_NAME
+from fedbandit.client.database_reader import read_records
 from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT
 from fedbandit.client.records import Table
 from fedbandit.client.transport import HttpsTransport, TransportError

@@ -5,7 +5,8 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.client.accountant import Accountant
-from fedbandit.client.database import FILE_NAME, read_records
+from fedbandit.client.database import FILE_NAME
+from fedbandit.client.database_reader import read_records
 from fedbandit.client.records import Records, Table
 from fedbandit.client.releases import Release, ReleaseState
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon

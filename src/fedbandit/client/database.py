@@ -1,29 +1,24 @@
 """The state directory: one SQLite file of checksummed records, owned by one process.
 
-Invariant: a commit is atomic, and a durable commit survives power loss together with every earlier commit.
+Invariants:
+- A commit is atomic, and a durable commit survives power loss together with every earlier commit.
+- A commit succeeds only in files that hold every earlier one. `Records.snapshot_number` shows whether they do.
 """
 
 import fcntl
-import math
 import os
 import sqlite3
 import threading
 import weakref
-import zlib
-from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from fedbandit.client import database_reader as reader
+from fedbandit.client.database_reader import FORMAT_VERSION, TABLES_BY_VERSION, FileStamp, ReadMode, read_file_stamp
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
 
-FORMAT_VERSION = 4
-_TABLES_BY_VERSION = {
-    0: (),
-    3: (Table.SECTIONS, Table.DECISION_BLOCKS, Table.SHARED_DECISIONS, Table.RELEASES),
-    FORMAT_VERSION: tuple(Table),
-}
-"""Version 0 is a new file. The first write upgrades a file to `FORMAT_VERSION`."""
 FILE_NAME = "store.sqlite3"
 _LOST_INODE = -1
 """Matches no file, because a new file can reuse the inode of the deleted one."""
@@ -45,6 +40,11 @@ class Database:
         self._path = directory.absolute() / FILE_NAME
         self._inode: int | None = None
         self._connection: sqlite3.Connection | None = None
+        self._log_descriptor: int | None = None
+        """Open with `_connection`. SQLite holds no lock on the log, so closing it releases none."""
+        self._stamps: tuple[FileStamp | None, FileStamp | None, int | None] = (None, None, None)
+        """As of this object's last write."""
+        self._checkpointed_number = self._committed_number = 0
         self._is_durable: bool | None = None
         self._lock_descriptor: int | None = None
         self._connection_lock = threading.RLock()
@@ -57,65 +57,116 @@ class Database:
 
     def load_records(self) -> Records:
         """Return every table but `Table.RELEASES`, which only grows, and is read with `read_rows`."""
-        if not os.path.lexists(self._path):
-            return Records()
-        with suppress(OSError):  # `read_records` reports the error.
+        with reader.convert_read_errors(self._path):
+            if not self._was_locked_at_start:
+                with suppress(OSError):
+                    self._lock_directory()
+                    self._was_locked_at_start = True
             self._check_inode()
-        return read_records(self._path, set(Table) - {Table.RELEASES}, *self._get_unlocked_read_options())
+            if self._inode is None and not self._path.is_symlink():
+                return Records()
+            mode = reader.select_owner_mode(self._path)
+            records = reader.read_tables(self._path, set(Table) - {Table.RELEASES}, mode)
+            self._committed_number = records.snapshot_number
+        return records
 
     def read_rows(self, table: Table, after_id: int, max_count: int) -> dict[int, bytes]:
         """Return the first rows above `after_id`, or raise `StorageError`."""
-        with self._connection_lock, _convert_read_errors(self._path):
-            if self._connection is not None:  # Closing a second one would release its POSIX locks.
-                return _read_rows(self._connection, self._path, table, after_id, max_count)
+        with self._connection_lock, reader.convert_read_errors(self._path):
             if self._inode is None:
                 return {}
-            self._check_inode()
-            with _open_reader(self._path, *self._get_unlocked_read_options()) as connection:
-                has_table = table in _TABLES_BY_VERSION.get(_read_format_version(connection), ())
-                return _read_rows(connection, self._path, table, after_id, max_count) if has_table else {}
+            self._check_files()
+            if self._connection is not None:  # Closing a second one would release its POSIX locks.
+                return reader.read_rows(self._connection, self._path, table, after_id, max_count)
+            with reader.open_reader(self._path, reader.select_owner_mode(self._path)) as connection:
+                self._check_snapshot_number(connection)
+                has_table = table in TABLES_BY_VERSION.get(reader.read_format_version(connection), ())
+                return reader.read_rows(connection, self._path, table, after_id, max_count) if has_table else {}
 
     def commit_records(self, records: Records, *, is_durable: bool) -> None:
-        with self._connection_lock:
-            try:
-                self._check_inode()
-                connection = self._connection or self._connect()
-                if is_durable != self._is_durable:
-                    connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
-                    self._is_durable = is_durable
-                with connection:
-                    for table, rows in records.tables.items():
-                        _write_rows(connection, table, rows)
-            except (sqlite3.Error, OSError) as error:
-                self._disconnect()
-                raise StorageError(f"cannot write {self._path}: {error}") from error
+        with self._guard_write():
+            connection = self._connection or self._connect()
+            if is_durable != self._is_durable:
+                connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
+                self._is_durable = is_durable
+            with connection:
+                for table, rows in records.tables.items():
+                    _write_rows(connection, table, rows)
+            self._committed_number = max(self._committed_number, records.snapshot_number)
 
     def checkpoint_log(self) -> bool:
         """Copy the write-ahead log into the file, and return whether every commit is then synced.
 
-        The next commit syncs the log's new header.
+        The next commit syncs the log's new header. After a `StorageError`, the log keeps its commits.
         """
-        # After an error the log keeps its commits, and `commit_records` reports a failing disk.
-        with self._connection_lock, suppress(sqlite3.Error):
-            if self._connection is not None:
-                cursor = self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
-                ((is_busy, frame_count, copied_count),) = cursor.fetchall()
-                return not is_busy and frame_count == copied_count
-        return False
+        with self._guard_write():
+            if self._connection is None:
+                return False
+            cursor = self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
+            ((is_busy, frame_count, copied_count),) = cursor.fetchall()
+            if is_busy or frame_count != copied_count:
+                return False
+            self._checkpointed_number = self._committed_number
+            return True
 
     def close(self) -> None:
         with self._connection_lock:
-            self._disconnect()
+            self._verify_and_disconnect()
             if self._lock_descriptor is not None:
                 fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)  # A child that is just starting shares the lock.
             self._close_lock_descriptor()
 
-    def _get_unlocked_read_options(self) -> tuple[str, str]:
-        # The directory's lock excludes other writers. Reading without SQLite's locks and shared-memory file also works
-        # beside another reader, and on a full or read-only disk.
-        log_path = Path(f"{os.path.realpath(self._path)}-wal")
-        has_log = os.path.exists(log_path) and log_path.stat().st_size > 0
-        return "mode=ro&vfs=unix-none" if has_log else "immutable=1", "PRAGMA locking_mode = EXCLUSIVE"
+    @contextmanager
+    def _guard_write(self) -> Iterator[None]:
+        with self._connection_lock:
+            try:
+                self._check_files()
+                yield
+                self._stamps = self._read_stamps()
+            except (sqlite3.Error, OSError, StorageError) as error:
+                self._disconnect()
+                raise StorageError(f"cannot write {self._path}: {error}") from error
+
+    def _read_stamps(self) -> tuple[FileStamp | None, FileStamp | None, int | None]:
+        """Readers write to the shared index, so only its inode counts."""
+        log_stamp, index_stamp = map(read_file_stamp, reader.resolve_log_paths(self._path))
+        return read_file_stamp(self._path), log_stamp, None if index_stamp is None else index_stamp.inode
+
+    def _check_files(self) -> None:
+        """Disconnect if another program has changed a file. `_connect` then checks that no commit is missing.
+
+        The disconnection copies the log into the file, also from the descriptor of a deleted log.
+        """
+        if self._log_descriptor is not None and (stamps := self._read_stamps()) != self._stamps:
+            if not self._is_log_valid(*stamps[:2], read_file_stamp(self._log_descriptor)):
+                os.ftruncate(self._log_descriptor, 0)  # Otherwise SQLite would mix the pages of two states.
+            self._disconnect()
+        self._check_inode()
+
+    def _is_log_valid(
+        self, file_stamp: FileStamp | None, log_stamp: FileStamp | None, open_log_stamp: FileStamp | None
+    ) -> bool:
+        """Return False if the open log was overwritten, or would be applied to a file that it does not continue."""
+        if file_stamp is None or file_stamp.inode != self._inode:
+            return file_stamp is None or log_stamp != open_log_stamp
+        if file_stamp != self._stamps[0]:
+            number = self._read_snapshot_number(ReadMode.WITHOUT_LOG)
+            if not self._checkpointed_number <= number <= self._committed_number:
+                return False
+        if open_log_stamp == self._stamps[1]:
+            return True
+        return self._read_snapshot_number(reader.select_owner_mode(self._path)) == self._committed_number
+
+    def _read_snapshot_number(self, mode: ReadMode) -> int:
+        """Return -1 if the file is unreadable."""
+        with suppress(StorageError), reader.convert_read_errors(self._path), reader.open_reader(self._path, mode) as db:
+            return reader.read_snapshot_number(db, self._path)
+        return -1
+
+    def _check_snapshot_number(self, connection: sqlite3.Connection) -> None:
+        if reader.read_snapshot_number(connection, self._path) < self._committed_number:
+            self._inode = _LOST_INODE
+            self._check_inode()
 
     def _close_lock_descriptor(self) -> None:
         if self._lock_descriptor is not None:
@@ -124,10 +175,10 @@ class Database:
 
     def _check_inode(self) -> None:
         """Writes to an unlinked file succeed but are lost, and another file would get only the latest changes."""
-        inode = self._path.stat().st_ino if self._path.exists() else None
+        inode = None if (stamp := read_file_stamp(self._path)) is None else stamp.inode
         if self._inode not in (None, inode):
             self._inode = _LOST_INODE
-            raise OSError("the file was deleted or replaced while the store was running; restart the store")
+            raise OSError("the file or its log was deleted or replaced while the store was running; restart the store")
         self._inode = inode
 
     def _lock_directory(self) -> None:
@@ -148,22 +199,32 @@ class Database:
             if self._lock_descriptor is None:
                 self._lock_directory()
             self._was_locked_at_start = True
-        if not self._path.exists():
+        if self._inode is None:
             self._path.touch(mode=0o600)
             self._check_inode()
+        self._checkpointed_number = max(0, self._read_snapshot_number(ReadMode.WITHOUT_LOG))
         self._connection = connection = sqlite3.connect(self._path, check_same_thread=False)
+        self._check_snapshot_number(connection)
         for pragma in _WRITER_PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")
-        if (version := _read_format_version(connection)) != FORMAT_VERSION:
-            new_tables = [table for table in Table if table not in _TABLES_BY_VERSION.get(version, ())]
-            statements = "".join(f"{_define_table(table)};" for table in new_tables)
+        if (version := reader.read_format_version(connection)) != FORMAT_VERSION:
+            new_tables = [table for table in Table if table not in TABLES_BY_VERSION.get(version, ())]
+            statements = "".join(f"{reader.define_table(table)};" for table in new_tables)
             connection.executescript(f"BEGIN; {statements} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+        self._log_descriptor = os.open(reader.resolve_log_paths(self._path)[0], os.O_WRONLY)
         return connection
+
+    def _verify_and_disconnect(self) -> None:
+        with suppress(OSError):  # The next commit reports it.
+            self._check_files()
+        self._disconnect()
 
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
-        self._connection = self._is_durable = None
+        if self._log_descriptor is not None:
+            os.close(self._log_descriptor)
+        self._connection = self._log_descriptor = self._is_durable = None
 
 
 _databases: weakref.WeakSet[Database] = weakref.WeakSet()
@@ -175,7 +236,7 @@ def _prepare_fork() -> None:
     _registry_lock.acquire()
     for database in _databases:
         database._connection_lock.acquire()
-        database._disconnect()
+        database._verify_and_disconnect()
 
 
 def _finish_fork(*, is_child: bool) -> None:
@@ -193,66 +254,6 @@ os.register_at_fork(
 )
 
 
-def read_records(
-    path: Path, tables: Iterable[Table], options: str = "mode=rw", pragma: str = "PRAGMA query_only = ON"
-) -> Records:
-    """Return a consistent snapshot of `tables`, or raise `StorageError` if the file is missing or damaged."""
-    records = Records()
-    with _convert_read_errors(path), _open_reader(path, options, pragma) as connection:
-        version = _read_format_version(connection)
-        if version not in _TABLES_BY_VERSION:
-            raise StorageError(f"{path} has format version {version}; 3 to {FORMAT_VERSION} are supported")
-        schema = {sql for (sql,) in connection.execute("SELECT sql FROM sqlite_master WHERE name NOT LIKE 'sqlite%'")}
-        if schema != set(map(_define_table, _TABLES_BY_VERSION[version])):
-            raise StorageError(f"{path} is damaged: its schema is not that of format version {version}")
-        (check_result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
-        if check_result != "ok":
-            raise StorageError(f"{path} is damaged: {check_result}")
-        for table in set(tables).intersection(_TABLES_BY_VERSION[version]):
-            records.tables[table].update(_read_rows(connection, path, table))
-    return records
-
-
-@contextmanager
-def _convert_read_errors(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
-        raise StorageError(f"cannot read {path}: {error}") from error
-
-
-@contextmanager
-def _open_reader(path: Path, options: str, pragma: str) -> Iterator[sqlite3.Connection]:
-    with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{options}", uri=True)) as connection:
-        connection.execute(pragma)
-        connection.execute("BEGIN")
-        yield connection
-
-
-def _read_rows(
-    connection: sqlite3.Connection, path: Path, table: Table, after_id: float = -math.inf, max_count: int = -1
-) -> dict[int, bytes]:
-    """A negative `max_count` is no limit."""
-    query = f"SELECT id, checksum, body FROM {table} WHERE id > ? ORDER BY id LIMIT ?"
-    rows = connection.execute(query, (after_id, max_count)).fetchall()
-    for row_id, checksum, body in rows:
-        if not isinstance(body, bytes) or _compute_checksum(row_id, body) != checksum:
-            raise StorageError(f"{path} is damaged: row {row_id} of {table} has a wrong checksum")
-    return {row_id: body for row_id, _, body in rows}
-
-
-def _define_table(table: Table) -> str:
-    return f"CREATE TABLE {table} (id INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, body BLOB NOT NULL)"
-
-
-def _read_format_version(connection: sqlite3.Connection) -> int:
-    return int(connection.execute("PRAGMA user_version").fetchone()[0])
-
-
-def _compute_checksum(row_id: int, body: bytes) -> int:
-    return zlib.crc32(body, row_id % 2**32)
-
-
 def _write_rows(connection: sqlite3.Connection, table: Table, rows: dict[int, bytes | None]) -> None:
     for row_id, body in rows.items():
         if body is None:
@@ -261,5 +262,5 @@ def _write_rows(connection: sqlite3.Connection, table: Table, rows: dict[int, by
             connection.execute(
                 f"INSERT INTO {table} VALUES (?, ?, ?)"
                 " ON CONFLICT (id) DO UPDATE SET checksum = excluded.checksum, body = excluded.body",
-                (row_id, _compute_checksum(row_id, body), body),
+                (row_id, reader.compute_checksum(row_id, body), body),
             )

@@ -97,6 +97,8 @@ class Engine:
         self._write_error: StorageError | None = None
         self._instance_id = secrets.token_hex(8)
         self._started_count = self._written_count = self._synced_count = 0
+        self._first_snapshot_number = saved.snapshot_number
+        self._checkpoint_error: str | None = None
         self._unsaved = Records()
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
         self._is_durable_commit_due = False
@@ -192,6 +194,8 @@ class Engine:
     def commit_final_state(self) -> None:
         """Raise `StorageError` if the write fails."""
         self._commit_state(self._timeline.get_elapsed_s(), is_durable=True)
+        if self._database is None:
+            raise StorageError(f"the changes since the start are lost: {self._storage_error}")
         if self._write_error is not None:
             raise StorageError(f"the changes since the last successful write are lost: {self._write_error}")
 
@@ -208,8 +212,9 @@ class Engine:
         can_share_keys = reached_limit is ReachedLimit.KEYLESS_ACCOUNT and traffic.keyed_checkout_count > 0
         decision_log = self._dependencies.decision_log
         timeline = self._timeline
+        storage_error = self._storage_error or self._checkpoint_error
         errors = (
-            self._storage_error,
+            storage_error,
             self.synchronizer.last_error,
             None if view is None else view.model_error,
             self._dependencies.blocklist.error,
@@ -237,7 +242,7 @@ class Engine:
             unreleased_decision_count=self.decider.unreleased_count,
             late_redemption_count=self.decider.late_redemption_count,
             last_error="; ".join(filter(None, errors)) or None,
-            storage_error=self._storage_error,
+            storage_error=storage_error,
         )
 
     def _find_snapshot_after_s(self, time_s: float) -> float:
@@ -273,14 +278,14 @@ class Engine:
             return
         if self._database is not None:
             if is_checkpoint_due:  # Before the commit, or an outcome could decide which step syncs the log's header.
-                is_synced = self._database.checkpoint_log()
-                self._synced_count = self._written_count if is_synced else self._synced_count
+                self._checkpoint_log(self._database)
             try:
+                self._unsaved.put_section(Section.SNAPSHOT_NUMBER, self._first_snapshot_number + self._started_count)
                 self._dependencies.copy_detector.create_marker(self._unsaved)
                 self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
                 self._dependencies.copy_detector.delete_expired_markers()
             except StorageError as error:
-                self._write_error = error
+                self._write_error, self._checkpoint_error = error, None
                 self._storage_error = f"{error}; no increment is released until a write succeeds"
                 return
             self._storage_error = self._write_error = None
@@ -294,6 +299,14 @@ class Engine:
             self.decider.set_view(view)
             self._acknowledged_sequence = self._uploader.acknowledged_sequence
             self._schedule_download(view.confirmed_s)
+
+    def _checkpoint_log(self, database: Database) -> None:
+        try:
+            if database.checkpoint_log():
+                self._synced_count = self._written_count
+            self._checkpoint_error = None
+        except StorageError as error:
+            self._checkpoint_error = f"{error}; the latest outcomes may not survive a power cut"
 
     def _schedule_download(self, since_s: float) -> None:
         self.synchronizer.schedule.schedule_download(since_s, self.decider.draw_download_delay_s(since_s))

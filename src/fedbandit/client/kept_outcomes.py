@@ -8,7 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from fedbandit.client.database import FILE_NAME, read_records
+from fedbandit.client.database import FILE_NAME
+from fedbandit.client.database_reader import read_records
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
 

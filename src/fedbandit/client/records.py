@@ -40,6 +40,7 @@ class Section(enum.IntEnum):
     MARKER = 14
     LATE_REDEMPTION_COUNT = 40
     LATEST_CATALOGUE = 60
+    SNAPSHOT_NUMBER = 90
     FIRST_LAST_CHECKOUT = 10_000
     """Starts the range of `last_checkouts`, which has one row for each stream."""
 
@@ -49,6 +50,12 @@ class Records:
 
     def __init__(self) -> None:
         self.tables: defaultdict[Table, dict[int, bytes | None]] = defaultdict(dict)
+
+    @property
+    def snapshot_number(self) -> int:
+        """It rises with each commit. Releases up to 0.2.0 wrote none, which counts as 0."""
+        body = self.tables.get(Table.SECTIONS, {}).get(Section.SNAPSHOT_NUMBER)
+        return 0 if body is None else decode_message(body, int)
 
     def put_row(self, table: Table, row_id: int, record: object) -> None:
         self.tables[table][int(row_id)] = encode_message(record)

@@ -4,8 +4,9 @@ import logging
 import os
 import random
 import threading
+import time
 from collections.abc import Callable, Collection
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from types import TracebackType
 from typing import Any, Self
@@ -36,6 +37,7 @@ from fedbandit.protocol.store_config import StoreConfig
 
 logger = logging.getLogger(__name__)
 
+LOAD_RETRY_DELAYS_S = (0.05, 0.25, 1.0)
 _REAL_TIME_CLOCK = Clock()
 
 
@@ -246,13 +248,21 @@ class StoreClient:
 
     def _load_engine(self, config: StoreConfig, state_directory: Path) -> Engine:
         try:
-            return Engine(config, self._dependencies, self._database.load_records(), self._database)
+            return Engine(config, self._dependencies, self._load_records(), self._database)
         except StorageError as error:
             storage_error = error
         except ProtocolError as error:
             storage_error = StorageError(f"{state_directory / FILE_NAME} is damaged: {error}")
         logger.error("%s", storage_error)
         return Engine(config, self._dependencies, Records(), storage_error)
+
+    def _load_records(self) -> Records:
+        """SQLite reports some I/O errors as damage, so every error is retried."""
+        for delay_s in LOAD_RETRY_DELAYS_S:
+            with suppress(StorageError):
+                return self._database.load_records()
+            time.sleep(delay_s)
+        return self._database.load_records()
 
     def _handle_wait(self) -> None:
         if self._is_closed:

@@ -1,0 +1,184 @@
+"""Other programs read, copy, delete and overwrite the files of a running store. No commit is lost unnoticed."""
+
+import errno
+import os
+import shutil
+import sqlite3
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedbandit import OutcomeResult
+from fedbandit.client import database_reader
+from fedbandit.client.audit import read_releases
+from fedbandit.client.database import FILE_NAME
+from fedbandit.client.engine import CHECKPOINT_INTERVAL_REAL_S
+from fedbandit.protocol.errors import StorageError
+from tests.client.harness import Coordinator, ManualClock, Store, fail_writes
+
+LOG_NAME, INDEX_NAME = f"{FILE_NAME}-wal", f"{FILE_NAME}-shm"
+AUDIT_SCRIPT = """
+import pathlib, sys
+from fedbandit.client.audit import read_releases
+print(len(read_releases(pathlib.Path(sys.argv[1]))))
+"""
+SQLITE_SCRIPT = "import sqlite3, sys; c = sqlite3.connect(sys.argv[1]); c.execute('PRAGMA quick_check'); c.close()"
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def save_outcome(store, duration_s=1):
+    (decision,) = store.serve_customers(1, is_private=True)
+    store.run_for(duration_s)
+    return decision.decision_id
+
+
+def count_lost_outcomes(store, decision_ids):
+    """Start a store from a copy of the files, as after SIGKILL, which runs no checkpoint."""
+    directory = shutil.copytree(store.directory, store.directory.with_name("after-crash"))
+    with Store(store.coordinator, directory).client as client:
+        return sum(client.record_outcome(each, True) is not OutcomeResult.DUPLICATE for each in decision_ids)
+
+
+def test_audit_changes_no_file_after_the_stores_process_has_read_them(store):
+    store.release_increment()
+    expected = read_files(store.directory)  # It releases this process's POSIX locks.
+    assert subprocess.check_output([sys.executable, "-c", AUDIT_SCRIPT, store.directory]) == b"1\n"
+    assert read_files(store.directory) == expected
+
+
+def test_commits_survive_a_sqlite_client_that_deletes_the_log(store):
+    decision_ids = [save_outcome(store)]
+    read_files(store.directory)
+    subprocess.run([sys.executable, "-c", SQLITE_SCRIPT, store.directory / FILE_NAME], check=True)
+    decision_ids.append(save_outcome(store))
+    assert (store.status.storage_error, count_lost_outcomes(store, decision_ids)) == (None, 0)
+
+
+@pytest.mark.parametrize("deleted_names", [(), (INDEX_NAME,), (INDEX_NAME, LOG_NAME)])
+def test_audit_needs_no_disk_space(store, tmp_path, deleted_names):
+    store.release_increment()
+    if LOG_NAME in deleted_names:
+        store.client.close()
+    directory = shutil.copytree(store.directory, tmp_path / "copy", ignore=shutil.ignore_patterns(*deleted_names))
+    expected = read_files(directory)
+    with fail_writes():
+        assert len(read_releases(directory)) == 1
+    assert read_files(directory) == expected
+
+
+def test_read_is_repeated_if_the_store_has_rewritten_the_file(store, monkeypatch):
+    def read_and_run_store(*arguments):
+        monkeypatch.undo()
+        records = database_reader.read_tables(*arguments)
+        store.start_client()
+        store.release_increment()
+        store.client.close()
+        return records
+
+    store.client.close()
+    monkeypatch.setattr(database_reader, "read_tables", read_and_run_store)
+    assert len(read_releases(store.directory)) == 1
+
+
+def replace_file(path, old_path):
+    shutil.copy(old_path, path.with_name("temporary")).replace(path)
+
+
+FILE_FAULTS = {
+    "touch": lambda path, old_path: os.utime(path, (0, 0)),
+    "delete": lambda path, old_path: path.unlink(),
+    "replace": replace_file,
+    "overwrite": lambda path, old_path: path.write_bytes(old_path.read_bytes()),
+    "truncate": lambda path, old_path: path.write_bytes(b""),
+}
+RECOVERABLE_FAULTS = [
+    *((name, "touch") for name in (FILE_NAME, LOG_NAME, INDEX_NAME)),
+    *((name, fault) for name in (LOG_NAME, INDEX_NAME) for fault in ("delete", "replace")),
+]
+LOSSY_FAULTS = [
+    *((FILE_NAME, fault) for fault in ("delete", "replace", "overwrite", "truncate")),
+    *((LOG_NAME, fault) for fault in ("overwrite", "truncate")),
+]
+
+
+def run_with_faults(store, faults, durations_s):
+    """Return the IDs of outcomes from before and after each of `faults`."""
+    backup_directory = shutil.copytree(store.directory, store.directory.with_name("backup"))
+    decision_ids = [save_outcome(store, 2 * CHECKPOINT_INTERVAL_REAL_S + 2), save_outcome(store)]
+    for (name, fault), duration_s in zip(faults, durations_s, strict=False):
+        FILE_FAULTS[fault](store.directory / name, backup_directory / name)
+        decision_ids.append(save_outcome(store, duration_s))
+    return decision_ids
+
+
+@settings(derandomize=True, deadline=None, max_examples=25)
+@given(
+    faults=st.lists(st.sampled_from(RECOVERABLE_FAULTS), min_size=1, max_size=4),
+    durations_s=st.lists(st.integers(1, 40), min_size=4, max_size=4),
+)
+def test_store_recovers_while_it_has_every_commit_open(tmp_path_factory, faults, durations_s):
+    store = Store(Coordinator(ManualClock()), tmp_path_factory.mktemp("store") / "state")
+    with store.client:
+        decision_ids = run_with_faults(store, faults, durations_s)
+        assert (store.status.storage_error, count_lost_outcomes(store, decision_ids)) == (None, 0)
+
+
+@pytest.mark.parametrize(("name", "fault"), LOSSY_FAULTS)
+def test_lost_commits_are_reported_and_a_restart_gets_a_consistent_state(store, name, fault):
+    run_with_faults(store, [(name, fault)], [1])
+    assert "deleted or replaced" in store.status.storage_error
+    with pytest.raises(StorageError, match="are lost"):
+        store.client.close()
+    store.link.is_down = True
+    store.start_client()
+    assert (store.status.storage_error, store.status.decision_count) == (None, int(name == LOG_NAME))
+
+
+def test_file_that_was_overwritten_during_a_disk_fault_is_reported(store):
+    content = (store.directory / FILE_NAME).read_bytes()
+    with fail_writes():
+        save_outcome(store)
+    (store.directory / FILE_NAME).write_bytes(content)
+    (store.directory / LOG_NAME).unlink()
+    with pytest.raises(StorageError, match="deleted or replaced"):
+        store.client.close()
+
+
+def test_failing_checkpoint_is_reported_while_commits_succeed(store):
+    for _ in range(10):
+        store.serve_customers(2_000, is_private=True)
+        store.run_for(CHECKPOINT_INTERVAL_REAL_S)
+    store.run_for(CHECKPOINT_INTERVAL_REAL_S)
+    with fail_writes((store.directory / FILE_NAME).stat().st_size):
+        store.serve_customers(2_000, is_private=True)
+        store.run_for(CHECKPOINT_INTERVAL_REAL_S + 2)
+        assert "may not survive a power cut" in store.status.storage_error
+    store.run_for(CHECKPOINT_INTERVAL_REAL_S + 2)
+    assert store.status.storage_error is None
+
+
+@pytest.mark.parametrize(
+    ("module", "function_name", "name"),
+    [(os, "stat", FILE_NAME), (Path, "open", LOG_NAME), (sqlite3, "connect", FILE_NAME), (os, "open", "copy")],
+)
+def test_transient_read_error_at_the_start_keeps_the_state(store, tmp_path, monkeypatch, module, function_name, name):
+    def fail_once(path, *arguments, **options):
+        if not str(path).partition("?")[0].endswith(name):
+            return function(path, *arguments, **options)
+        monkeypatch.undo()
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    decision_id, function = save_outcome(store), getattr(module, function_name)
+    directory = shutil.copytree(store.directory, tmp_path / "copy")
+    monkeypatch.setattr(module, function_name, fail_once)
+    with store.create_client.func(store.create_client.args[0], directory, **store.create_client.keywords) as client:
+        assert getattr(module, function_name) is function
+        assert client.select_offer().view_version == store.status.view_version
+        assert client.record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
