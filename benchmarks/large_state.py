@@ -14,7 +14,7 @@ import numpy as np
 from fedbandit.cli.output import print_table
 from fedbandit.coordinator import evidence
 from fedbandit.coordinator.admin import dashboard, history
-from fedbandit.coordinator.admin.rankings import Rankings, read_rates
+from fedbandit.coordinator.admin.rankings import Rankings
 from fedbandit.coordinator.changes import Enrolment
 from fedbandit.coordinator.commands import Merge, Reserve, Tick
 from fedbandit.coordinator.estimate_history import MAX_POINT_COUNT
@@ -106,10 +106,6 @@ def main(store_count: int, offer_count: int, segment_count: int) -> None:
         context = asyncio.run(dashboard.describe_campaign(state, ""))
         dashboard.render_page("overview.html", replica=None, replica_states={}, **context)
 
-    def render_new_models() -> None:
-        read_rates.cache_clear()
-        render_dashboard()
-
     operations = {
         "eviction": lambda: evidence.evict_rows(
             state.evidence.copy(), int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE))
@@ -117,7 +113,6 @@ def main(store_count: int, offer_count: int, segment_count: int) -> None:
         "snapshot, at once": machine.capture_state,
         "dashboard, at once": lambda: Rankings(state),
         "dashboard": render_dashboard,
-        "dashboard, new models": render_new_models,
     }
     rows = []
     for name, operation in operations.items():

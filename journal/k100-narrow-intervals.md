@@ -1,7 +1,13 @@
-# Intervals exclude the truth (open)
+# Intervals excluded the truth
 
 - **Found by:** An independent tester (a model) of campaigns.
-- **Symptom:** Offers without any redemption show 0.8% to 4.7%.
-- **Cause:** The interval omits the errors of the common level and of the delay.
-- **Fix:** None yet. The estimator must log those errors beside its models.
-- **Test:** `tests/coordinator/test_estimates.py`, an expected failure.
+- **Symptom:** Offers without any redemption showed 0.8% to 4.7%. In one process, a true 0.03% that had waited a day
+  showed as 1.6%.
+- **Cause:** The interval omitted the errors of the common level and of the delay, and a lognormal never reaches 0. The
+  delay's prior has a heavier tail than the level's, so a long delay explained missing redemptions.
+- **Fix:** `estimation/summary.py` adds both errors, widens the interval to what the offer's own rows allow, and gives
+  rates near 0 prior odds of 5%. The stores' model still assumes the delay: otherwise the demand would stop waiting
+  before a nightly import arrives. In 50 planted cases, with rates from 0 to 30% and five delays, coverage was 92% to
+  100%.
+- **Test:** `tests/learning/test_summary.py`.
+- **Cost:** Offers with few rows have wider intervals than the model gives them.

@@ -1,11 +1,13 @@
-# A small pilot was ignored (partly fixed)
+# A small pilot was ignored
 
 - **Found by:** An independent tester (a model) of campaigns.
-- **Symptom:** 100 running stores of 4,000 got the weight 0.
-- **Cause:** A panel's density was measured against all enrolled stores.
-- **Fix:** Only stores with a contact within seven days count, and revoked ones only until their last contact. The
-  faulty 1% now refers to those. Open: the estimator can judge a panel by the chain at its arrival, but the state has no
-  time of first contact, so a tenfold growth still lowers a pilot's weight. Reports still take rows without weight for
-  evidence.
-- **Test:** `tests/coordinator/test_estimates.py`, with an expected failure, and
-  `tests/learning/test_changing_chain.py`.
+- **Symptom:** 100 running stores of 4,000 got the weight 0, and `offers rank` showed the prior with a fresh evidence
+  age.
+- **Cause:** A panel's density was measured against all enrolled stores, and the reports counted rows whatever their
+  weight.
+- **Fix:** Only stores with a contact within seven days count, and the faulty 1% refers to those. The state records each
+  store's first contact, so a panel is judged by the chain at its arrival. The estimator logs a summary of each offer
+  with its models, and the reports show a rate only for an offer whose rows have weight. A pilot that 0.2.0 had already
+  rolled out stays without weight, because its contacts have no first time.
+- **Test:** `tests/coordinator/test_estimates.py` and `tests/learning/test_changing_chain.py`.
+- **Cost:** Each publication logs 11 more bytes per offer and segment.

@@ -30,15 +30,17 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: More than 5% of the requests are refused as overloaded or unavailable.
+          summary: >-
+            More than 5% of the requests are refused as overloaded or unavailable.
+            Run `fedbandit status`, and check the replicas' CPU load and disk latency.
   - name: fedbandit-chain
     rules:
       - alert: FedbanditEstimatesStale
-        expr: time() - max(fedbandit_estimates_timestamp_seconds) > 1800
+        expr: min(fedbandit_estimator_running and fedbandit_replica_available == 1) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The estimator has published nothing for 30 minutes. Read the leader's log.
+          summary: The estimator fails or finishes no run, so stores keep their last model. Read the leader's log.
       # Links drop for hours, and uploads are rare by design. Only a whole day without a download is a fault.
       - alert: FedbanditStoresOffline
         expr: >-
@@ -53,7 +55,9 @@ groups:
         for: 1h
         labels: {severity: info}
         annotations:
-          summary: The chain spends its privacy budget within two days. After that, stores learn only locally.
+          summary: >-
+            The chain spends its privacy budget within two days. After that, stores learn only locally.
+            Run `fedbandit stores set-budget` if your privacy policy allows more, or a renewal.
       - alert: FedbanditCohortsStalled
         expr: max(fedbandit_pending_age_seconds) > 3600
         for: 10m

@@ -6,7 +6,7 @@ tests:
     input_series:
       - {series: 'up{job="fedbandit", instance="a"}', values: 1x120}
       - {series: 'fedbandit_replica_available{job="fedbandit", instance="a"}', values: 1x120}
-      - {series: 'fedbandit_estimates_timestamp_seconds{instance="a"}', values: 0+60x120}
+      - {series: 'fedbandit_estimator_running{job="fedbandit", instance="a"}', values: 1x120}
       - {series: 'fedbandit_stores_enrolled{instance="a"}', values: 100x120}
       - {series: 'fedbandit_stores_revoked{instance="a"}', values: 0x120}
       - {series: 'fedbandit_stores_by_last_contact{instance="a", range="2h_to_24h"}', values: 33x120}
@@ -23,7 +23,7 @@ tests:
       - {series: 'fedbandit_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x120}
       - {series: 'fedbandit_responses_total{instance="a", status="200"}', values: 0+90x120}
       - {series: 'fedbandit_responses_total{instance="a", status="503"}', values: 0+10x120}
-      - {series: 'fedbandit_estimates_timestamp_seconds{instance="a"}', values: 0x120}
+      - {series: 'fedbandit_estimator_running{job="fedbandit", instance="a"}', values: 0x120}
       - {series: 'fedbandit_stores_enrolled{instance="a"}', values: 100x120}
       - {series: 'fedbandit_stores_revoked{instance="a"}', values: 0x120}
       - {series: 'fedbandit_stores_by_last_contact{instance="a", range="over_24h"}', values: 6x120}

@@ -99,6 +99,14 @@ def upload_increments(store, count=1):
     wait_until(lambda: store.get_status().acknowledged_sequence >= expected_sequence or serve_customer(store))
 
 
+def upload_evidence(chain, *store_ids):
+    """The estimator trusts no single store, so an estimate needs at least two."""
+    for store_id in store_ids:
+        with chain.open_store(store_id) as store:
+            upload_increments(store)
+            wait_for_sync(store, lambda _, store_id=store_id: chain.admin.get_store(store_id).has_current_catalogue)
+
+
 def wait_for_sync(store, is_expected):
     """Ask the store to contact the coordinator until `is_expected` accepts its status."""
     wait_until(lambda: is_expected(store.get_status()) or store.request_sync())

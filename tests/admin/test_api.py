@@ -14,7 +14,7 @@ from openapi_spec_validator import validate
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedbandit.coordinator.admin import schema
-from tests.admin.harness import run_chain, upload_increments
+from tests.admin.harness import run_chain, upload_evidence
 from tests.coordinator.live import ReplicaClient
 from tests.waiting import wait_until
 
@@ -24,8 +24,7 @@ PROMETHEUS_DIRECTORY = Path(__file__).parents[2] / "deploy" / "prometheus"
 @pytest.fixture(scope="module")
 def chain(tmp_path_factory):
     with run_chain(tmp_path_factory.mktemp("chain")) as chain:
-        with chain.open_store("001") as store:
-            upload_increments(store)
+        upload_evidence(chain, "001", "002")
         wait_until(lambda: chain.admin.get_estimates("city")[0].rank)
         yield chain
 
@@ -116,7 +115,7 @@ def test_metrics_cover_the_alert_rules(chain):
     families = text_string_to_metric_families(body.decode())
     samples = {(item.name, *item.labels.values()): item.value for family in families for item in family.samples}
     assert samples["fedbandit_merged_increments_total",] == chain.admin.get_totals().merged_count
-    assert samples["fedbandit_stores_by_last_contact", "never"] >= 2
+    assert samples["fedbandit_stores_by_last_contact", "never"] == 1
     assert samples["fedbandit_replica_available",] == 1
     alerted_names = set(re.findall(r"fedbandit_\w+", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()))
     assert alerted_names <= {name for name, *_ in samples}

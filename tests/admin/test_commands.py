@@ -19,7 +19,7 @@ from fedbandit.protocol.refusals import RefusedError
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.deployment import ClusterOptions
 from fedbandit.server.http import hash_token
-from tests.admin.harness import open_terminal, run_chain, upload_increments, wait_for_sync
+from tests.admin.harness import open_terminal, run_chain, upload_evidence, upload_increments, wait_for_sync
 from tests.waiting import wait_until
 
 
@@ -69,7 +69,7 @@ def test_offer_changes_reach_a_running_store(chain):
         output = chain.run_command("offers", "add", "tea", "--name", "Tea", "--value", "1.250", "--end", "2999-12-31")
         assert "1 added" in output
         wait_for_selection("tea", "tea")
-        wait_for_sync(store, lambda _: "2 stores have not received" in chain.run_command("status"))
+        wait_for_sync(store, lambda _: "2 stores have not confirmed" in chain.run_command("status"))
         outdated_lines = chain.run_command("stores", "list", "--outdated").splitlines()[1:]
         assert [line.split()[0] for line in outdated_lines] == ["002", "003"]
         for action, expected in [("pause", None), ("resume", "tea"), ("retire", None)]:
@@ -138,12 +138,12 @@ def test_excluded_store_leaves_the_estimates_and_stays_in_the_totals(chain):
         rows = json.loads(chain.run_command("offers", "rank", "--segment", "city", "--format", "json"))
         return next(row for row in rows if row["offer_id"] == "apple")
 
-    with chain.open_store("001") as store:
-        upload_increments(store)
+    upload_evidence(chain, "001", "002")
     wait_until(lambda: get_apple()["rank"] == 1)
     assert "% to " in chain.run_command("offers", "rank")
     chain.run_command("stores", "exclude", "001")
     wait_until(lambda: get_apple()["rate"] is None)
+    assert "no usable evidence" in chain.run_command("offers", "rank")
     assert get_apple()["increment_count"] == chain.admin.get_totals().merged_count > 0
     rows = csv.DictReader(io.StringIO(chain.run_command("stores", "list", "--format", "csv")))
     assert [row["is_excluded"] for row in rows] == ["True", "False", "False"]

@@ -1,19 +1,25 @@
 """The dashboard and its exports in headless Chromium."""
 
+import contextlib
 import csv
 import json
 import os
 import shutil
+import threading
 from urllib.parse import urlencode, urlsplit
 
+import psutil
 import pytest
 from msgspec.structs import replace
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
+from fedbandit.coordinator.admin.schema import METRICS_PATH
+from fedbandit.coordinator.publisher import ESTIMATOR_NAME
 from fedbandit.protocol.catalogue import Offer
-from tests.admin.harness import OFFERS, run_chain, upload_increments
+from tests.admin.harness import OFFERS, run_chain, upload_evidence
+from tests.coordinator.live import ReplicaClient
 from tests.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(shutil.which("chromedriver") is None, reason="needs chromium and chromium-driver")
@@ -51,15 +57,14 @@ def browser(tmp_path):
 
 @pytest.fixture(scope="module")
 def chain(tmp_path_factory):
-    """Only the store in `SEGMENT` has uploaded, and only about apples. No store is in "closed" any more."""
+    """Only the stores in `SEGMENT` have uploaded, and only about apples. No store is in "closed" any more."""
     apple, bread = replace(OFFERS[0], name=LONG_NAME, value=100), OFFERS[1]
     offers = (apple, bread, Offer("markup", name=MARKUP), Offer("formula", name=FORMULA, is_paused=True))
-    stores = {"001": "closed", "002": SEGMENT, LONG_ID: "x" * 64}
+    stores = {"001": "closed", "002": SEGMENT, "003": SEGMENT, LONG_ID: "x" * 64}
     with run_chain(tmp_path_factory.mktemp("dashboard") / "chain", offers=offers, stores=stores) as chain:
         chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n001,city\n"))
-        with chain.open_store("002") as store:
-            upload_increments(store)
-        wait_until(lambda: chain.admin.get_estimates(SEGMENT)[0].rank and chain.admin.get_store("002").last_contact_s)
+        upload_evidence(chain, "002", "003")
+        wait_until(lambda: chain.admin.get_estimates(SEGMENT)[0].rank)
         yield chain
 
 
@@ -122,11 +127,12 @@ def test_manager_sees_the_leaders_their_history_and_the_exports(browser, chain, 
 
 def test_operator_finds_stores_and_gets_errors_as_pages(browser, chain):
     open_dashboard(browser, chain)
-    assert [row[-1] for row in read_rows(browser, "stores")] == ["1", "0", "0", "0", "2"]
-    assert read_rows(browser, "budget")[-1][-1] == "3"
-    assert read_rows(browser, "attention")[0] == ["Silent for a day", "2"]
-    browser.find_element(By.LINK_TEXT, "Silent for a day").click()
-    assert [row[0] for row in read_rows(browser, "store-list")] == ["001", LONG_ID]
+    assert [row[-1] for row in read_rows(browser, "stores")] == ["2", "0", "0", "0", "2"]
+    assert read_rows(browser, "budget")[-1][-1] == "4"
+    assert read_rows(browser, "attention")[:2] == [["Silent for a day", "0"], ["Outdated offers", "2"]]
+    browser.find_element(By.LINK_TEXT, "Outdated offers").click()
+    states = {row[0]: row[-1] for row in read_rows(browser, "store-list")}
+    assert states == dict.fromkeys(["001", LONG_ID], "never connected")
     find_store(browser, "002")
     assert dict(read_rows(browser, "store-list")).items() >= {"segment": SEGMENT, "offers": "current"}.items()
     find_store(browser, MARKUP)
@@ -182,3 +188,38 @@ def test_refresh_keeps_the_position_and_shows_the_replicas(browser, tmp_path):
         chain.cluster.start_replica(1)
         chain.cluster.start_replica(2)
         wait_for_replica_states(lambda states: sorted(states) == ["follower", "follower", "leader"])
+
+
+def test_failing_estimator_shows_in_the_status_the_metrics_and_the_dashboard(browser, tmp_path):
+    def kill_estimator():
+        for child in psutil.Process(chain.cluster.get_pid(0)).children():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if ESTIMATOR_NAME in child.cmdline():
+                    child.kill()
+
+    def read_metrics():
+        headers = {"Authorization": f"Bearer {chain.run_command('token', 'metrics').strip()}"}
+        return ReplicaClient(chain.deployment).send("GET", METRICS_PATH, None, headers)[1].decode()
+
+    @contextlib.contextmanager
+    def keep_killing_estimator():
+        is_finished = threading.Event()
+        thread = threading.Thread(target=wait_until, args=(lambda: kill_estimator() or is_finished.is_set(),))
+        thread.start()
+        try:
+            yield
+        finally:
+            is_finished.set()
+            thread.join()
+
+    with run_chain(tmp_path / "chain") as chain:
+        with keep_killing_estimator():
+            wait_until(lambda: chain.admin.get_status().estimator_state == "failing")
+            assert "FAILING" in chain.run_command("status", exit_code=3)
+            assert "fedbandit_estimator_running 0" in read_metrics()
+            open_dashboard(browser, chain)
+            assert "not being updated" in read_text(browser, "estimator")
+        chain.run_command("status", "--wait", 100)
+        assert "fedbandit_estimator_running 1" in read_metrics()
+        refresh_page(browser)
+        assert not read_text(browser, "estimator")

@@ -1,38 +1,45 @@
 """Chain-wide rankings, certainty, gain and history, against closed forms."""
 
 import asyncio
+import functools
 import math
 
-import msgspec
 import numpy as np
 import pytest
 from scipy import stats
 
-from fedbandit.coordinator.admin import rankings as rankings_module
 from fedbandit.coordinator.admin.history import build_chart
 from fedbandit.coordinator.admin.offer_reports import list_estimates
 from fedbandit.coordinator.admin.rankings import CHAIN, Rankings
-from fedbandit.coordinator.changes import SetExcluded, UpsertOffers
-from fedbandit.coordinator.commands import PublishEstimates, RecordEstimates, SegmentEstimates
+from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.coordinator.commands import PublishEstimates, RecordEstimates
 from fedbandit.coordinator.estimate_history import MAX_POINT_COUNT
+from fedbandit.coordinator.offer_summaries import describe_rows, encode_summaries
+from fedbandit.learning.estimation.summary import RateSummary
 from fedbandit.protocol.catalogue import Offer
-from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+from tests.coordinator.harness import START_S, InMemoryCoordinator
 
 RATES = {"city": [0.10, 0.09, 0.01], "rural": [0.04, 0.16, 0.01]}
 """Of tea, coffee and cocoa. Two stores are in the city, and one is rural."""
 LOG_SD = 0.1
+approx_logged = functools.partial(pytest.approx, rel=2e-3)
+"""The resolution of a logged rate."""
+
+
+def publish_rates(coordinator, evidence_offer_count):
+    """Only the city has evidence, about the first offers."""
+    rates, factor = np.array([*RATES.values()]), math.exp(1.96 * LOG_SD)
+    has_evidence = np.outer([True, False], np.arange(3) < evidence_offer_count)
+    times_s, log_sd = np.where(has_evidence[0], START_S, -np.inf), np.full(rates.shape, LOG_SD)
+    summary = RateSummary(np.arange(3), times_s, has_evidence, rates, log_sd, rates / factor, rates * factor)
+    summaries = encode_summaries(summary, [0, 1], describe_rows(*np.zeros((2, 0), int), 0))
+    coordinator.apply(PublishEstimates(0, coordinator.state.estimation_basis, None, summaries))
 
 
 @pytest.fixture
-def coordinator(monkeypatch):
-    def read_rates(encoded):
-        return np.arange(3), np.array(msgspec.json.decode(encoded)), np.full(3, LOG_SD**2)
-
-    monkeypatch.setattr(rankings_module, "read_rates", read_rates)
+def coordinator():
     coordinator = InMemoryCoordinator()
-    coordinator.exchange(seal_increment("a", 1, {"tea": (10, 1), "coffee": (10, 1)}))
-    segments = tuple(SegmentEstimates(name, msgspec.json.encode(rates)) for name, rates in RATES.items())
-    coordinator.apply(PublishEstimates(0, coordinator.state.estimation_basis, segments))
+    publish_rates(coordinator, 2)
     return coordinator
 
 
@@ -45,13 +52,13 @@ def test_chain_weighs_the_segments_that_serve_an_offer_by_their_stores(coordinat
     rankings, by_name = build_rankings(coordinator)
     estimates = list_estimates(coordinator.state, rankings, by_name[CHAIN])
     assert [(item.rank, item.offer_id, item.rate) for item in estimates] == [
-        (1, "coffee", pytest.approx(0.34 / 3)),
-        (2, "tea", pytest.approx(0.08)),
+        (1, "coffee", approx_logged(0.34 / 3)),
+        (2, "tea", approx_logged(0.08)),
         (None, "cocoa", None),
     ]
-    assert estimates[1].rate_upper == pytest.approx(0.08 * math.exp(1.96 * LOG_SD))
+    assert estimates[1].rate_upper == approx_logged(0.08 * math.exp(1.96 * LOG_SD))
     coordinator.apply_change(UpsertOffers((Offer("tea", segments=("rural",)),)))
-    assert build_rankings(coordinator)[1][CHAIN].rate[0] == pytest.approx(0.04)
+    assert build_rankings(coordinator)[1][CHAIN].rate[0] == approx_logged(0.04)
 
 
 def test_probability_of_being_best(coordinator):
@@ -63,10 +70,10 @@ def test_probability_of_being_best(coordinator):
 def test_gain_and_leaders_need_evidence(coordinator):
     rankings, by_name = build_rankings(coordinator)
     gain = rankings.estimate_gain(by_name)
-    assert gain[:2] == pytest.approx((0.36 / 3, 0.61 / 9))
+    assert gain[:2] == approx_logged((0.36 / 3, 0.61 / 9))
     assert gain.ratio_lower < gain.leading_value / gain.uniform_value * math.exp(-1.96 * LOG_SD)
     assert [ranking.has_own_evidence for ranking in by_name.values()] == [True, True, False]
-    coordinator.apply_change(SetExcluded("a", True))
+    publish_rates(coordinator, 0)
     rankings, by_name = build_rankings(coordinator)
     assert rankings.estimate_gain(by_name) is None
     assert not any(ranking.has_own_evidence for ranking in by_name.values())
@@ -94,7 +101,7 @@ def test_offer_of_one_segment_counts_chain_wide_by_its_share_of_the_stores(coord
     coordinator.apply_change(UpsertOffers((Offer("coffee", segments=("rural",)),)))
     rankings, by_name = build_rankings(coordinator)
     first, second, _ = list_estimates(coordinator.state, rankings, by_name[CHAIN])
-    assert (first.offer_id, second.expected_value) == ("tea", pytest.approx(0.16 / 3))
+    assert (first.offer_id, second.expected_value) == ("tea", approx_logged(0.16 / 3))
 
 
 @pytest.mark.parametrize("fields", [{"is_paused": True}, {"end_s": 1.0}])

@@ -2,10 +2,21 @@ import asyncio
 
 import pytest
 
+from fedbandit.coordinator.admin.formatting import describe_store
 from fedbandit.coordinator.admin.schema import StoresQuery
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
-from fedbandit.coordinator.changes import RotateStoreTokens, SetBudgets, SetHoldout, SetStoreToken, UpdateOffers
+from fedbandit.coordinator.changes import (
+    Enrolment,
+    RotateStoreTokens,
+    SetBudgets,
+    SetHoldout,
+    SetStoreToken,
+    UpdateOffers,
+    UpsertOffers,
+    UpsertStores,
+)
 from fedbandit.coordinator.commands import Tick
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.version import VERSION
 from tests.admin.harness import STORES, run_chain
 from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
@@ -91,3 +102,34 @@ def test_each_condition_lists_the_stores_that_it_counts():
     expected = {"silent": "a", "outdated": "ac", "out-of-budget": "b", "previous-token": "a", "holdout": "c"}
     assert {condition: "".join(asyncio.run(list_store_ids(condition))) for condition in expected} == expected
     assert summarize_stores(coordinator).counts_by_condition == {name: len(ids) for name, ids in expected.items()}
+
+
+def list_records(coordinator):
+    async def collect_records():
+        return [record async for batch in iterate_store_records(coordinator.state, StoresQuery()) for record in batch]
+
+    return asyncio.run(collect_records())
+
+
+def test_store_is_silent_a_day_after_its_enrolment_and_then_not_active():
+    coordinator = InMemoryCoordinator()
+    record_contact(coordinator, "a")
+    coordinator.exchange(seal_increment("b", 1, cost=1_000))
+    assert summarize_stores(coordinator).counts_by_condition["silent"] == 0
+    coordinator.advance_time(DAY_S)
+    record_contact(coordinator, "b")
+    coordinator.apply_change(UpsertStores((Enrolment("new", "city", bytes(32), 1_000),)))
+    records = list_records(coordinator)
+    assert [record.store_id for record in records if record.is_silent] == ["a", "c"]
+    states = [describe_store(record, coordinator.time_s)["state"] for record in records]
+    assert states == ["silent", "out of budget", "never connected", "never connected"]
+
+
+def test_store_stays_current_after_a_change_that_only_another_segment_receives():
+    coordinator = InMemoryCoordinator()
+    state = coordinator.state
+    coordinator.apply_change(UpsertOffers((Offer("tea", segments=("rural",)),)))
+    tags = {store_id: state.get_store_catalogue(account).tag for store_id, account in state.accounts.items()}
+    coordinator.apply(Tick("replica", 1, state.time_ms, tuple(tags), state.catalogue_revision, new_catalogue_tags=tags))
+    coordinator.apply_change(UpdateOffers(("tea",), is_paused=True))
+    assert [record.has_current_catalogue for record in list_records(coordinator)] == [True, True, False]

@@ -125,7 +125,7 @@ class InMemoryCoordinator(StoreApi):
 
     def advance_time(self, duration_s=INTERVAL_S):
         self.time_s += duration_s
-        self.apply(Tick("replica", 1, self.time_s * 1000))
+        self.apply(Tick("replica", 1, round(self.time_s * 1000)))
 
     def apply_change(self, change, command_id=None):
         command_id = command_id or os.urandom(8).hex()

@@ -4,13 +4,23 @@ import asyncio
 
 import pytest
 
+from fedbandit.coordinator.admin.dashboard import describe_campaign
 from fedbandit.coordinator.admin.offer_reports import rank_offers
-from fedbandit.coordinator.admin.store_reports import build_chain_status
-from fedbandit.coordinator.changes import Enrolment, SetBudgets, UpdateOffers, UpsertOffers, UpsertStores
-from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.admin.rankings import CHAIN
+from fedbandit.coordinator.admin.store_reports import MAX_ESTIMATOR_LAG_S, build_chain_status
+from fedbandit.coordinator.changes import (
+    Enrolment,
+    SetBudgets,
+    SetCampaign,
+    SetExcluded,
+    UpdateOffers,
+    UpsertOffers,
+    UpsertStores,
+)
+from fedbandit.coordinator.commands import ReportEstimatorFailure, Tick
 from fedbandit.coordinator.estimation_job import JobBuilder
 from fedbandit.coordinator.estimator_process import JobRunner
-from fedbandit.coordinator.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.evidence import EVIDENCE_ROW, evict_rows
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import START_S, InMemoryCoordinator
@@ -27,12 +37,12 @@ def append_row(coordinator, index, redemption_count):
     coordinator.state.evidence.extend(EVIDENCE_ROW.pack(*columns, index % 3, 100, 100, redemption_count))
 
 
-def create_pilot(enrolled_count=100, redemption_count=30):
+def create_pilot(enrolled_count=100, redemption_count=30, connected_count=100):
     """Return a chain in which 100 stores have connected, and have each shared 100 decisions."""
     coordinator = InMemoryCoordinator()
     names = map(str, range(enrolled_count))
     coordinator.apply_change(UpsertStores(tuple(Enrolment(name, "city", hash_token(name), 10**9) for name in names)))
-    connect_stores(coordinator, 100)
+    connect_stores(coordinator, connected_count)
     for index in range(100):
         append_row(coordinator, index, redemption_count)
     coordinator.advance_time()
@@ -66,25 +76,58 @@ def test_tiny_budget_or_value_gives_a_model_that_decodes(change):
     assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the state has no time of a store's first contact")
 def test_pilot_keeps_its_weight_when_the_other_stores_connect():
     coordinator = create_pilot(4000)
     connect_stores(coordinator, 4000)
     assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the intervals omit the errors of the common level and of the delay")
 def test_interval_reaches_zero_without_any_redemption():
     assert estimate_tea(create_pilot(redemption_count=0)).rate_lower < 1e-4
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an ended offer leaves the published model")
 def test_ended_offer_keeps_its_estimate():
     coordinator = create_pilot()
     coordinator.apply_change(UpsertOffers((Offer("tea", end_s=START_S + 1),)))
     assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the state has no time of a store's enrolment")
-def test_new_store_has_not_been_silent_for_a_day():
-    assert asyncio.run(build_chain_status(create_pilot(200).state)).stores.counts_by_condition["silent"] == 0
+def test_ended_offer_follows_exclusions_and_outlasts_the_eviction_of_its_rows():
+    coordinator = create_pilot()
+    coordinator.apply_change(SetCampaign(0, START_S + 1, True))
+    set_exclusions(coordinator, True)
+    assert estimate_tea(coordinator).rate is None
+    set_exclusions(coordinator, False)
+    expected = estimate_tea(coordinator)
+    assert expected.rate == pytest.approx(0.3, rel=0.25) and expected.rank
+    evict_rows(coordinator.state.evidence, 5)
+    coordinator.state.eviction_count += 1
+    coordinator.restore_backup(coordinator.create_backup())
+    assert estimate_tea(coordinator) == expected
+
+
+def set_exclusions(coordinator, is_excluded):
+    for store_id in list(coordinator.state.accounts):
+        coordinator.apply_change(SetExcluded(store_id, is_excluded))
+
+
+def test_rows_without_weight_are_not_reported_as_evidence():
+    coordinator = create_pilot(4000, connected_count=4000)
+    tea = estimate_tea(coordinator)
+    assert (tea.rate, tea.rank, tea.evidence_age_s) == (None, None, None)
+    context = asyncio.run(describe_campaign(coordinator.state, CHAIN))
+    assert (context["gain"], context["leaders"][0][1], context["chain"].estimated_offer_count) == (None, None, 0)
+
+
+def test_estimator_that_has_never_finished_a_run_becomes_stale():
+    def get_estimator_state(clock_scale=1.0):
+        return asyncio.run(build_chain_status(coordinator.state, clock_scale)).estimator_state
+
+    coordinator = InMemoryCoordinator()
+    assert get_estimator_state() == "running"
+    coordinator.advance_time(MAX_ESTIMATOR_LAG_S + 1)
+    assert (get_estimator_state(), get_estimator_state(clock_scale=100)) == ("stale", "running")
+    coordinator.apply(ReportEstimatorFailure("it exited"))
+    assert get_estimator_state() == "failing"
+    estimate_tea(coordinator)
+    assert get_estimator_state() == "running"

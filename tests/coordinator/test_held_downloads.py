@@ -102,3 +102,26 @@ def test_replica_without_a_quorum_refuses_its_held_downloads(tmp_path):
         cluster.kill_replica(1)
         cluster.kill_replica(2)
         assert connection.getresponse().status == 503
+
+
+def test_store_is_current_only_once_it_has_confirmed_the_catalogue(deployment):
+    def wait_for_contact(store_id):
+        """An earlier contact is logged in the same tick or before."""
+        client.download(store_id)
+        wait_until(lambda: admin.get_store(store_id).last_contact_s)
+
+    client, admin = ReplicaClient(deployment), AdminClient(deployment.admin_config)
+    pause_offer(deployment, False)
+    first_tag = compute_tag(client.download("store-30").view.catalogue)
+    wait_for_contact("store-31")
+    assert not admin.get_store("store-30").has_current_catalogue
+    with client.connect() as connection:
+        body = encode_message(ViewRequest("store-30", KnownSections(first_tag), hold=LONG_HOLD))
+        connection.request("POST", VIEW_PATH, body, client.get_headers("store-30"))
+        wait_until(lambda: admin.get_store("store-30").has_current_catalogue)
+        pause_offer(deployment)
+        assert read_reply(connection).view.catalogue is not None
+    wait_for_contact("store-32")
+    assert not admin.get_store("store-30").has_current_catalogue
+    pause_offer(deployment, False)  # The store may now hold either catalogue.
+    assert not admin.get_store("store-30").has_current_catalogue

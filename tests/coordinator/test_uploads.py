@@ -1,7 +1,7 @@
 import pytest
 
 from fedbandit.coordinator import evidence, uploads
-from fedbandit.coordinator.changes import RetireOffers, SetBudgets, SetStoreToken, UpsertOffers
+from fedbandit.coordinator.changes import Enrolment, RetireOffers, SetBudgets, SetStoreToken, UpsertOffers, UpsertStores
 from fedbandit.coordinator.state import Section
 from fedbandit.coordinator.store_api import parse_upload_request
 from fedbandit.protocol.catalogue import Offer
@@ -271,3 +271,14 @@ def test_outdated_store_gets_offers_and_its_acknowledgement_but_no_model():
     _, view, ledger = call_outdated_path("upload", UploadRequest("a", sealed_bytes, known), tuple[list, list, Ledger])
     assert (ledger.period_cost, ledger.merged_count) == (100, 1)
     assert view[3:] == [None, [[]] * 5]
+
+
+def test_view_includes_the_increments_of_a_store_that_has_moved():
+    coordinator, expected = InMemoryCoordinator(), Checksum()
+    for sequence, segment in enumerate(["rural", "coast", "city", "rural"], 1):
+        coordinator.exchange(seal_increment("a", sequence))
+        expected = expected.add(compute_checksum([("tea", 1, 12, 10, 3)]))
+        coordinator.apply_change(UpsertStores((Enrolment("a", segment, None, None),)))
+        coordinator.advance_time()
+        assert coordinator.download("a").view.checksum == expected
+    assert coordinator.download("b").view.checksum.row_count == 2

@@ -87,6 +87,10 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_holdout: bool = False
     recovery: AccountRecovery | None = None
     """None if the account has every grant that the store ever received."""
+    enrolment_ms: int = 0
+    """0 if it was before log format 4."""
+    past_segments: tuple[str, ...] = ()
+    """The other segments whose totals can hold increments of this store."""
     period_origin_ms: int = 0
     """From the chain's creation to the time from which `renewal_ms` is counted."""
 

@@ -52,6 +52,7 @@ class ClockReporter:
         self.contacted_store_ids: set[str] = set()
         self.first_used_tokens: dict[str, bytes] = {}
         self.new_client_versions: dict[str, str] = {}
+        self.catalogue_tags: dict[str, bytes] = {}
         self._group_commit = group_commit
         self._clock = clock
         self._replica_name = replica_name
@@ -68,7 +69,7 @@ class ClockReporter:
     async def run(self) -> None:
         await self._group_commit.wait_for_state()
         clock, machine = self._clock, self._group_commit.replicated.machine
-        report_s, reported_at_s, catalogue_revision = math.inf, clock.get_monotonic_s(), 0
+        report_s, reported_at_s = math.inf, clock.get_monotonic_s()
         logged_s, observed_at_s = machine.state.time_ms / 1000, reported_at_s
         grace_end_s, first_tick_index = math.inf, 0
         while True:
@@ -84,6 +85,7 @@ class ClockReporter:
             store_ids, self.contacted_store_ids = tuple(self.contacted_store_ids), set()
             tokens, self.first_used_tokens = self.first_used_tokens, {}
             versions, self.new_client_versions = self.new_client_versions, {}
+            tags, self.catalogue_tags = self.catalogue_tags, {}
             time_ms = to_milliseconds(report_s)
             # While the cluster grows, time must advance with as few clocks as the log needs votes.
             replica_count = (self._group_commit.log.get_status().voter_count or self._replica_count) | 1
@@ -92,12 +94,13 @@ class ClockReporter:
                 replica_count,
                 time_ms,
                 store_ids,
-                catalogue_revision,
-                tokens,
-                versions,
-                self._group_commit.is_leading,
+                first_used_tokens=tokens,
+                new_client_versions=versions,
+                is_leader=self._group_commit.is_leading,
+                new_catalogue_tags={
+                    key: tag for key, tag in tags.items() if tag != machine.state.get_catalogue_tag(key)
+                },
             )
-            catalogue_revision = machine.state.catalogue_revision
             try:
                 await self._group_commit.commit(tick)
             except LogUnavailableError:

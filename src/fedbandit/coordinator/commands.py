@@ -82,12 +82,14 @@ class Tick(LoggedCommand, frozen=True, tag=3):
     contacted_store_ids: tuple[str, ...] = ()
     """The stores to which the replica has sent a view since its last tick."""
     catalogue_revision: int = 0
-    """Each of those views had at least this revision of the catalogue."""
+    """Before log format 4, each of those views had at least this revision of the catalogue."""
     first_used_tokens: dict[str, bytes] = {}
     """By store ID, the hash of a new token that the store has used while its previous one was still valid."""
     new_client_versions: dict[str, str] = {}
     """By store ID, for the stores whose version differs from the logged one."""
     is_leader: bool = False
+    new_catalogue_tags: dict[str, bytes] | None = None
+    """By store ID, where `Contact.catalogue_tag` differs from the logged one. None before log format 4."""
 
 
 class SegmentEstimates(LoggedCommand, frozen=True):
@@ -104,6 +106,32 @@ class PublishEstimates(LoggedCommand, frozen=True, tag=9):
     basis: "EstimationBasis"
     segments: tuple[SegmentEstimates, ...] | None
     """None keeps the published estimates."""
+    summaries: "dict[int, OfferSummary]" = {}
+    """By offer number. The other offers keep theirs."""
+
+
+class ReportEstimatorFailure(LoggedCommand, frozen=True, tag=20):
+    """Holds until the next `PublishEstimates`."""
+
+    message: str
+
+
+class OfferBasis(LoggedCommand, frozen=True):
+    """The rows of one offer that the estimator read."""
+
+    row_count: int = 0
+    segment_index_sum: int = 0
+    eviction_count: int = 0
+
+
+class OfferSummary(LoggedCommand, frozen=True):
+    """What the reports show about one offer."""
+
+    evidence_time_ms: int | None = None
+    """Of its newest trusted row. None if its rates are only the prior."""
+    cells: bytes = b""
+    """`offer_summaries.CELL_DTYPE` for each segment."""
+    basis: OfferBasis = OfferBasis()
 
 
 class EstimationBasis(LoggedCommand, frozen=True):
@@ -230,4 +258,5 @@ Command = (
     | Resend
     | FinishReplay
     | ReportSettings
+    | ReportEstimatorFailure
 )

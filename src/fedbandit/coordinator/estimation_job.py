@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from fedbandit.coordinator.accounts import Account
-from fedbandit.coordinator.commands import EstimationBasis, PublishEstimates
+from fedbandit.coordinator.commands import EstimationBasis, OfferBasis, PublishEstimates
 from fedbandit.coordinator.evidence_copy import EvidenceSender, EvidenceUpdate
 from fedbandit.coordinator.state import Contact, CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue
@@ -21,6 +21,7 @@ RECOUNT_INTERVAL_MS = 600_000
 
 class SegmentInput(msgspec.Struct, frozen=True):
     name: str
+    index: int
     store_count: int
 
 
@@ -45,6 +46,9 @@ class EstimationJob(msgspec.Struct, frozen=True):
     """The stores that no earlier job named, in the order of their indexes."""
     connected_spans_s: bytes
     """`ChainDescription.connected_spans_s` as float64, or empty before the first contact."""
+    eviction_count: int
+    summary_bases: dict[int, OfferBasis]
+    """By offer number, of the logged summaries."""
 
 
 class EstimationResult(msgspec.Struct, frozen=True):
@@ -76,12 +80,17 @@ class JobBuilder:
             state.estimates_revision,
             EstimationBasis(state.time_ms, state.merged_count, state.change_count),
             state.catalogue.limit_to_campaign(),
-            [SegmentInput(name, self._store_counts[name]) for name in state.list_populated_segments()],
+            [
+                SegmentInput(name, state.segments[name].index, self._store_counts[name])
+                for name in state.list_populated_segments()
+            ],
             _sample_budgets(state),
             self._has_aggregator and 2 * state.aggregation.received_count >= state.merged_count,
             self._evidence_sender.build_update(state),
             new_store_ids,
             self._connected_spans_s,
+            state.eviction_count,
+            {number: summary.basis for number, summary in state.offer_summaries.items()},
         )
 
     def _count_stores(self, state: CoordinatorState) -> None:
@@ -99,8 +108,7 @@ class JobBuilder:
 def _get_connected_span_ms(account: Account, contact: Contact | None) -> tuple[float, float]:
     if contact is None or account.is_excluded or account.is_holdout:
         return math.inf, math.inf
-    # The state has no time of the first contact.
-    return 0, contact.time_ms + (CONNECTED_MS if account.token_hash else 0)
+    return contact.first_time_ms, contact.time_ms + (CONNECTED_MS if account.token_hash else 0)
 
 
 def _sample_budgets(state: CoordinatorState) -> BudgetSample:

@@ -7,14 +7,20 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
+from fedbandit.coordinator.commands import OfferBasis, OfferSummary, PublishEstimates, SegmentEstimates
 from fedbandit.coordinator.estimation_job import EstimationJob, EstimationResult
 from fedbandit.coordinator.evidence import EVIDENCE_COLUMNS
 from fedbandit.coordinator.evidence_copy import EvidenceCopy
+from fedbandit.coordinator.offer_summaries import describe_rows, encode_summaries, is_outdated
 from fedbandit.coordinator.publication_policy import PublicationPolicy
-from fedbandit.learning.estimation.evidence import EVIDENCE_DTYPE, ChainDescription, create_evidence_table
+from fedbandit.learning.estimation.evidence import (
+    EVIDENCE_DTYPE,
+    ChainDescription,
+    EvidenceTable,
+    create_evidence_table,
+)
 from fedbandit.learning.estimation.fit import Fit
-from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.estimator import Estimate, estimate_models, summarize_ended_offers, summarize_estimate
 from fedbandit.learning.view.demand import MAX_WAIT_S, compute_store_key
 from fedbandit.learning.view.model import decode_model, encode_model
 from fedbandit.server.channel import Channel
@@ -57,10 +63,8 @@ class JobRunner:
         )
         if job.previous_revision != self._expected_revision:
             self._publication.forget_models()
-        segments = None
-        if estimate := estimate_models(
-            create_evidence_table(time_s=rows["time_ms"] / 1000, **columns), chain, self._fit
-        ):
+        segments, table = None, create_evidence_table(time_s=rows["time_ms"] / 1000, **columns)
+        if estimate := estimate_models(table, chain, self._fit):
             self._fit = estimate.fit
             if self._publication.accept_models(estimate.models, job.basis.change_count):
                 segments = tuple(
@@ -69,8 +73,27 @@ class JobRunner:
         for segment in segments or ():
             decode_model(segment.estimates)  # A model that stores would reject fails the job, and the last one stays.
         self._expected_revision = job.previous_revision + (segments is not None)
-        command = PublishEstimates(job.previous_revision, job.basis, segments)
+        summaries = {} if estimate and segments is None else _summarize_offers(job, table, chain, estimate)
+        command = PublishEstimates(job.previous_revision, job.basis, segments, summaries)
         return EstimationResult(command, time.process_time() - start_s)
+
+
+def _summarize_offers(
+    job: EstimationJob, table: EvidenceTable, chain: ChainDescription, estimate: Estimate | None
+) -> dict[int, OfferSummary]:
+    """Summarize the offers of `estimate`, and the ended ones whose rows have changed."""
+    segment_indexes = [segment.index for segment in job.segments]
+    bases = describe_rows(table["offer_number"], np.take(segment_indexes, table["segment_index"]), job.eviction_count)
+    summaries = encode_summaries(summarize_estimate(estimate, chain), segment_indexes, bases) if estimate else {}
+    ended = [
+        offer
+        for offer in job.catalogue.offers
+        if (offer.end_s or np.inf) <= chain.now_s
+        and is_outdated(job.summary_bases.get(offer.number, OfferBasis()), bases[offer.number])
+    ]
+    if ended:
+        summaries |= encode_summaries(summarize_ended_offers(table, chain, ended), segment_indexes, bases)
+    return summaries
 
 
 async def run_estimator(connection: socket.socket, settings: None) -> None:

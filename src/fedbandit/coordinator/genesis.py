@@ -31,6 +31,7 @@ def create_state(
         upload_interval_ms=to_milliseconds(upload_interval_s),
         admin_token_hash=admin_token_hash,
         logged_time=LoggedTime(to_milliseconds(time_s)),
+        keeps_store_history=True,
     )
     apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s, catalogue.limits_offers))
     apply_change(state, UpsertStores(tuple(enrolments)))

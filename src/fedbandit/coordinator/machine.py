@@ -18,6 +18,7 @@ from fedbandit.coordinator.commands import (
     PublishEstimates,
     PublishReleasedEstimates,
     RecordEstimates,
+    ReportEstimatorFailure,
     ReportSettings,
     Resend,
     Reserve,
@@ -59,6 +60,8 @@ class CoordinatorMachine:
                 _apply_estimates(state, command)
             elif isinstance(command, PublishReleasedEstimates):
                 _apply_estimates(state, command.migrate_command())
+            elif isinstance(command, ReportEstimatorFailure):
+                state.estimator_error = command.message
             elif isinstance(command, RecordEstimates):
                 state.history = state.history.add_point(command)
             elif isinstance(command, ApplyChange):
@@ -79,13 +82,16 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     previous_ms, state.logged_time = state.time_ms, state.logged_time.apply_tick(tick)
     if state.recovery is not None:  # Logged time skips the intervals that a restore lost, once the clocks are right.
         state.resend_allowance += (state.time_ms - previous_ms) // max(1, state.upload_interval_ms)
-    contacts, contact = state.contacts, Contact(state.time_ms, tick.catalogue_revision)
+    state.keeps_store_history |= tick.new_catalogue_tags is not None
+    contacts, time_ms = state.contacts, state.time_ms
+    first = Contact(time_ms, tick.catalogue_revision, first_time_ms=time_ms if state.keeps_store_history else 0)
     for store_id in tick.contacted_store_ids:
-        previous = contacts.get(store_id)
-        version = None if previous is None else previous.client_version
-        if version != contact.client_version:  # Otherwise the stores share one object.
-            contact = replace(contact, client_version=version)
-        contacts[store_id] = contact
+        contacts[store_id] = replace(
+            contacts.get(store_id, first), time_ms=time_ms, catalogue_revision=tick.catalogue_revision
+        )
+    for store_id, tag in (tick.new_catalogue_tags or {}).items():
+        if (previous := contacts.get(store_id)) is not None:
+            contacts[store_id] = replace(previous, catalogue_tag=tag)
     for store_id, version in tick.new_client_versions.items():
         if (previous := contacts.get(store_id)) is not None:
             contacts[store_id] = replace(previous, client_version=version)
@@ -98,9 +104,11 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
 
 
 def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None:
+    state.estimator_error = ""
     if command.previous_revision != state.estimates_revision:
         return
     state.estimation_basis = command.basis
+    state.offer_summaries = state.offer_summaries | command.summaries
     if command.segments is None:
         return
     for segment in state.segments.values():

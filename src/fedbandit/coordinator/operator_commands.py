@@ -80,7 +80,7 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         if previous := state.accounts.get(account.store_id):
             state.segments[previous.segment].store_count -= 1
             is_served_differently |= has_segment_offers and previous.segment != account.segment
-        state.accounts[account.store_id] = account
+        state.accounts[account.store_id] = _record_history(state, previous, account)
         state.ensure_segment(account.segment).store_count += 1
     if plan.catalogue is not None and plan.catalogue != state.catalogue:
         state.offer_numbers.update((offer.offer_id, offer.number) for offer in plan.catalogue.offers)
@@ -91,6 +91,17 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
     if plan.admin_token_hash is not None:
         state.admin_token_hash = plan.admin_token_hash
     state.settings_revision += 1
+
+
+def _record_history(state: CoordinatorState, previous: Account | None, account: Account) -> Account:
+    if not state.keeps_store_history:
+        return account
+    if previous is None:
+        return replace(account, enrolment_ms=state.time_ms)
+    if previous.segment == account.segment or not previous.grants:
+        return account
+    names = (*previous.past_segments, previous.segment)
+    return replace(account, past_segments=tuple(name for name in names if name != account.segment))
 
 
 def plan_change(state: CoordinatorState, change: Change, keeps_period_start: bool = True) -> Plan:

@@ -1,12 +1,13 @@
 """On the leader, runs the estimator in a child process and logs its results.
 
-Invariant: nothing waits for the estimator. While it fails or hangs, views keep the last estimates.
+Invariant: nothing waits for the estimator. While it fails or hangs, views keep the last estimates, and the log says so.
 """
 
 import asyncio
 import contextlib
 import logging
 
+from fedbandit.coordinator.commands import ReportEstimatorFailure
 from fedbandit.coordinator.estimation_job import EstimationResult, JobBuilder
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.state import CoordinatorState
@@ -25,15 +26,20 @@ POLL_INTERVAL_S = 0.05
 MAX_DUTY_CYCLE = 0.5
 MAX_JOB_DELAY_S = 10.0
 MAX_LOGGED_BYTES_PER_S = 1_000_000
+SLOW_JOB_S = 120.0
 JOB_TIMEOUT_S = 600.0
 RESTART_DELAY_S = 5.0
 
 
+def is_estimator_needed(state: CoordinatorState) -> bool:
+    return bool(state.accounts and state.catalogue.offers)
+
+
 def is_estimation_due(state: CoordinatorState) -> bool:
     basis = state.estimation_basis
-    if not (state.accounts and state.catalogue.offers):
+    if not is_estimator_needed(state):
         return False
-    if state.change_count != basis.change_count:
+    if state.change_count != basis.change_count or state.estimator_error:
         return True
     elapsed_ms = state.time_ms - basis.time_ms
     if elapsed_ms < ACTIVE_INTERVAL_MS:
@@ -50,6 +56,7 @@ def _get_idle_interval_ms(state: CoordinatorState) -> float:
 
 
 async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool) -> None:
+    failed_basis = None
     while True:
         await group_commit.wait_for_leadership()
         results: asyncio.Queue[EstimationResult] = asyncio.Queue()
@@ -61,7 +68,17 @@ async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_a
                 exit_watcher.cancel()
         except* OSError as errors:
             logger.error("the estimator failed, and restarts in %s s: %r", RESTART_DELAY_S, errors.exceptions[0])
+            basis = group_commit.replicated.machine.state.estimation_basis
+            if basis == failed_basis:  # The last restart has not helped.
+                await _report_failure(group_commit, str(errors.exceptions[0]) or "the estimator timed out")
+            failed_basis = basis
             await asyncio.sleep(RESTART_DELAY_S)
+
+
+async def _report_failure(group_commit: GroupCommit[CoordinatorMachine], message: str) -> None:
+    if group_commit.is_leading and message != group_commit.replicated.machine.state.estimator_error:
+        with contextlib.suppress(LogUnavailableError):
+            await group_commit.commit(ReportEstimatorFailure(message))
 
 
 async def _raise_on_close(channel: Channel) -> None:
@@ -83,10 +100,15 @@ async def _run_jobs(
             await asyncio.sleep(POLL_INTERVAL_S)
             continue
         channel.send(builder.build_job(machine.state))
-        result = await asyncio.wait_for(results.get(), JOB_TIMEOUT_S)
+        try:
+            result = await asyncio.wait_for(results.get(), SLOW_JOB_S)
+        except TimeoutError:
+            await _report_failure(group_commit, f"a run of the estimator takes more than {SLOW_JOB_S:.0f} s")
+            result = await asyncio.wait_for(results.get(), JOB_TIMEOUT_S - SLOW_JOB_S)
         if machine.state.version.epoch == epoch:
             with contextlib.suppress(LogUnavailableError):
                 await group_commit.commit(result.command)
         logged_bytes = sum(len(segment.estimates) for segment in result.command.segments or ())
+        logged_bytes += sum(len(summary.cells) for summary in result.command.summaries.values())
         delay_s = max(result.cpu_time_s * (1 / MAX_DUTY_CYCLE - 1), logged_bytes / MAX_LOGGED_BYTES_PER_S)
         await asyncio.sleep(min(delay_s, MAX_JOB_DELAY_S))

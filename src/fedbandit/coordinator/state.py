@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedbandit.coordinator import evidence
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.changes import ChangePosition, ChangeReceipt, ChangeSummary
-from fedbandit.coordinator.commands import EstimationBasis, Merge
+from fedbandit.coordinator.commands import EstimationBasis, Merge, OfferSummary
 from fedbandit.coordinator.estimate_history import EstimateHistory
 from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.coordinator.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
@@ -80,7 +80,12 @@ class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     time_ms: int
     catalogue_revision: int
+    """Read only while `catalogue_tag` is None."""
     client_version: str | None = None
+    first_time_ms: int = 0
+    """Of the first view, or 0 if that was before log format 4."""
+    catalogue_tag: bytes | None = None
+    """Of the catalogue that the store has confirmed. Empty while a reply with another one is unconfirmed."""
 
 
 class PendingIncrement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -165,6 +170,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """Rises whenever a copy of the settings becomes outdated, except through uploads and first contacts."""
     estimates_revision: int = 0
     estimation_basis: EstimationBasis = EstimationBasis()
+    offer_summaries: dict[int, OfferSummary] = {}
+    """By offer number."""
+    estimator_error: str = ""
     history: EstimateHistory = EstimateHistory()
     leader_name: str = ""
     """The replica that last reported that it leads."""
@@ -177,6 +185,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     accounts: dict[str, Account] = {}
     contacts: dict[str, Contact] = {}
+    keeps_store_history: bool = False
+    """Whether first contacts, enrolments and moves are recorded. An earlier log replays without them."""
     segments: dict[str, Segment] = {}
     flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
     row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
@@ -239,6 +249,16 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             self.store_catalogues[key] = Section.from_bytes(encode_message(catalogue))
         return self.store_catalogues[key]
 
+    def has_current_catalogue(self, account: Account) -> bool:
+        """Return whether the store has confirmed the catalogue that it would receive now."""
+        if (contact := self.contacts.get(account.store_id)) is None:
+            return False
+        if (tag := contact.catalogue_tag) is None:
+            return contact.catalogue_revision == self.catalogue_revision
+        return bool(tag) and (
+            tag == self.get_store_catalogue(account).tag or tag == self.get_store_catalogue(account, True).tag
+        )
+
     def list_populated_segments(self) -> list[str]:
         return [name for name, segment in self.segments.items() if segment.store_count]
 
@@ -274,6 +294,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     def get_cohort_deadline_ms(self, pending: PendingIncrement) -> int:
         return pending.received_ms + round(1000 * self.get_cohort_rule(pending).deadline_s)
+
+    def get_catalogue_tag(self, store_id: str) -> bytes | None:
+        contact = self.contacts.get(store_id)
+        return None if contact is None else contact.catalogue_tag
 
     def get_client_version(self, store_id: str) -> str | None:
         contact = self.contacts.get(store_id)

@@ -23,7 +23,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import KnownSections, View, compute_checksum
+from fedbandit.protocol.view import Checksum, KnownSections, View, compute_checksum
 from fedbandit.server.http import RequestParser, Response, encode_refusal
 
 UPGRADE_REQUIRED = Refusal(
@@ -231,6 +231,8 @@ def _build_view(state: CoordinatorState, account: Account, request: StoreRequest
     is_deferred = request.defers_estimates and known.catalogue_tag == catalogue.tag
     estimates = None if is_deferred or known.estimates_tag == model.tag else model.encoded
     checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
+    for name in account.past_segments:
+        checksum = state.segments[name].checksum.add(Checksum(*checksum))
     if request.is_outdated:  # It keeps the model that it has.
         estimates, checksum = None if known.estimates_tag else _RELEASED_EMPTY_ESTIMATES, _RELEASED_EMPTY_TOTALS
     return View(

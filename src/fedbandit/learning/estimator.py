@@ -1,7 +1,9 @@
 """From the evidence table to one model per segment."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+import msgspec
 import numpy as np
 
 from fedbandit.learning import constants
@@ -12,9 +14,11 @@ from fedbandit.learning.demand.value import compute_search_share
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
 from fedbandit.learning.estimation.rows import prepare_table, select_offers
+from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import Prior
 from fedbandit.privacy.budget import compute_cohort_noise_factor
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 
 
@@ -42,6 +46,24 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     priors = build_priors(fit, request.resolved_share, chain.now_s, chain.store_count)
     models = [SegmentModel(offers.numbers, prior, request.demands, request.download_interval_s) for prior in priors]
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
+
+
+def summarize_estimate(estimate: Estimate, chain: ChainDescription) -> RateSummary:
+    assert estimate.fit.prepared is not None
+    priors = [model.prior for model in estimate.models]
+    return summarize_rates(estimate.fit, estimate.fit.prepared.rows, priors, chain.store_count)
+
+
+def summarize_ended_offers(table: EvidenceTable, chain: ChainDescription, ended: Sequence[Offer]) -> RateSummary:
+    """Fit offers that have left the model, as of their newest row. `ended` is not empty."""
+    endless = tuple(msgspec.structs.replace(offer, end_s=None) for offer in ended)
+    offers = select_offers(msgspec.structs.replace(chain.catalogue, offers=endless), chain.now_s)
+    rows = prepare_table(table, offers, chain, None).rows
+    if len(rows.times_s):
+        chain = replace(chain, now_s=float(rows.times_s.max()))
+    fit = fit_chain(rows, offers, chain, None)
+    priors = build_priors(fit, np.zeros(len(ended)), chain.now_s, chain.store_count)
+    return summarize_rates(fit, rows, priors, chain.store_count)
 
 
 def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count: int) -> list[Prior]:

@@ -1,7 +1,8 @@
 """A view: what the coordinator knows, for the stores of one segment.
 
-Invariant: a version and a store's segment and policy determine the view's bytes on every replica. `View.checksum` is
-the sum of the checksums of the segment's increments that were merged at or before that version.
+Invariant: a version and a store determine the view's bytes on every replica. `View.checksum` is the sum of the
+checksums of the increments that were merged at or before that version, in the store's segment and in those that it left
+after its first grant.
 """
 
 import functools

@@ -11,7 +11,12 @@ from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, sessi
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.admin.formatting import format_duration, format_minute, get_offer_state
+from fedbandit.coordinator.admin.formatting import (
+    describe_missing_estimate,
+    format_duration,
+    format_minute,
+    get_offer_state,
+)
 from fedbandit.coordinator.changes import Change, ChangeSummary, RetireOffers, SetCampaign, UpdateOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
@@ -178,7 +183,7 @@ def _format_estimate(item: schema.OfferEstimate) -> list[object]:
         item.value,
     ]
     if item.evidence_age_s is None:
-        return [*cells, None, None, None, "no evidence yet"]
+        return [*cells, None, None, None, describe_missing_estimate(item)]
     interval = f"{item.rate_lower:.2%} to {item.rate_upper:.2%}"
     return [*cells, f"{item.rate:.2%}", interval, f"{item.expected_value:.4f}", format_duration(item.evidence_age_s)]
 
@@ -213,7 +218,7 @@ def _report_change(session: AdminSession, summary: ChangeSummary) -> None:
     status = session.client.get_status()
     click.echo(
         f"Offers: {_format_summary(summary)}. "
-        f"Stores that have not received the current offers yet: {status.stores.outdated_catalogue_count:,}."
+        f"Stores that have not confirmed the current offers yet: {status.stores.outdated_catalogue_count:,}."
     )
     if status.holdout_offer_ids:
         offers = session.client.get_catalogue().offers

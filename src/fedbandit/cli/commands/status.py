@@ -1,15 +1,17 @@
 """fedbandit status"""
 
+import time
 from collections.abc import Mapping
 from pathlib import Path
 
 import click
 
+from fedbandit.admin.client import RETRY_DELAY_S
 from fedbandit.admin.health import wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.output import json_option, write_json
-from fedbandit.cli.replica_health import exit_if_degraded, print_replicas, wait_option
+from fedbandit.cli.replica_health import DEGRADED_EXIT_CODE, exit_if_degraded, print_replicas, wait_option
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import format_budget_forecast, format_duration, format_minute, format_range
 
@@ -21,17 +23,23 @@ from fedbandit.coordinator.admin.formatting import format_budget_forecast, forma
 def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> None:
     """Show the health of each replica and a summary of the chain.
 
-    The exit code is 0 if every replica serves stores, 3 if only some do, and 1 if none does.
+    The exit code is 0 if every replica serves stores, 3 if only some do or the estimator fails, and 1 if none does.
     """
+    deadline_s = time.monotonic() + timeout_s
     reports = wait_for_replicas(session.client, timeout_s)
     print_replicas(reports)
     available_urls = [report.url for report in reports if report.is_available]
     chain = session.client.get_status() if available_urls else None
+    while chain is not None and chain.estimator_state == "failing" and time.monotonic() < deadline_s:
+        time.sleep(RETRY_DELAY_S)
+        chain = session.client.get_status()
     write_json(json_path, {"replicas": reports, "chain": chain})
     if chain is None:
         raise click.ClickException("no replica serves stores; they keep deciding from their last view")
     _print_chain(chain, available_urls[0])
     exit_if_degraded(reports)
+    if chain.estimator_state == "failing":
+        raise click.exceptions.Exit(DEGRADED_EXIT_CODE)
 
 
 def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
@@ -46,11 +54,13 @@ def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
             if chain.out_of_range_cohort_count
             else ""
         ),
-        "Estimates": f"{format_duration(chain.time_s - estimates_time_s)} old" if estimates_time_s else "none yet",
+        "Estimates": (f"{format_duration(chain.time_s - estimates_time_s)} old" if estimates_time_s else "none yet")
+        + (f"; {chain.estimator_state.upper()}: {chain.estimator_error}" if chain.estimator_error else ""),
+        "Evidence": f"{chain.estimated_offer_count:,} of the active offers have usable evidence",
         "Stores": f"{stores.enrolled_count:,} enrolled, {stores.revoked_count:,} revoked, "
         f"{stores.excluded_count:,} excluded",
         "Last contact": _format_counts(stores.counts_by_last_contact),
-        "Outdated": f"{stores.outdated_catalogue_count:,} stores have not received the current offers",
+        "Outdated": f"{stores.outdated_catalogue_count:,} stores have not confirmed the current offers",
         "Budget left": f"{budget.left_fraction:.0%} in all; {_format_counts(budget.store_counts_by_left)}",
         "Forecast": format_budget_forecast(budget, chain.time_s),
         "Dashboard": replica_url.rstrip("/") + schema.DASHBOARD_PATH,

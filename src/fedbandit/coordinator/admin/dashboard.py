@@ -65,7 +65,9 @@ async def get_overview(coordinator: Coordinator, request: HttpRequest) -> Respon
     name, state = handlers.parse_query(request, schema.DashboardQuery).segment, coordinator.state
     handlers.check_key([CHAIN, *state.list_populated_segments()], "segment", name)
     replica_names = [member.name for member in coordinator.config.replication.members]
-    context = await describe_campaign(state, name) | {"replica_states": _describe_replicas(state, replica_names)}
+    context = await describe_campaign(state, name, coordinator.clock.scale) | {
+        "replica_states": _describe_replicas(state, replica_names)
+    }
     return render_page("overview.html", replica=coordinator.build_status(), **context)
 
 
@@ -84,7 +86,7 @@ async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response
     return render_page("stores.html", replica=coordinator.build_status(), time_s=state.time_ms / 1000, **context)
 
 
-async def describe_campaign(state: CoordinatorState, name: str) -> dict[str, Any]:
+async def describe_campaign(state: CoordinatorState, name: str, clock_scale: float = 1.0) -> dict[str, Any]:
     """Return the overview's values, with the offers and the history of ranking `name`."""
     rankings, points = Rankings(state), state.history.points
     by_name = await rankings.build_all_rankings()
@@ -104,7 +106,7 @@ async def describe_campaign(state: CoordinatorState, name: str) -> dict[str, Any
         "gain": rankings.estimate_gain(by_name),
         "estimated_count": len(rankings.sort_offers(by_name[CHAIN])),
         "ranked_count": int(rankings.is_ranked.sum()),
-        "chain": await build_chain_status(state),
+        "chain": await build_chain_status(state, clock_scale),
     }
 
 

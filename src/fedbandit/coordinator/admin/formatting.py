@@ -2,7 +2,7 @@
 
 from datetime import UTC, datetime
 
-from fedbandit.coordinator.admin.schema import BudgetSummary, Condition, StoreRecord
+from fedbandit.coordinator.admin.schema import BudgetSummary, Condition, OfferEstimate, StoreRecord
 from fedbandit.protocol.catalogue import Offer
 
 CONDITION_TITLES: dict[Condition, str] = {
@@ -20,6 +20,9 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
         "excluded": record.is_excluded,
         "holdout": record.is_holdout,
         "new token unused": record.has_previous_token,
+        "never connected": record.token_hash is not None and record.last_contact_s is None,
+        "silent": record.is_silent and record.last_contact_s is not None,
+        "out of budget": record.is_out_of_budget,
     }
     contact_s = record.last_contact_s
     return {
@@ -32,6 +35,11 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
         "keyless budget spent": f"{record.period_cost / max(1, record.period_limit):.0%}",
         "state": ", ".join(name for name, is_set in flags.items() if is_set) or "active",
     }
+
+
+def describe_missing_estimate(estimate: OfferEstimate) -> str:
+    """Rows count only if their panel is full enough, and from the next publication on."""
+    return "no usable evidence yet" if estimate.increment_count else "no evidence yet"
 
 
 def format_value(value: float) -> str:

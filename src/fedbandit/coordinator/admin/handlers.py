@@ -45,7 +45,7 @@ METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
 async def get_status(coordinator: Coordinator, request: HttpRequest) -> Response:
-    return build_json_response(await build_chain_status(coordinator.state))
+    return build_json_response(await build_chain_status(coordinator.state, coordinator.clock.scale))
 
 
 async def get_replica(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -115,7 +115,7 @@ async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Respons
         raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, message))
     scrape = Scrape(
         clock_offset_s=coordinator.clock.get_time_s() - state.time_ms / 1000,
-        chain=await build_chain_status(state),
+        chain=await build_chain_status(state, coordinator.clock.scale),
         replica=coordinator.build_status(),
         round_count=coordinator.group_commit.round_count,
         response_counts=coordinator.response_counts,

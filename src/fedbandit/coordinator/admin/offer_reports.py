@@ -45,14 +45,14 @@ def list_estimates(
     others = [index for index in np.flatnonzero(ranking.is_served).tolist() if index not in ranks]
     segment_totals = list(map(state.get_totals, state.segments if ranking.name == CHAIN else [ranking.name]))
     is_estimated, probabilities = rankings.find_estimated(ranking), rankings.compute_best_probabilities(ranking)
-    (lower, upper), values, estimates = rankings.compute_intervals(ranking), rankings.compute_values(ranking), []
+    values, estimates = rankings.compute_values(ranking), []
     for index in [*ranks, *sorted(others, key=lambda index: not rankings.is_active[index])][:max_count]:
         offer = rankings.offers[index]
         totals = [row for rows in segment_totals if (row := rows.get(offer.offer_id))]
         estimate = {
             "rate": float(ranking.rate[index]),
-            "rate_lower": float(lower[index]),
-            "rate_upper": float(upper[index]),
+            "rate_lower": float(ranking.lower[index]),
+            "rate_upper": float(ranking.upper[index]),
             "expected_value": float(values[index]),
             "evidence_age_s": float(rankings.evidence_age_s[index]),
             "best_probability": float(probabilities[index]),

@@ -1,24 +1,19 @@
-"""The value per checkout of each offer, in each segment and in the chain, from the models that the stores receive."""
+"""The value per checkout of each offer, in each segment and in the chain, from the estimator's summaries."""
 
 import asyncio
 import functools
-import logging
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from fedbandit.coordinator.evidence import view_rows
+from fedbandit.coordinator.commands import OfferSummary
+from fedbandit.coordinator.offer_summaries import decode_cells
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
-from fedbandit.learning.view.published import decode_published_model
+from fedbandit.learning.estimation.summary import INTERVAL_SD
 from fedbandit.protocol.catalogue import Offer
-from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.limits import MAX_SEGMENT_COUNT
 
-logger = logging.getLogger(__name__)
-
-INTERVAL_SD = 1.96
 MAX_CONTENDER_COUNT = 64
 DRAW_COUNT = 2_000
 """A probability of being the best offer has a standard error of at most 1.1%."""
@@ -26,22 +21,9 @@ CHAIN = ""
 """The name of the whole chain's ranking. No segment can have it."""
 
 
-@functools.lru_cache(MAX_SEGMENT_COUNT)
-def read_rates(encoded_model: bytes) -> tuple[IntArray, FloatArray, FloatArray]:
-    """Return a model's offer numbers, their mean rates in the segment, and the error variances of the rates' logs."""
-    try:
-        model = decode_published_model(encoded_model)
-    except ProtocolError as error:
-        logger.error("the reports omit a published model that does not decode: %s", error)
-        model = None
-    if model is None:
-        return np.zeros(0, np.int64), np.zeros(0), np.zeros(0)
-    return model.offer_numbers, model.prior.mean_rate, model.prior.mean_variance
-
-
 @dataclass(frozen=True)
 class Ranking:
-    """Arrays follow the catalogue's offers. `rate` and `log_sd` are NaN for an offer that has no estimate here."""
+    """Arrays follow the catalogue's offers. Those of `RateSummary` are NaN for an offer that has no estimate here."""
 
     name: str
     store_count: int
@@ -49,6 +31,8 @@ class Ranking:
     is_served: BoolArray
     rate: FloatArray
     log_sd: FloatArray
+    lower: FloatArray
+    upper: FloatArray
     served_share: FloatArray
     """The share of the stores that serve the offer."""
 
@@ -70,26 +54,31 @@ class Rankings:
         self.offers = state.catalogue.limit_to_campaign().offers
         self.values = np.array([offer.value for offer in self.offers], np.float64)
         self.is_active = np.array([offer.is_active(self.time_s) for offer in self.offers], np.bool_)
-        self._numbers = np.array([offer.number for offer in self.offers], np.int64)
         self._limited_offers = [(index, offer) for index, offer in enumerate(self.offers) if offer.segments]
         segments = {name: state.segments[name] for name in sorted(state.list_populated_segments())}
-        self._segments = {name: (item.store_count, item.estimates.encoded) for name, item in segments.items()}
-        self._offer_number_count = len(state.offer_numbers)
+        self._segments = {name: (item.store_count, item.index) for name, item in segments.items()}
         self.is_ranked = self.is_active if self.is_active.any() else _find_last_served(self.offers, self.time_s)
-        newest_s, self._segments_with_evidence = _scan_evidence(state)
-        self.evidence_age_s: FloatArray = self.time_s - newest_s[self._numbers]
-        """Of the offer's newest evidence from any segment. Infinite if there is none."""
+        summaries = [state.offer_summaries.get(offer.number, OfferSummary()) for offer in self.offers]
+        self._cell_offers, self._cells = decode_cells(summaries)
+        self._cell_segments = self._cells["segment_index"].copy()
+        times_ms = [-np.inf if each.evidence_time_ms is None else each.evidence_time_ms for each in summaries]
+        self.evidence_age_s: FloatArray = self.time_s - np.array(times_ms, float) / 1000
+        """Of the offer's newest trusted row from any segment. Infinite if there is none."""
 
     def build_segment_ranking(self, name: str) -> Ranking:
-        store_count, encoded_model = self._segments.get(name, (0, b""))
-        columns, is_served = np.full((2, self._offer_number_count), np.nan), np.ones(len(self.offers), np.bool_)
-        numbers, *estimates = read_rates(encoded_model)
-        columns[:, numbers] = estimates
+        store_count, segment_index = self._segments.get(name, (0, -1))
+        columns, is_served = np.full((4, len(self.offers)), np.nan), np.ones(len(self.offers), np.bool_)
+        indexes = np.flatnonzero(self._cell_segments == segment_index)
+        cells = self._cells[indexes]
+        columns[:, self._cell_offers[indexes]] = [
+            cells[key] for key in ("log_sd", "log_rate", "log_lower", "log_upper")
+        ]
         for index, offer in self._limited_offers:
             is_served[index] = offer.is_in_segment(name)
-        rate, variance = np.where(is_served, columns[:, self._numbers], np.nan)
-        has_own_evidence = name in self._segments_with_evidence
-        return Ranking(name, store_count, has_own_evidence, is_served, rate, np.sqrt(variance), is_served.astype(float))
+        columns[:, ~is_served] = np.nan
+        served_share = is_served.astype(float)
+        (rate, lower, upper), has_evidence = np.exp(columns[1:]), bool(cells["has_evidence"].any())
+        return Ranking(name, store_count, has_evidence, is_served, rate, columns[0], lower, upper, served_share)
 
     async def build_all_rankings(self) -> dict[str, Ranking]:
         """Return the chain's ranking and each segment's, yielding to the event loop between them.
@@ -98,23 +87,25 @@ class Rankings:
         were fully correlated, because their estimates share evidence.
         """
         rankings = {}
-        store_counts, rate_sums, error_sums = np.zeros((3, len(self.offers)))
+        store_counts, sums = np.zeros(len(self.offers)), np.zeros((4, len(self.offers)))
         for name in self._segments:
             await asyncio.sleep(0)
             ranking = rankings[name] = self.build_segment_ranking(name)
             store_counts += ranking.store_count * np.isfinite(ranking.rate)
-            rate_sums += ranking.store_count * np.nan_to_num(ranking.rate)
-            error_sums += ranking.store_count * np.nan_to_num(ranking.rate * ranking.log_sd)
+            columns = [ranking.rate, ranking.rate * ranking.log_sd, ranking.lower, ranking.upper]
+            sums += ranking.store_count * np.nan_to_num(columns)
         with np.errstate(invalid="ignore"):
-            rate, log_sd = rate_sums / store_counts, error_sums / rate_sums
+            rate, error, lower, upper = sums / store_counts
         store_count = sum(ranking.store_count for ranking in rankings.values())
         chain = Ranking(
             CHAIN,
             store_count,
-            bool(self._segments_with_evidence),
+            bool(np.isfinite(self.evidence_age_s).any()),
             np.ones(len(rate), bool),
             rate,
-            log_sd,
+            error / rate,
+            lower,
+            upper,
             store_counts / max(store_count, 1),
         )
         return {CHAIN: chain} | rankings
@@ -125,10 +116,6 @@ class Rankings:
     def compute_values(self, ranking: Ranking) -> FloatArray:
         """Return each offer's value per checkout of all the ranking's stores, also of those that do not serve it."""
         return self.values * ranking.rate * ranking.served_share
-
-    def compute_intervals(self, ranking: Ranking) -> tuple[FloatArray, FloatArray]:
-        factor = np.exp(INTERVAL_SD * ranking.log_sd)
-        return ranking.rate / factor, np.minimum(ranking.rate * factor, 1.0)
 
     def sort_offers(self, ranking: Ranking) -> IntArray:
         """Return the indexes of the ranked offers that have evidence, best first."""
@@ -172,17 +159,3 @@ def _find_last_served(offers: tuple[Offer, ...], time_s: float) -> BoolArray:
 def _draw_normals() -> FloatArray:
     """The draws are fixed, so that a probability changes only with the estimates."""
     return np.random.default_rng(0).standard_normal((DRAW_COUNT, MAX_CONTENDER_COUNT))
-
-
-def _scan_evidence(state: CoordinatorState) -> tuple[FloatArray, set[str]]:
-    """Return the time of the newest row by offer number, and the segments that have a row. Exclusions apply."""
-    rows, accounts = view_rows(state.evidence), list(state.accounts.values())
-    excluded_indexes = [account.index for account in accounts if account.is_excluded]
-    is_used = (rows["decision_count"] > 0) & ~np.isin(rows["store_index"], excluded_indexes)
-    is_used &= rows["owner_index"] < len(accounts)
-    newest_s = np.full(len(state.offer_numbers), -np.inf)
-    np.maximum.at(newest_s, rows["offer_number"][is_used].astype(np.intp), rows["time_ms"][is_used] / 1000)
-    owners, names = rows["owner_index"][is_used], list(state.segments)
-    owner_indexes = np.flatnonzero(np.bincount(owners[owners >= 0])).tolist()
-    unowned = {names[index] for index in np.unique(rows["segment_index"][is_used][owners < 0])}
-    return newest_s, {accounts[index].segment for index in owner_indexes} | unowned

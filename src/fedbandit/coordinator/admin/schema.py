@@ -23,6 +23,7 @@ OPENAPI_PATH = "/openapi.json"
 
 Condition = Literal["silent", "outdated", "out-of-budget", "previous-token", "holdout"]
 """A revoked store is in none."""
+EstimatorState = Literal["running", "stale", "failing"]
 
 
 class Body(msgspec.Struct, frozen=True, gc=False):
@@ -64,8 +65,14 @@ class ChainStatus(Body, frozen=True):
     catalogue_revision: int
     change_count: int
     estimates_time_s: float | None
+    """Of the estimator's last run, which publishes only if the model has changed. Null before the first model."""
     stores: StoreSummary
     holdout_offer_ids: tuple[str, ...] = ()
+    estimator_state: EstimatorState = "running"
+    estimator_error: str = ""
+    """Why it is stale or failing."""
+    estimated_offer_count: int = 0
+    """The active offers that have trusted evidence."""
 
 
 class StoreRecord(Body, frozen=True):
@@ -90,6 +97,8 @@ class StoreRecord(Body, frozen=True):
     has_previous_token: bool = False
     """Whether the store has yet to use the token of a rotation."""
     client_version: str | None = None
+    is_silent: bool = False
+    is_out_of_budget: bool = False
 
 
 class OfferTotals(Body, frozen=True):

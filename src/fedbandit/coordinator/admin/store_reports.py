@@ -13,8 +13,17 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.budget_report import BUDGET_LEFT_LIMITS, BudgetTally, count_in_ranges
-from fedbandit.coordinator.admin.schema import ChainStatus, Condition, StoreRecord, StoresQuery, StoreSummary
-from fedbandit.coordinator.state import Contact, CoordinatorState
+from fedbandit.coordinator.admin.formatting import format_duration
+from fedbandit.coordinator.admin.schema import (
+    ChainStatus,
+    Condition,
+    EstimatorState,
+    StoreRecord,
+    StoresQuery,
+    StoreSummary,
+)
+from fedbandit.coordinator.publisher import is_estimator_needed
+from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.clock import DAY_S
 
 STORES_PER_STEP = 500
@@ -23,6 +32,17 @@ CONTACT_AGE_LIMITS_S = {"under_30m": 1_800, "30m_to_2h": 7_200, "2h_to_24h": 86_
 NEVER_CONTACTED = "never"
 SILENCE_MS = 86_400_000
 SPENT_RANGE = "under_1%"
+MAX_ESTIMATOR_LAG_S = 600.0
+"""The estimator runs at least once a minute."""
+
+
+def _is_silent(state: CoordinatorState, account: Account) -> bool:
+    contact = state.contacts.get(account.store_id)
+    return (account.enrolment_ms if contact is None else contact.time_ms) <= state.time_ms - SILENCE_MS
+
+
+def _is_out_of_budget(state: CoordinatorState, account: Account) -> bool:
+    return account.compute_left_fraction(state.get_period_index(account)) < BUDGET_LEFT_LIMITS[SPENT_RANGE]
 
 
 def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecord:
@@ -33,7 +53,7 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         None if account.token_hash is None else account.token_hash.hex(),
         account.is_excluded,
         None if contact is None else contact.time_ms / 1000,
-        contact is not None and contact.catalogue_revision == state.catalogue_revision,
+        state.has_current_catalogue(account),
         ledger.granted_sequence,
         ledger.merged_sequence,
         ledger.merged_count,
@@ -47,6 +67,8 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         is_holdout=account.is_holdout,
         has_previous_token=account.previous_token_hash is not None,
         client_version=state.get_client_version(account.store_id),
+        is_silent=account.token_hash is not None and _is_silent(state, account),
+        is_out_of_budget=account.token_hash is not None and _is_out_of_budget(state, account),
     )
 
 
@@ -63,26 +85,24 @@ async def iterate_store_records(state: CoordinatorState, query: StoresQuery) -> 
 
 def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition: Condition) -> list[Account]:
     accounts = [account for account in accounts if account.token_hash is not None]
-    get_contact, never = state.contacts.get, Contact(-SILENCE_MS, -1)
     match condition:
         case "silent":
-            latest_ms = state.time_ms - SILENCE_MS
-            return [each for each in accounts if get_contact(each.store_id, never).time_ms <= latest_ms]
+            return [each for each in accounts if _is_silent(state, each)]
         case "outdated":
-            revision = state.catalogue_revision
-            return [each for each in accounts if get_contact(each.store_id, never).catalogue_revision != revision]
+            return [each for each in accounts if not state.has_current_catalogue(each)]
         case "out-of-budget":
-            limit = BUDGET_LEFT_LIMITS[SPENT_RANGE]
-            return [each for each in accounts if each.compute_left_fraction(state.get_period_index(each)) < limit]
+            return [each for each in accounts if _is_out_of_budget(state, each)]
         case "previous-token":
             return [each for each in accounts if each.previous_token_hash is not None]
         case "holdout":
             return [each for each in accounts if each.is_holdout]
 
 
-async def build_chain_status(state: CoordinatorState) -> ChainStatus:
+async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) -> ChainStatus:
     state = _capture_state(state)
-    time_s = state.time_ms / 1000
+    time_s, (estimator_state, estimator_error) = state.time_ms / 1000, _describe_estimator(state, clock_scale)
+    numbers = [offer.number for offer in state.catalogue.limit_to_campaign().offers if offer.is_active(time_s)]
+    summaries = filter(None, map(state.offer_summaries.get, numbers))
     return ChainStatus(
         epoch=state.version.epoch,
         position=state.version.position,
@@ -92,14 +112,27 @@ async def build_chain_status(state: CoordinatorState) -> ChainStatus:
         pending_age_s=next((time_s - item.received_ms / 1000 for item in state.aggregation.pending.values()), 0.0),
         out_of_range_cohort_count=state.aggregation.out_of_range_cohort_count,
         offer_count=len(state.catalogue.offers),
-        active_offer_count=sum(offer.is_active(time_s) for offer in state.catalogue.limit_to_campaign().offers),
+        active_offer_count=len(numbers),
         segment_count=len(state.list_populated_segments()),
         catalogue_revision=state.catalogue_revision,
         change_count=state.change_count,
         estimates_time_s=state.estimation_basis.time_ms / 1000 if state.estimates_revision else None,
         holdout_offer_ids=state.holdout_offer_ids,
+        estimator_state=estimator_state,
+        estimator_error=estimator_error,
+        estimated_offer_count=sum(summary.evidence_time_ms is not None for summary in summaries),
         stores=await _summarize_stores(state),
     )
+
+
+def _describe_estimator(state: CoordinatorState, clock_scale: float) -> tuple[EstimatorState, str]:
+    lag_s = (state.time_ms - max(state.estimation_basis.time_ms, state.created_ms)) / 1000
+    if is_estimator_needed(state):
+        if state.estimator_error:
+            return "failing", state.estimator_error
+        if lag_s > MAX_ESTIMATOR_LAG_S * max(clock_scale, 1.0):
+            return "stale", f"the estimator has not finished a run for {format_duration(lag_s)}"
+    return "running", ""
 
 
 def _capture_state(state: CoordinatorState) -> CoordinatorState:
@@ -117,8 +150,8 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
     """A revoked store counts only as enrolled and revoked, so that a closed store raises no alert."""
     age_limits_ms = [limit_s * 1000 for limit_s in CONTACT_AGE_LIMITS_S.values()]
     age_counts, budget = np.zeros(len(age_limits_ms), np.int64), BudgetTally(state)
-    time_ms, revision = state.time_ms, state.catalogue_revision
-    valid_count = excluded_count = current_count = previous_token_count = holdout_count = 0
+    time_ms = state.time_ms
+    valid_count = excluded_count = current_count = silent_count = previous_token_count = holdout_count = 0
     async for batch in _iterate_accounts(state):
         accounts = [account for account in batch if account.token_hash is not None]
         contacts = list(filter(None, map(state.contacts.get, [account.store_id for account in accounts])))
@@ -126,7 +159,8 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         excluded_count += sum([account.is_excluded for account in accounts])
         previous_token_count += sum([account.previous_token_hash is not None for account in accounts])
         holdout_count += sum([account.is_holdout for account in accounts])
-        current_count += [contact.catalogue_revision for contact in contacts].count(revision)
+        current_count += sum(map(state.has_current_catalogue, accounts))
+        silent_count += sum([_is_silent(state, account) for account in accounts])
         age_counts += count_in_ranges([time_ms - contact.time_ms for contact in contacts], age_limits_ms)
         budget.add_accounts(accounts)
     contact_counts = [*age_counts.tolist(), valid_count - int(age_counts.sum())]
@@ -137,7 +171,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         excluded_count=excluded_count,
         outdated_catalogue_count=outdated_count,
         counts_by_condition={
-            "silent": sum(contact_counts[-2:]),
+            "silent": silent_count,
             "outdated": outdated_count,
             "out-of-budget": budget_summary.store_counts_by_left[SPENT_RANGE],
             "previous-token": previous_token_count,

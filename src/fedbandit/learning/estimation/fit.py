@@ -4,13 +4,14 @@ A row is a noised count whose variance also holds the noise and the spread betwe
 that variance it behaves like a Poisson count, and that one robust likelihood serves every part of the model.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, find_largest, sum_by_index
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, find_largest, sum_by_index
 from fedbandit.learning.estimation import cycles as cycle_fit
 from fedbandit.learning.estimation import eligibility, reporting
 from fedbandit.learning.estimation.cycles import Cycles
@@ -67,12 +68,12 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     if growth > 2:  # Or the first refit of the structure would take stores without eligible customers for zeros.
         fit = replace(fit, eligibility=eligibility.fit_eligibility(rows, rows.trust, *fit.eligibility.shares.shape))
     for refits_slow_parts in COLD_PASSES if growth > 2 else (is_refit_due,):
-        weighted = _weigh_rows(rows, epochs, fit, chain.store_count)
+        weighted = weigh_rows(rows, epochs, fit, chain.store_count)
         if refits_slow_parts:
             fit = replace(
                 _refit_slow_parts(rows, weighted, fit, chain.now_s), refit_time_s=chain.now_s, refit_row_count=row_count
             )
-            weighted = _weigh_rows(rows, epochs, fit, chain.store_count)
+            weighted = weigh_rows(rows, epochs, fit, chain.store_count)
         fit = replace(fit, paths=_fit_means(rows, epochs, weighted, fit, chain.now_s, is_refit_due))
     return fit
 
@@ -143,7 +144,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
     )
 
 
-class _WeightedRows(NamedTuple):
+class WeightedRows(NamedTuple):
     log_rate: FloatArray
     """The segment's mean, without the cycle."""
     cycle_factor: FloatArray
@@ -163,7 +164,7 @@ class _WeightedRows(NamedTuple):
     """Of the row's eligible share, over its mean squared."""
 
 
-def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> _WeightedRows:
+def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> WeightedRows:
     paths, structure, offers = fit.paths, fit.structure, rows.offers
     log_rate = paths.log_rate[epochs, rows.segments, offers]
     cycle_factor = np.exp(fit.cycles.get_log_factors(rows.times_s, offers))
@@ -205,7 +206,7 @@ def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> _
     weight = trust * expected / (sampling_variance + (spread + level_variance / rows.store_counts) * expected**2)
     store_level /= np.average(store_level, weights=weight * expected + 1e-12)  # Or it would absorb the chain's level.
     level_weight = 1 / (1 + structure.level_variance * np.minimum(store_information - information, 10 * information))
-    return _WeightedRows(
+    return WeightedRows(
         log_rate,
         cycle_factor,
         expected,
@@ -219,9 +220,7 @@ def _weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> _
     )
 
 
-def _fit_means(
-    rows: Rows, epochs: IndexArray, weighted: _WeightedRows, fit: Fit, now_s: float, is_refit: bool
-) -> Paths:
+def _fit_means(rows: Rows, epochs: IndexArray, weighted: WeightedRows, fit: Fit, now_s: float, is_refit: bool) -> Paths:
     paths, shape = fit.paths, fit.paths.segment.shape
     observed, expected = weighted.weight * weighted.observed, weighted.weight * weighted.expected
     level_counts = Counts(
@@ -236,7 +235,7 @@ def _fit_means(
     return center_segments(paths, sum_by_index(cells, expected, *shape).sum(axis=0))
 
 
-def _refit_slow_parts(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -> Fit:
+def _refit_slow_parts(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Fit:
     return replace(
         fit,
         eligibility=eligibility.fit_eligibility(rows, weighted.trust, *fit.eligibility.shares.shape),
@@ -246,8 +245,19 @@ def _refit_slow_parts(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: floa
     )
 
 
-def _refit_delays(rows: Rows, weighted: _WeightedRows, fit: Fit) -> FloatArray:
-    shares, offers = fit.reported_shares.copy(), fit.offers
+def _refit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
+    shares = fit.reported_shares.copy()
+    # A store loses nothing by waiting for redemptions that never come, so the demand assumes that they are late.
+    for is_member, posterior in fit_delays(rows, weighted, fit, low_level_odds=0.0):
+        shares[is_member] = reporting.get_reported_shares(posterior)
+    return shares
+
+
+def fit_delays(
+    rows: Rows, weighted: WeightedRows, fit: Fit, low_level_odds: float
+) -> Iterator[tuple[BoolArray, FloatArray]]:
+    """For each window class, yield a mask of its offers and the result of `reporting.fit_delay`."""
+    shares, offers = fit.reported_shares, fit.offers
     # The common level is left free, because it cannot be told from the share reported at one wait.
     relative = fit.paths.offer[0] - offers.prior.log_rate
     weight = weighted.trust / (1 + fit.structure.spread[rows.offers] * weighted.expected)
@@ -265,12 +275,12 @@ def _refit_delays(rows: Rows, weighted: _WeightedRows, fit: Fit) -> FloatArray:
             member_weight * expected * np.exp(-relative[is_member].mean()),
             member_weight**2 * rows.sum_variance,
             window_class,
+            low_level_odds,
         )
-        shares[is_member] = reporting.get_reported_shares(posterior)
-    return shares
+        yield is_member, posterior
 
 
-def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -> Cycles:
+def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Cycles:
     total_information = sum_by_index(rows.offers, weighted.weight * weighted.expected, len(fit.offers.numbers))
     offers = find_largest(total_information, cycle_fit.MAX_FITTED_OFFER_COUNT)
     if not len(offers):
@@ -298,7 +308,7 @@ def _refit_cycles(rows: Rows, weighted: _WeightedRows, fit: Fit, now_s: float) -
     return cycles._replace(loadings=loadings)
 
 
-def _refit_structure(rows: Rows, weighted: _WeightedRows, fit: Fit) -> Structure:
+def _refit_structure(rows: Rows, weighted: WeightedRows, fit: Fit) -> Structure:
     log_revenue = fit.paths.log_rate + np.log(fit.offers.values)
     best_ratio = np.exp(log_revenue.max(axis=2, keepdims=True) - log_revenue)[
         fit.paths.find_epochs(rows.times_s), rows.segments, rows.offers

@@ -1,0 +1,96 @@
+"""The rates that the operator sees, with their 95% intervals.
+
+A store needs only the differences between offers, and overrules a wrong prior with its own outcomes. The operator reads
+the rates themselves. So an interval includes the errors of the common level and of the delay, and every rate that the
+offer's own rows allow without the prior.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from fedbandit.learning.estimation import reporting
+from fedbandit.learning.estimation.fit import Fit, WeightedRows, fit_delays, weigh_rows
+from fedbandit.learning.estimation.rows import Rows
+from fedbandit.learning.view import delay
+from fedbandit.learning.view.prior import Prior
+
+INTERVAL_SD = 1.96
+TAIL_PROBABILITY = 0.025
+MIN_EVIDENCE_TRUST = 0.5
+"""An offer or a segment has evidence once the trust of its rows adds up to this."""
+LOW_LEVEL_ODDS = 0.05
+"""That the offers of a window class are almost never redeemed, or that their redemptions are never reported."""
+
+
+class RateSummary(NamedTuple):
+    """Arrays are by segment and offer, except the first two."""
+
+    numbers: IntArray
+    evidence_time_s: FloatArray
+    """By offer, the time of its newest trusted row, or -inf if it has no evidence."""
+    has_evidence: BoolArray
+    rate: FloatArray
+    log_sd: FloatArray
+    """Of the error that the offers do not share."""
+    lower: FloatArray
+    upper: FloatArray
+
+
+def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int) -> RateSummary:
+    rate, variance = np.array([each.mean_rate for each in priors]), np.array([each.mean_variance for each in priors])
+    factor = np.exp(INTERVAL_SD * np.sqrt(variance + fit.paths.level_variance))
+    cells = rows.segments * rate.shape[1] + rows.offers
+    trust, times_s = sum_by_index(cells, rows.trust, *rate.shape), np.full(rate.shape[1], -np.inf)
+    np.maximum.at(times_s, rows.offers, rows.times_s)
+    times_s[trust.sum(axis=0) < MIN_EVIDENCE_TRUST] = -np.inf
+    summary = RateSummary(
+        fit.offers.numbers, times_s, trust >= MIN_EVIDENCE_TRUST, rate, np.sqrt(variance), rate / factor, rate * factor
+    )
+    if not len(cells):
+        return summary._replace(upper=np.minimum(summary.upper, 1.0))
+
+    weighted = weigh_rows(rows, fit.paths.find_epochs(rows.times_s), fit, store_count)
+    observed, expected = (
+        sum_by_index(cells, weighted.weight * each, *rate.shape) + 1e-12
+        for each in (weighted.observed, weighted.expected)
+    )
+    lower, upper = _bound_ratio(observed.sum(axis=0), expected.sum(axis=0))
+    # A segment's few rows would allow any rate, so they count only if they contradict its estimate.
+    own_lower, own_upper = _bound_ratio(observed, expected)
+    lower = np.where(own_upper < 1, np.minimum(lower, own_lower), lower)
+    upper = np.where(own_lower > 1, np.maximum(upper, own_upper), upper)
+    delay_lower, delay_factor, delay_upper = _compute_delay_factors(rows, weighted, fit)
+    rate = np.minimum(rate * delay_factor, 1.0)
+    return summary._replace(
+        rate=rate,
+        lower=np.minimum(summary.rate * lower * delay_lower, np.minimum(rate, summary.rate) / factor),
+        upper=np.minimum(np.maximum(summary.rate * upper * delay_upper, np.maximum(rate, summary.rate) * factor), 1.0),
+    )
+
+
+def _bound_ratio(observed: FloatArray, expected: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the interval of the true rate over the fitted one. The weighted sums behave like Poisson counts."""
+    error = INTERVAL_SD * np.sqrt(np.maximum(observed, expected))
+    return np.maximum(observed - error, 0.0) / expected, (np.maximum(observed, 0.0) + error) / expected
+
+
+def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
+    """Return, by offer, the lower limit, the estimate and the upper limit of the delay's factor on the fitted rate.
+
+    The fit explains missing redemptions by a long delay. Here they can also be missing for good.
+    """
+    shape, shares = fit.reported_shares.shape, fit.reported_shares
+    seen = sum_by_index(rows.offers * delay.BIN_COUNT + rows.age_bins, weighted.weight * weighted.expected, *shape)
+    exposure, factors = seen / shares, np.ones((3, shape[0]))
+    for is_member, posterior in fit_delays(rows, weighted, fit, LOW_LEVEL_ODDS):
+        if len(indexes := np.flatnonzero(is_member & (seen.sum(axis=1) > 0))):
+            weights = exposure[indexes] / exposure[indexes].sum(axis=1, keepdims=True)
+            factors[:, indexes] = (weights * shares[indexes]).sum(axis=1) / [
+                reporting.compute_share_quantiles(posterior, weights, 1 - TAIL_PROBABILITY),
+                weights @ reporting.get_reported_shares(posterior),
+                reporting.compute_share_quantiles(posterior, weights, TAIL_PROBABILITY),
+            ]
+    return factors

@@ -1,0 +1,49 @@
+"""The reported intervals against planted rates."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.learning.samples import START_S, describe_chain, draw_evidence
+
+STORE_COUNT, OFFER_COUNT = 200, 6
+
+
+def summarize_rates(rates, wait_s, rng, median_delay_s=0.0, outcome_window_s=30.0):
+    chain = describe_chain(STORE_COUNT, OFFER_COUNT, START_S + 3 * HOUR_S, outcome_window_s=outcome_window_s)
+    waits_s = wait_s * np.geomspace(0.7, 1.4, STORE_COUNT)
+    store_rates = rates * rng.lognormal(-0.02, 0.2, (STORE_COUNT, OFFER_COUNT))
+    store_rates *= rng.lognormal(-0.045, 0.3, (STORE_COUNT, 1))
+    if median_delay_s:
+        store_rates *= stats.lognorm(1.0, scale=median_delay_s).cdf(waits_s)[:, None]
+    table = draw_evidence(chain, store_rates, START_S + HOUR_S, rng, wait_s=waits_s)
+    return summarize_estimate(estimate_models(table, chain, None), chain)
+
+
+@pytest.mark.parametrize("mean_rate", [0.0, 0.0003, 0.04, 0.3])
+@pytest.mark.parametrize(
+    ("wait_s", "median_delay_s", "outcome_window_s"),
+    [(DAY_S, 0.0, 30.0), (HOUR_S, 3 * HOUR_S, DAY_S), (600.0, 12 * HOUR_S, 30.0)],
+    ids=["finished", "late", "later-than-the-window"],
+)
+def test_intervals_cover_the_planted_rates(mean_rate, wait_s, median_delay_s, outcome_window_s):
+    is_covered = []
+    for rng in map(np.random.default_rng, range(6)):
+        rates = mean_rate * rng.lognormal(0, 0.3, OFFER_COUNT)
+        summary = summarize_rates(rates, wait_s, rng, median_delay_s, outcome_window_s)
+        is_covered += list((summary.lower[0] <= rates) & (rates <= summary.upper[0]))
+    assert np.mean(is_covered) > 0.85
+
+
+def test_offer_without_redemptions_reaches_zero_beside_offers_with_narrow_intervals():
+    rates = np.array([0.0, 0.04, 0.04, 0.04, 0.04, 0.04])
+    summary = summarize_rates(rates, DAY_S, np.random.default_rng(0))
+    assert summary.lower[0, 0] < 1e-4 and summary.upper[0, 0] < 0.01
+    assert (summary.upper[0, 1:] / summary.lower[0, 1:]).max() < 1.5
+
+
+@pytest.mark.parametrize("rate", [0.0, 0.0003])
+def test_assumed_delay_does_not_overrule_finished_evidence(rate):
+    assert summarize_rates(np.full(OFFER_COUNT, rate), DAY_S, np.random.default_rng(0)).rate.max() < 0.002
