@@ -54,6 +54,21 @@ def test_store_that_is_known_to_be_new_shares_after_a_restore(coordinator, tmp_p
     assert spend_budget(store) == 5
 
 
+@pytest.mark.parametrize(("first_reporter", "expected_count"), [("replica-1", 5), ("replica-3", 0)])
+def test_second_restore_counts_only_copies_that_cover_the_first_epoch(
+    coordinator, tmp_path, first_reporter, expected_count
+):
+    """The copy of replica-1 is from the second epoch. That of replica-2 is from the first."""
+    backup, first_settings = coordinator.create_backup(), capture_settings(coordinator.machine.state)
+    coordinator.restore_backup(backup)
+    coordinator.apply_command(ReportSettings(first_reporter, 3, first_settings))
+    second_settings = capture_settings(coordinator.machine.state)
+    coordinator.restore_backup(backup)
+    coordinator.apply_command(ReportSettings("replica-1", 3, second_settings))
+    coordinator.apply_command(ReportSettings("replica-2", 3, first_settings))
+    assert spend_budget(Store(coordinator, tmp_path)) == expected_count
+
+
 def test_snapshot_spends_nothing_if_a_copy_of_the_settings_shows_later_grants(store, coordinator, tmp_path):
     backup = coordinator.create_backup()
     store.client.close()

@@ -3,10 +3,12 @@
 import pytest
 
 from fedbandit.coordinator.changes import SetBudgets
+from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.refusals import RefusalCode
-from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
 
 
 def restore_after_uploads(count, kept_count=0):
@@ -77,6 +79,22 @@ def test_resend_of_a_period_that_the_restored_state_has_not_reached_is_merged():
     coordinator, (sealed,) = restore_after_uploads(1)
     coordinator.apply_change(SetBudgets(("a",), renewal_ms=10**10))
     assert coordinator.exchange(sealed, granted_epoch=1, period_index=3).ledger.merged_count == 1
+
+
+def test_resends_under_a_slow_clock_are_charged_to_their_own_periods():
+    coordinator = InMemoryCoordinator(renewal_ms=600_000)
+    backup, sealed = coordinator.create_backup(), [seal_increment("a", sequence) for sequence in (1, 2, 3)]
+    for item in sealed:
+        coordinator.advance_time()
+        expected = coordinator.exchange(item, period_index=item.sequence).ledger
+    settings, time_s, coordinator.time_s = capture_settings(coordinator.state), coordinator.time_s, START_S
+    coordinator.restore_backup(backup)
+    coordinator.apply(ReportSettings("replica", 1, settings))
+    for item in sealed:
+        assert coordinator.exchange(item, granted_epoch=1, period_index=item.sequence).ledger.period_cost == 100
+    coordinator.advance_time(time_s - START_S)
+    ledger = coordinator.download("a").ledger
+    assert (ledger.period_index, ledger.period_cost) == (expected.period_index, expected.period_cost) == (3, 100)
 
 
 def test_allowance_grows_when_a_clock_that_was_slow_at_the_restore_is_corrected():

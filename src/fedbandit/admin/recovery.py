@@ -136,7 +136,9 @@ def _start_epoch(
     cluster_id, reporter = config.replication.cluster_id, None
     try:
         if (own_copy := read_settings_file(config)) is not None:
-            copies, reporter = [*copies, own_copy], (config.name, len(config.replication.members))
+            copies = [*copies, own_copy]
+            if own_copy.has_all_contacts(config.name):
+                reporter = (config.name, len(config.replication.members))
     except (FedbanditError, OSError) as error:
         warnings.append(f"this replica's copy of the settings is not used: {error}")
     identity = _get_data_directory(config).read_identity(cluster_id)

@@ -100,8 +100,19 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return 0 if self.recovery is None else max(0, self.recovery.merged_count - self.merged_count)
 
     @property
+    def is_unconfirmed(self) -> bool:
+        """Whether the store seems new, although it may have uploaded in a history that a restore has lost."""
+        return self.recovery is not None and not self.recovery.may_have_connected and not self.grants
+
+    @property
     def granted_sequence(self) -> int:
         return self.grants[-1].sequence if self.grants else 0
+
+    def has_resend_allowance(self, allowance: int) -> bool:
+        """`allowance` follows logged time, and so is too low while the clocks are behind."""
+        if self.recovery is not None and self.missing_count:
+            allowance = max(allowance, self.recovery.merged_count)
+        return self.resend_count < allowance
 
     def compute_left_fraction(self, period_index: int) -> float:
         """Return what is left of the limit that ends the store's uploads. With customer keys, that is their number."""

@@ -46,6 +46,7 @@ def capture_settings(state: CoordinatorState) -> Settings:
         segment_names=list(state.segments),
         accounts=list(state.accounts.values()),
         contacted_store_ids=list(state.contacts),
+        reporter_names=() if state.recovery is None else state.recovery.reporter_names,
     )
 
 
@@ -83,7 +84,6 @@ def record_reporter(state: CoordinatorState, recovery: Recovery, replica_name: s
         for account in list(state.accounts.values()):
             if account.recovery is not None and not account.recovery.may_have_connected:
                 state.accounts[account.store_id] = replace(account, recovery=None)
-    state.settings_revision += 1
 
 
 def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> None:
@@ -91,7 +91,9 @@ def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> N
         begin_epoch(state, command.settings.version.epoch + 1)
     if state.recovery is not None:
         merge_settings(state, state.recovery, command.settings)
-        record_reporter(state, state.recovery, command.replica_name, command.replica_count)
+        if command.settings.has_all_contacts(command.replica_name):
+            record_reporter(state, state.recovery, command.replica_name, command.replica_count)
+        state.settings_revision += 1
 
 
 def _adopt_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
@@ -120,7 +122,7 @@ def _merge_ledgers(state: CoordinatorState, settings: Settings) -> None:
     contacted_ids = set(settings.contacted_store_ids)
     for source in settings.accounts:
         if (account := state.accounts.get(source.store_id)) is not None:
-            may_have_connected = source.store_id in contacted_ids or bool(source.grants) or source.recovery is not None
+            may_have_connected = source.store_id in contacted_ids or bool(source.grants)
             digest = source.grants[-1].digest if source.grants else b""
             shown = AccountRecovery(may_have_connected, (source.granted_sequence, digest), source.merged_count)
             known = [each for each in (shown, source.recovery, account.recovery) if each is not None]

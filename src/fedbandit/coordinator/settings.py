@@ -31,10 +31,15 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     segment_names: list[str]
     accounts: list[Account]
     contacted_store_ids: list[str]
+    reporter_names: tuple[str, ...] = ()
 
     @property
     def last_change(self) -> ChangePosition:
         return ChangePosition(*max(self.change_counts.items()))
+
+    def has_all_contacts(self, replica_name: str) -> bool:
+        """Return whether this copy of a replica covers the earlier epochs too, which a replacement's does not."""
+        return replica_name in self.reporter_names or not any(account.is_unconfirmed for account in self.accounts)
 
 
 class _SettingsFile(msgspec.Struct, frozen=True, array_like=True):

@@ -55,13 +55,15 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
             return _build_superseded_refusal(state, account, sequence)
 
     current_period_index, time_ms = state.get_period_index(account), state.logged_time.time_ms
-    is_exempt = is_resend and account.resend_count < state.resend_allowance
+    is_exempt = is_resend and account.has_resend_allowance(state.resend_allowance)
     # The bytes have left the store under the limits of their time, so a refusal would only lose them.
     is_waived = is_exempt and command.waives_resend_limits
-    if account.renewal_ms and command.period_index > current_period_index and not is_waived:
-        message = f"budget period {command.period_index} has not started"
-        wait_ms = state.get_period_end_ms(account.renewal_ms, account.period_origin_ms) - time_ms
-        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
+    if account.renewal_ms and command.period_index > current_period_index:
+        if not is_waived:
+            message = f"budget period {command.period_index} has not started"
+            wait_ms = state.get_period_end_ms(account.renewal_ms, account.period_origin_ms) - time_ms
+            return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, wait_ms)
+        current_period_index = command.period_index  # An earlier epoch had reached it.
     period_index, period_cost, count = account.period_index, account.period_cost, account.period_increment_count
     if command.period_index > period_index and current_period_index > period_index:
         period_index, period_cost, count = min(command.period_index, current_period_index), 0, 0
