@@ -149,6 +149,52 @@ def test_restore_keeps_api_changes_and_exceeds_the_epoch_of_a_wrong_clock(tmp_pa
         assert chain.admin.get_store("003").token_hash is None
 
 
+def test_increments_of_a_revoked_store_are_reported_until_it_resends_them_with_a_new_token(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        with chain.open_store("001") as store:
+            upload_increments(store, 2)
+        with chain.open_store("001", is_sealing=False) as store:
+            wait_for_sync(store, lambda status: status.pending_sequence is None)
+        chain.run_command("stores", "revoke-token", "001")
+        ledgers, totals, count = list_ledgers(chain), get_totals(chain), chain.admin.get_store("001").merged_count
+        output = restore_after_loss(chain, backup_path, ["data", "settings.*"])
+        assert re.search(f"1 revoked stores .* at least {count} are missing.*: 001", output)
+        assert f"1 stores have not resent at least {count} increments" in chain.run_command("status")
+        (record,) = chain.admin.get_stores(condition="missing-increments")
+        assert (record.store_id, record.missing_count, record.token_hash) == ("001", count, None)
+
+        chain.run_command("stores", "rotate-token", "001")
+        with chain.open_store("001", is_sealing=False) as store:
+            wait_for_sync(store, lambda _: list_ledgers(chain) == ledgers)
+        assert get_totals(chain) == totals
+        assert "not resent" not in chain.run_command("status")
+
+
+def test_stores_that_never_ran_are_reported_and_share_once_they_are_confirmed(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        with chain.open_store("001") as store:
+            upload_increments(store, 1)
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        assert "2 stores may have lost" in restore_after_loss(chain, backup_path, ["data", "settings.*"])
+        assert "stores confirm-new" in chain.run_command("status")
+        assert [record.store_id for record in chain.admin.get_stores(condition="unconfirmed")] == ["002", "003"]
+        assert "either" in chain.run_command("stores", "confirm-new", exit_code=1)
+        assert "Confirmed 2 stores" in chain.run_command("stores", "confirm-new", "--all")
+        assert "stores confirm-new" not in chain.run_command("status")
+        with chain.open_store("002") as store:
+            upload_increments(store, 1)
+
+
+def test_status_copies_changes_of_the_api_for_a_restore(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        chain.admin.submit_change(SetStoreToken("003", None))
+        chain.run_command("status")
+        restore_after_loss(chain, backup_path, ["data", "settings.*"])
+        assert chain.admin.get_store("003").token_hash is None
+
+
 def test_second_restore_keeps_the_admin_token_of_the_first(tmp_path):
     with run_chain(tmp_path / "chain") as chain:
         chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")

@@ -12,6 +12,8 @@ from fedbandit.coordinator.admin.formatting import format_minute
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import generate_token
 
+MAX_LISTED_ID_COUNT = 20
+
 replica_argument = click.argument("replica_path", metavar="REPLICA.toml", type=INPUT_FILE)
 changes_option = click.option(
     "--changes",
@@ -58,6 +60,14 @@ def add_recovery_options(function: Callable[..., None]) -> Callable[..., None]:
     return function
 
 
+def describe_unconfirmed_stores(store_count: int) -> str:
+    return (
+        f"Warning: {store_count:,} stores may have lost their grants in a restore. If one starts without a state "
+        "directory, it shares nothing in that budget period. Run `stores confirm-new` for those that have never run; "
+        "`stores list --condition unconfirmed` shows the candidates."
+    )
+
+
 def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str | None) -> None:
     state, report = recovery.state, recovery.report
     for warning in recovery.warnings:
@@ -73,6 +83,16 @@ def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str |
             f"Warning: the previous tokens of {overlap_count:,} stores are valid until their new ones are used.",
             err=True,
         )
+    if store_ids := report.revoked_store_ids:
+        missing_count = sum(state.accounts[store_id].missing_count for store_id in store_ids)
+        click.echo(
+            f"Warning: {len(store_ids):,} revoked stores cannot resend their increments, of which at least "
+            f"{missing_count:,} are missing, until `stores rotate-token` gives them a new token: "
+            f"{', '.join(store_ids[:MAX_LISTED_ID_COUNT])}{', ...' if store_ids[MAX_LISTED_ID_COUNT:] else ''}",
+            err=True,
+        )
+    if unconfirmed_count := sum(each.is_unconfirmed and bool(each.token_hash) for each in state.accounts.values()):
+        click.echo(f"{describe_unconfirmed_stores(unconfirmed_count)} `status` shows if that remains so.", err=True)
     click.echo(
         f"Epoch {recovery.epoch} starts from the state of {format_minute(state.time_ms / 1000)}, with "
         f"{state.merged_count:,} increments and {report.recovered_change_count:,} repeated operator changes.\n"

@@ -43,6 +43,8 @@ class RestoreReport:
     """Changes that preceded a repeated one, and of which nothing is known."""
     skipped: list[tuple[ChangeRecord, str]] = field(default_factory=list)
     """Each with the reason."""
+    revoked_store_ids: list[str] = field(default_factory=list)
+    """The stores that may have uploaded after the source was written, and that have no token for a resend."""
 
 
 def restore_state(
@@ -50,6 +52,7 @@ def restore_state(
 ) -> RestoreReport:
     """`admin_token_hash` replaces the admin token, unless it is None."""
     report, source_change_count = RestoreReport(), state.change_count
+    revoked_ids = {account.store_id for account in state.accounts.values() if account.token_hash is None}
     epochs = [*(each.version.epoch for each in sources.settings), *(each.position.epoch for each in sources.records)]
     known_epoch = max(state.version.epoch, sources.known_epoch, *epochs)
     if unix_time_s < known_epoch - MAX_EPOCH_STEP:  # The clock cannot tell two restores from the same sources apart.
@@ -73,6 +76,11 @@ def restore_state(
         state.admin_token_hash, recovery.admin_token_epoch = admin_token_hash, state.version.epoch
     if sources.reporter is not None:
         record_reporter(state, recovery, *sources.reporter)
+    report.revoked_store_ids = [
+        account.store_id
+        for account in state.accounts.values()
+        if account.token_hash is None and (account.missing_count or account.store_id not in revoked_ids)
+    ]
     return report
 
 

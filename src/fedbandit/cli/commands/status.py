@@ -11,6 +11,7 @@ from fedbandit.admin.health import wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.output import json_option, write_json
+from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.cli.replica_health import DEGRADED_EXIT_CODE, exit_if_degraded, print_replicas, wait_option
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import format_budget_forecast, format_duration, format_minute, format_range
@@ -37,6 +38,8 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     if chain is None:
         raise click.ClickException("no replica serves stores; they keep deciding from their last view")
     _print_chain(chain, available_urls[0])
+    _print_restore_warnings(chain)
+    session.record_settings(chain)
     exit_if_degraded(reports)
     if chain.estimator_state == "failing":
         raise click.exceptions.Exit(DEGRADED_EXIT_CODE)
@@ -66,6 +69,19 @@ def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
         "Dashboard": replica_url.rstrip("/") + schema.DASHBOARD_PATH,
     }
     click.echo("".join(f"\n{title:<14}{text}" for title, text in lines.items()))
+
+
+def _print_restore_warnings(chain: schema.ChainStatus) -> None:
+    counts = chain.stores.counts_by_condition
+    if missing_count := chain.stores.missing_increment_count:
+        click.echo(
+            f"Warning: {counts['missing-increments']:,} stores have not resent at least {missing_count:,} increments "
+            "since a restore; see `stores list --condition missing-increments`. A revoked store needs a new token."
+        )
+    if chain.uncounted_resend_count:
+        click.echo(f"Warning: {chain.uncounted_resend_count:,} masked increments are lost with the aggregator's log.")
+    if unconfirmed_count := counts.get("unconfirmed"):
+        click.echo(describe_unconfirmed_stores(unconfirmed_count))
 
 
 def _format_counts(counts: Mapping[str, int]) -> str:

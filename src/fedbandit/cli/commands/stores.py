@@ -159,13 +159,17 @@ def set_budget(
 
 
 @command.command("confirm-new")
-@click.argument("store_ids", metavar="STORE_ID...", nargs=-1, required=True, type=parse_argument_id)
+@_store_ids_argument
+@click.option("--all", "confirms_all", is_flag=True, help="Every store in `stores list --condition unconfirmed`.")
 @session_option
-def confirm_new_stores(store_ids: tuple[str, ...], session: AdminSession) -> None:
+def confirm_new_stores(store_ids: tuple[str, ...], confirms_all: bool, session: AdminSession) -> None:
     """Let stores share that were enrolled before a restore, but first started after it.
 
     Never name a store that has lost its state directory: it would charge its customers twice.
     """
+    if bool(store_ids) == confirms_all:
+        raise InputError("give either store IDs or --all")
+    store_ids = store_ids or tuple(record.store_id for record in session.client.get_stores(condition="unconfirmed"))
     session.apply_change(ConfirmNewStores(store_ids))
     click.echo(f"Confirmed {len(store_ids):,} stores as new.")
 

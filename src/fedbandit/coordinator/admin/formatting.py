@@ -11,6 +11,8 @@ CONDITION_TITLES: dict[Condition, str] = {
     "out-of-budget": "Out of budget",
     "previous-token": "New token unused",
     "holdout": "In the holdout",
+    "unconfirmed": "Not confirmed as new",
+    "missing-increments": "Increments not resent",
 }
 
 

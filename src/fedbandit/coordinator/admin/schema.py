@@ -21,8 +21,10 @@ DASHBOARD_ESTIMATES_EXPORT_PATH = "/dashboard/export/estimates"
 METRICS_PATH = "/metrics"
 OPENAPI_PATH = "/openapi.json"
 
-Condition = Literal["silent", "outdated", "out-of-budget", "previous-token", "holdout"]
-"""A revoked store is in none."""
+Condition = Literal[
+    "silent", "outdated", "out-of-budget", "previous-token", "holdout", "unconfirmed", "missing-increments"
+]
+"""A revoked store is only in the last."""
 EstimatorState = Literal["running", "stale", "failing"]
 
 
@@ -47,6 +49,8 @@ class StoreSummary(Body, frozen=True):
     counts_by_condition: dict[Condition, int]
     counts_by_last_contact: dict[str, int]
     budget: BudgetSummary
+    missing_increment_count: int = 0
+    """The sum of the stores' `missing_count`."""
 
 
 class ChainStatus(Body, frozen=True):
@@ -73,6 +77,8 @@ class ChainStatus(Body, frozen=True):
     """Why it is stale or failing."""
     estimated_offer_count: int = 0
     """The active offers that have trusted evidence."""
+    uncounted_resend_count: int = 0
+    """Masked increments that an earlier epoch acknowledged, and whose batches the aggregator has lost."""
 
 
 class StoreRecord(Body, frozen=True):
@@ -99,6 +105,10 @@ class StoreRecord(Body, frozen=True):
     client_version: str | None = None
     is_silent: bool = False
     is_out_of_budget: bool = False
+    missing_count: int = 0
+    """At least this many increments were merged before a restore, and have not been sent again."""
+    is_unconfirmed: bool = False
+    """Whether the store is not known to be new after a restore, so that a first start spends its period's budget."""
 
 
 class OfferTotals(Body, frozen=True):

@@ -69,6 +69,8 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         client_version=state.get_client_version(account.store_id),
         is_silent=account.token_hash is not None and _is_silent(state, account),
         is_out_of_budget=account.token_hash is not None and _is_out_of_budget(state, account),
+        missing_count=account.missing_count,
+        is_unconfirmed=account.is_unconfirmed,
     )
 
 
@@ -84,6 +86,8 @@ async def iterate_store_records(state: CoordinatorState, query: StoresQuery) -> 
 
 
 def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition: Condition) -> list[Account]:
+    if condition == "missing-increments":
+        return [account for account in accounts if account.missing_count]
     accounts = [account for account in accounts if account.token_hash is not None]
     match condition:
         case "silent":
@@ -96,6 +100,8 @@ def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition
             return [each for each in accounts if each.previous_token_hash is not None]
         case "holdout":
             return [each for each in accounts if each.is_holdout]
+        case "unconfirmed":
+            return [each for each in accounts if each.is_unconfirmed]
 
 
 async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) -> ChainStatus:
@@ -121,6 +127,7 @@ async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) 
         estimator_state=estimator_state,
         estimator_error=estimator_error,
         estimated_offer_count=sum(summary.evidence_time_ms is not None for summary in summaries),
+        uncounted_resend_count=state.aggregation.uncounted_resend_count,
         stores=await _summarize_stores(state),
     )
 
@@ -152,6 +159,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
     age_counts, budget = np.zeros(len(age_limits_ms), np.int64), BudgetTally(state)
     time_ms = state.time_ms
     valid_count = excluded_count = current_count = silent_count = previous_token_count = holdout_count = 0
+    unconfirmed_count, missing_counts = 0, []
     async for batch in _iterate_accounts(state):
         accounts = [account for account in batch if account.token_hash is not None]
         contacts = list(filter(None, map(state.contacts.get, [account.store_id for account in accounts])))
@@ -159,6 +167,8 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         excluded_count += sum([account.is_excluded for account in accounts])
         previous_token_count += sum([account.previous_token_hash is not None for account in accounts])
         holdout_count += sum([account.is_holdout for account in accounts])
+        unconfirmed_count += sum([account.is_unconfirmed for account in accounts])
+        missing_counts += [count for account in batch if (count := account.missing_count)]
         current_count += sum(map(state.has_current_catalogue, accounts))
         silent_count += sum([_is_silent(state, account) for account in accounts])
         age_counts += count_in_ranges([time_ms - contact.time_ms for contact in contacts], age_limits_ms)
@@ -176,7 +186,10 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
             "out-of-budget": budget_summary.store_counts_by_left[SPENT_RANGE],
             "previous-token": previous_token_count,
             "holdout": holdout_count,
+            "unconfirmed": unconfirmed_count,
+            "missing-increments": len(missing_counts),
         },
         counts_by_last_contact=dict(zip([*CONTACT_AGE_LIMITS_S, NEVER_CONTACTED], contact_counts, strict=True)),
         budget=budget_summary,
+        missing_increment_count=sum(missing_counts),
     )
