@@ -1,0 +1,11 @@
+# A wiped store and a restored coordinator charged customers twice
+
+- **Found by** an independent tester (a model) of privacy. Each had lost the same grants, and the store spent a second budget.
+- **Cause.** A new state trusted a ledger that a restore had rewound.
+- **Fix.** The ledger says when it may lack grants, and a new state then spends nothing in that period. A store is known to be new
+  once a majority of the replicas' copies of the settings has never seen it, or the operator confirms it. A copy also names the
+  highest lost grant, which exposes a snapshot.
+- **Test.** `tests/client/test_restored_budget.py`.
+- **Cost.** A new store can need `stores confirm-new`. Open: a clone or snapshot whose twin's grants are in no copy sees exactly
+  what an intact store sees, so only ending every store's budget at each restore would cover it
+  (`tests/coordinator/test_restore_limits.py`).

@@ -1,0 +1,10 @@
+# A restore omitted changes from the API, and applied failed commands
+
+- **Found by** an independent tester (a model) of the operator's tools. Revoked tokens worked again.
+- **Cause.** The only source was the operator's list of requests, written before their outcome was known.
+- **Fix.** Each replica and the operator keep a copy of the settings, and the newest wins. Only confirmed records are repeated, at
+  their logged time.
+- **Test.** `tests/admin/test_recovery.py`, `tests/coordinator/test_restore_histories.py` (800 further seeds found one more bug,
+  in the period of a resend).
+- **Cost.** A file per replica. Open: a change in no surviving copy has no record, and a copy that arrives after a new change is
+  ignored, because copies hold no position per field to merge by (`tests/coordinator/test_restore_limits.py`).

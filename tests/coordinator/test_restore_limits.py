@@ -1,0 +1,49 @@
+"""The known issues of restores, as expected failures."""
+
+import shutil
+
+import pytest
+
+from fedbandit.coordinator.changes import SetStoreToken, UpdateOffers
+from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.epochs import capture_settings
+from tests.aggregator.harness import InMemoryDriver
+from tests.aggregator.test_restores import create_parties, merge_increments, set_checkpoint_interval
+from tests.client.harness import Coordinator, ManualClock, SnapshotClient, Store
+from tests.client.test_budget import spend_budget
+from tests.coordinator.harness import InMemoryCoordinator
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+
+
+def test_revocation_survives_if_its_copy_arrives_after_a_new_change():
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    coordinator.apply_change(SetStoreToken("a", None))
+    settings = capture_settings(coordinator.state)
+    coordinator.restore_backup(backup)
+    coordinator.apply_change(UpdateOffers(("tea",), is_paused=True))
+    coordinator.apply(ReportSettings("replica-3", 3, settings))
+    assert coordinator.state.accounts["a"].token_hash is None
+
+
+def test_snapshot_spends_nothing_if_no_copy_of_the_settings_shows_later_grants(tmp_path):
+    coordinator = Coordinator(ManualClock())
+    store, backup = Store(coordinator, tmp_path / "original"), coordinator.create_backup()
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "snapshot")
+    store.start_client()
+    spend_budget(store)
+    coordinator.restore_backup(backup)
+    assert spend_budget(Store(coordinator, tmp_path / "snapshot", client_class=SnapshotClient)) == 0
+
+
+@set_checkpoint_interval(2)
+def test_backup_from_before_the_retained_batches_recovers_all_evidence():
+    coordinator, aggregator = create_parties()
+    backup = coordinator.create_backup()
+    merge_increments(coordinator, aggregator, range(1, 13))
+    expected_byte_count = len(coordinator.state.evidence)
+    coordinator.restore_backup(backup)
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert len(coordinator.state.evidence) == expected_byte_count
