@@ -103,6 +103,7 @@ def test_manager_sees_the_leaders_their_history_and_the_exports(browser, chain, 
 
     open_dashboard(browser, chain)
     assert LONG_NAME in read_text(browser, "leader") and "1 of 3 active offers" in read_text(browser, "leader")
+    assert "too close to call" not in read_text(browser, "leader")
     assert "Not known until" in read_text(browser, "gain") and "Privacy hides" in read_text(browser, "gain")
     leaders = {row[0]: row[2] for row in read_rows(browser, "segments")}
     assert leaders == {"Whole chain": LONG_NAME, SEGMENT: LONG_NAME} | dict.fromkeys(
@@ -137,7 +138,11 @@ def test_operator_finds_stores_and_gets_errors_as_pages(browser, chain):
     assert dict(read_rows(browser, "store-list")).items() >= {"segment": SEGMENT, "offers": "current"}.items()
     find_store(browser, MARKUP)
     assert f"store_id {MARKUP!r} is unknown" in read_text(browser, "error")
-    for path, title in [("/dashboard?segment=closed", "Not found"), ("/dashboard/export/stores?format=xml", "Invalid")]:
+    find_store(browser, "003 ")
+    assert read_text(browser, "store-list").startswith("Store 003")
+    titles = {"?segment=closed": "Not found", "/foo": "Not found", "/export/stores?format=xml": "Invalid"}
+    for suffix, title in titles.items():
+        path = f"/dashboard{suffix}"
         open_dashboard(browser, chain, path)
         assert read_text(browser, "error").startswith(title)
 
@@ -155,6 +160,19 @@ def test_long_names_leave_the_numbers_visible(browser, chain, width):
         assert browser.execute_script(list_overflows) == []
         assert browser.execute_script("return document.documentElement.scrollWidth") <= width
     assert "% to " in read_text(browser, "offers")
+
+
+def test_phone_shows_whole_names_and_ids(browser, chain):
+    metrics = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    open_dashboard(browser, chain)
+    assert read_rows(browser, "offers")[0][1] == f"{LONG_NAME}\napple"
+    list_clipped = """return [...document.querySelectorAll("bdi, .legend span")]
+        .filter(name => name.clientWidth
+            && Math.max(name.scrollHeight - name.clientHeight, name.scrollWidth - name.clientWidth) > 1)
+        .map(name => name.innerText)"""
+    wait_until(lambda: refresh_page(browser) or browser.find_elements(By.CSS_SELECTOR, "#history path"))
+    assert browser.execute_script(list_clipped) == []
 
 
 def test_refresh_keeps_the_position_and_shows_the_replicas(browser, tmp_path):

@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import signal
 import typing
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from fedbandit.coordinator.admin.schema import METRICS_PATH
+from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import compute_digest
@@ -28,7 +31,8 @@ from fedbandit.protocol.view import KnownSections
 from fedbandit.server.channel import Channel
 from fedbandit.server.children import run_child
 from fedbandit.server.config import load_replica_config
-from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN, WORKER_NAME, IngressSettings
+from fedbandit.server.http import hash_token
+from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN, WORKER_NAME, Heartbeat, IngressSettings
 from fedbandit.server.local_cluster import ClusterError, LocalCluster
 from tests.coordinator.harness import seal_increment
 from tests.coordinator.live import ReplicaClient, create_test_deployment
@@ -141,6 +145,12 @@ def test_flood_exhausts_only_its_own_token_limit(cluster, client):
         connection.request("POST", VIEW_PATH, body, client.get_headers(store_id))
         return connection
 
+    def read_refusal_count():
+        token = derive_token(hash_token(client.deployment.admin_config.token), "metrics")
+        _, body = client.send("GET", METRICS_PATH, None, {"Authorization": f"Bearer {token}"})
+        return float(re.search(r'responses_total{status="503"} (.*)', body.decode())[1])
+
+    initial_count = read_refusal_count()
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(MAX_REQUESTS_PER_TOKEN + 1) as executor:
         os.kill(cluster.get_pid(0), signal.SIGSTOP)  # Keeps the forwarded requests open.
         try:
@@ -152,6 +162,7 @@ def test_flood_exhausts_only_its_own_token_limit(cluster, client):
         responses = [future.result() for future in flood]
         assert other.getresponse().status == 200
     assert [response.getheader("Retry-After") for response in responses if response.status != 200] == ["1"]
+    wait_until(lambda: read_refusal_count() > initial_count)
 
 
 def test_exiting_worker_closes_its_connections_without_a_response(tmp_path):
@@ -166,7 +177,7 @@ def test_exiting_worker_closes_its_connections_without_a_response(tmp_path):
         channel = Channel(typing.Any, requests.put_nowait)
         async with run_child(WORKER_NAME, IngressSettings(listener, Coordinator.parsers_name, 1), channel) as process:
             await asyncio.to_thread(wait_until, send_request)
-            while (await requests.get())[1] is None:
+            while (await requests.get())[1][0] == Heartbeat.__struct_config__.tag:
                 pass  # A heartbeat.
             channel.close()
             assert await asyncio.to_thread(process.wait) == 0

@@ -11,6 +11,7 @@ import sys
 import psutil
 import pytest
 
+from fedbandit.server.deployment import find_free_ports
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import load_workload, save_workload
 from tests.waiting import wait_for_processes
@@ -71,6 +72,8 @@ def run_demo_and_check_promises(start_command, tmp_path, duration_s):
     assert result["merged_count"] == result["acknowledged_count"]
     assert result["offline_decision_count"] > 0
     assert set(result["learners"]) == {"federated", "centralized", "local-only"}
+    best_values = [each["regret_per_store"] / each["value_lost_percent"] for each in result["learners"].values()]
+    assert best_values == pytest.approx([best_values[0]] * 3)  # Otherwise the two figures can name opposite winners.
     report = (tmp_path / "report.html").read_text()
     assert "&lt;b&gt;&amp;.npz" in report
     assert not re.search("<b>|<script|src=|href=", report)
@@ -148,3 +151,13 @@ def test_bad_input_is_refused_before_anything_starts(start_command, tmp_path, ar
     assert exit_code == 1
     assert expected in output
     assert os.listdir(tmp_path) == os.listdir(start_command.temporary_directory) == []
+
+
+def test_aggregator_listens_within_the_requested_ports(start_command):
+    port = find_free_ports(7)
+    options = ("--replicas", 1, "--stores", 2, "--real-time", "--duration", 40, "--privacy", "distributed")
+    demo = start_command("demo", *options, "--port", port)
+    read_until(demo, "lose their link")
+    children = psutil.Process(demo.pid).children(recursive=True)
+    ports = {each.laddr.port for child in children for each in child.net_connections() if each.status == "LISTEN"}
+    assert ports == {port + 1, port + 4}

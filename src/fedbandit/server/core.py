@@ -39,7 +39,7 @@ class Service(RouteContext, Protocol):
     request_type: Any
     """What those parsers return: array-like structs with an integer tag above 0."""
     response_counts: Counter[int]
-    """By HTTP status, for the requests that reached the core."""
+    """By HTTP status, including the workers' own refusals."""
 
     @property
     def routes(self) -> Routes[Any]: ...
@@ -99,7 +99,7 @@ async def _supervise_worker(service: Service, settings: ingress.IngressSettings,
 
 class _WorkerConnection:
     def __init__(self, service: Service, tasks: asyncio.TaskGroup) -> None:
-        request_type = HttpRequest | service.request_type | None
+        request_type = HttpRequest | service.request_type | ingress.Heartbeat
         self.channel = Channel(tuple[int, request_type], self._receive_request)  # type: ignore[valid-type]
         self._service = service
         self._routes = {**PROBE_ROUTES, **service.routes}
@@ -120,7 +120,8 @@ class _WorkerConnection:
         request_id, request = message
         if type(request) is HttpRequest:
             self._tasks.create_task(self._answer_route(request_id, request))
-        elif request is None:
+        elif type(request) is ingress.Heartbeat:
+            self._service.response_counts.update(request.refusal_counts)
             self._remaining_interval_count = MAX_MISSED_HEARTBEAT_COUNT
         else:
             self._service.handle_request(request, functools.partial(self._respond, request_id))

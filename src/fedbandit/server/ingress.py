@@ -13,6 +13,7 @@ import os
 import pkgutil
 import socket
 import time
+from collections import Counter
 from collections.abc import Mapping
 
 import msgspec
@@ -43,7 +44,6 @@ WORKER_NAME = f"{__name__}:run_worker"
 NICENESS = 5
 """Under overload, the core and etcd finish the admitted requests before a worker admits more."""
 HEARTBEAT_INTERVAL_S = 1.0
-"""A heartbeat is a message to the core whose request is None."""
 MAX_FORWARDED_COUNT = 4_096
 MAX_REQUESTS_PER_TOKEN = 8
 FLOOD_DELAY_S = 1.0
@@ -64,6 +64,13 @@ class IngressSettings(msgspec.Struct, frozen=True):
     worker_count: int
 
 
+class Heartbeat(msgspec.Struct, frozen=True, array_like=True, tag=-1):
+    """Takes the place of a request in a message to the core."""
+
+    refusal_counts: dict[int, int]
+    """By HTTP status, the requests that the worker itself has refused since its last heartbeat."""
+
+
 class Ingress:
     def __init__(self, parsers: Mapping[str, RequestParser], worker_count: int) -> None:
         self.channel = Channel(tuple[int, Response], self._receive_response)
@@ -76,11 +83,13 @@ class Ingress:
         self._held_ids: set[int] = set()
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
+        self._refusal_counts: Counter[int] = Counter()
 
     async def send_heartbeats(self) -> None:
         """Return when the channel closes."""
         while not self.channel.closed.is_set():
-            self.channel.send((0, None))
+            self.channel.send((0, Heartbeat(dict(self._refusal_counts))))
+            self._refusal_counts.clear()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.channel.closed.wait(), HEARTBEAT_INTERVAL_S)
 
@@ -110,9 +119,13 @@ class Ingress:
             else:
                 self._forward_parsed(protocol, scope, body, parser)
         except RefusedError as error:
-            _write_response(protocol, encode(error.refusal))
+            self._refuse_request(protocol, encode(error.refusal))
         except ProtocolError as error:
-            _write_response(protocol, encode(Refusal(RefusalCode.MALFORMED, str(error))))
+            self._refuse_request(protocol, encode(Refusal(RefusalCode.MALFORMED, str(error))))
+
+    def _refuse_request(self, protocol: HTTPProtocol, response: Response) -> None:
+        self._refusal_counts[response.status] += 1
+        _write_response(protocol, response)
 
     def _forward_parsed(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None, parser: RequestParser) -> None:
         if scope.method != "POST":
@@ -125,7 +138,7 @@ class Ingress:
             raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, "the Authorization header has no bearer token"))
         count = self._request_counts.get(token_hash, 0)
         if count >= MAX_REQUESTS_PER_TOKEN:
-            asyncio.get_running_loop().call_later(FLOOD_DELAY_S, _write_response, protocol, _FLOOD_RESPONSE)
+            asyncio.get_running_loop().call_later(FLOOD_DELAY_S, self._refuse_request, protocol, _FLOOD_RESPONSE)
             return
         self._forward(parser(token_hash, body), protocol, token_hash)
         self._request_counts[token_hash] = count + 1
@@ -163,7 +176,8 @@ class Ingress:
 
     async def _forward_with_body(self, protocol: HTTPProtocol, request: HttpRequest) -> None:
         if (body := await read_large_body(protocol)) is None:
-            _write_response(protocol, encode_json_refusal(Refusal(RefusalCode.UNAVAILABLE, "the body is incomplete")))
+            refusal = Refusal(RefusalCode.UNAVAILABLE, "the body is incomplete")
+            self._refuse_request(protocol, encode_json_refusal(refusal))
         else:
             self._forward(replace(request, body=body), protocol, request)
 

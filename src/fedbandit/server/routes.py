@@ -45,7 +45,7 @@ class Route(Generic[ContextT]):
 
 
 Routes = Mapping[tuple[str, str], Route[ContextT]]
-"""By method and path."""
+"""By method and path. The path `/NAME/*` stands for those below `/NAME/` that have no route of their own."""
 
 
 async def check_health(context: RouteContext, request: HttpRequest) -> Response:
@@ -82,6 +82,7 @@ async def dispatch_request(routes: Routes[ContextT], context: ContextT, request:
 
 async def _run_route(routes: Routes[ContextT], context: ContextT, request: HttpRequest) -> Response:
     route = routes.get((request.method, request.path))
+    route = route or routes.get((request.method, "/".join([*request.path.split("/", 2)[:2], "*"])))
     if route is None:
         raise RefusedError(Refusal(RefusalCode.NOT_FOUND, f"there is no route {request.method} {request.path[:100]!r}"))
     if route.needs_quorum:

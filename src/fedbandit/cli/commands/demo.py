@@ -68,7 +68,7 @@ from fedbandit.simulation.workload import MAX_DURATION_S, Workload, load_workloa
 )
 @click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
 @click.option("--host", default="127.0.0.1", show_default=True, help="This machine's address for the stores.")
-@click.option("--port", type=click.IntRange(0, 65_520), default=0, help="The first of up to 16. [default: free ports]")
+@click.option("--port", type=click.IntRange(0, 65_505), default=0, help="The first of up to 31. [default: free ports]")
 @click.option(
     "--report", "report_path", type=click.Path(dir_okay=False, path_type=Path), default="report.html", show_default=True
 )

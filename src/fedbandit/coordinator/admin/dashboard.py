@@ -86,6 +86,11 @@ async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response
     return render_page("stores.html", replica=coordinator.build_status(), time_s=state.time_ms / 1000, **context)
 
 
+@serve_viewers
+async def refuse_unknown_page(coordinator: Coordinator, request: HttpRequest) -> Response:
+    raise RefusedError(Refusal(RefusalCode.NOT_FOUND, f"there is no page {request.path[:100]!r}"))
+
+
 async def describe_campaign(state: CoordinatorState, name: str, clock_scale: float = 1.0) -> dict[str, Any]:
     """Return the overview's values, with the offers and the history of ranking `name`."""
     rankings, points = Rankings(state), state.history.points

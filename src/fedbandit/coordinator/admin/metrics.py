@@ -35,7 +35,7 @@ class Scrape(Collector):
             "fedbandit_out_of_range_cohorts", "Cohorts whose sums were dropped.", self.chain.out_of_range_cohort_count
         )
         yield CounterMetricFamily("fedbandit_commit_rounds", "Batches and quorum reads.", self.round_count)
-        responses = CounterMetricFamily("fedbandit_responses", "Responses of this replica's core.", labels=["status"])
+        responses = CounterMetricFamily("fedbandit_responses", "Responses of this replica.", labels=["status"])
         for status, count in sorted({200: 0, 401: 0, 409: 0, 503: 0, **self.response_counts}.items()):
             responses.add_metric([str(status)], count)
         yield responses

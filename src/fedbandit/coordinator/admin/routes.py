@@ -96,6 +96,7 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
 _BROWSER_HANDLERS = {
     "/": handlers.redirect_to_dashboard,
     f"{schema.DASHBOARD_PATH}/": handlers.redirect_to_dashboard,
+    f"{schema.DASHBOARD_PATH}/*": dashboard.refuse_unknown_page,
     schema.DASHBOARD_STORES_PATH: dashboard.get_stores,
     schema.DASHBOARD_STORES_EXPORT_PATH: dashboard.serve_viewers(handlers.get_stores),
     schema.DASHBOARD_ESTIMATES_EXPORT_PATH: dashboard.serve_viewers(handlers.get_estimates),

@@ -26,6 +26,17 @@ class LearnerOutcome:
     figures: dict[str, float]
     curve_time_s: list[float]
     curve_regret_per_store: list[float]
+    best_value_per_store: float
+
+    def scale_regret(self, best_value_per_store: float) -> "LearnerOutcome":
+        """Return the outcome on checkouts of another total value. The share of the value that is lost stays."""
+        factor = best_value_per_store / self.best_value_per_store if self.best_value_per_store else 1.0
+        return LearnerOutcome(
+            self.figures | {"regret_per_store": factor * self.figures["regret_per_store"]},
+            self.curve_time_s,
+            [factor * regret for regret in self.curve_regret_per_store],
+            best_value_per_store,
+        )
 
 
 @contextlib.contextmanager
@@ -55,7 +66,8 @@ def start_comparators(
 def simulate_comparator(workload: Workload, name: str, conditions: Conditions) -> LearnerOutcome:
     result = simulate_learner(workload, name, Settings(**asdict(conditions)))
     figures = summarize_regret(result.regret, result.best_value)
-    return LearnerOutcome(figures, result.curve_time_s.tolist(), result.curve_regret_per_store.tolist())
+    curve = result.curve_time_s.tolist(), result.curve_regret_per_store.tolist()
+    return LearnerOutcome(figures, *curve, float(result.best_value.mean()))
 
 
 def print_outcomes(workload_path: Path, conditions: Conditions) -> None:

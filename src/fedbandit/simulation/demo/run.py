@@ -18,7 +18,7 @@ from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import PrivacyConfig
-from fedbandit.server.deployment import ClusterOptions
+from fedbandit.server.deployment import PORTS_PER_REPLICA, ClusterOptions
 from fedbandit.server.local_cluster import LocalCluster
 from fedbandit.simulation.cohort_audit import audit_cohorts, read_cohorts
 from fedbandit.simulation.demo.audit import Evidence, StoreEvidence
@@ -84,8 +84,12 @@ class CampaignRun:
         """Run the campaign with the replicas' files in `directory`. No process is left on return or on any error."""
         aggregator = None
         if self._setup.has_aggregator:
+            port, replica_count = self._setup.port, self._setup.replica_count
             options = ClusterOptions(
-                replica_count=self._setup.replica_count, worker_count=1, election_timeout_s=ELECTION_TIMEOUT_S
+                replica_count=replica_count,
+                base_port=port + 1 + PORTS_PER_REPLICA * replica_count if port else None,
+                worker_count=1,
+                election_timeout_s=ELECTION_TIMEOUT_S,
             )
             aggregator = create_aggregator_deployment(directory / "aggregator", options)
         deployment = self._create_deployment(directory, aggregator.link if aggregator else None)

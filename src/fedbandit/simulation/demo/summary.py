@@ -17,10 +17,12 @@ BACKLOG_WINDOW_REAL_S = 10.0
 
 def _summarize_fleet(decisions: list[DecisionSummary], duration_s: float) -> LearnerOutcome:
     regret_by_bucket = np.array([summary.regret_by_bucket for summary in decisions])
+    best_values = np.array([summary.best_value for summary in decisions])
     return LearnerOutcome(
-        summarize_regret(regret_by_bucket.sum(axis=1), np.array([summary.best_value for summary in decisions])),
+        summarize_regret(regret_by_bucket.sum(axis=1), best_values),
         np.linspace(0, duration_s, REGRET_BUCKET_COUNT + 1).tolist(),
         [0.0, *regret_by_bucket.mean(axis=0).cumsum().tolist()],
+        float(best_values.mean()),
     )
 
 
@@ -55,7 +57,9 @@ def summarize_campaign(
     duration_s = campaign.workload.duration_s
     histories = [store.history for store in evidence.stores]
     decisions = [history.decisions for history in histories]
-    outcomes = {"federated": _summarize_fleet(decisions, duration_s), **comparators}
+    outcomes = {"federated": (fleet := _summarize_fleet(decisions, duration_s))}
+    # The simulator draws its own checkouts, whose number differs from the fleet's by chance.
+    outcomes |= {name: outcome.scale_regret(fleet.best_value_per_store) for name, outcome in comparators.items()}
     checks = audit_campaign(evidence)
     uploads = [upload for history in histories for upload in history.uploads if upload.acknowledgement]
     intervals = [interval for history in histories for interval in history.upload_intervals]
