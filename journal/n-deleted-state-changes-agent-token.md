@@ -11,7 +11,7 @@ showed no error.
 Deleting only `agent-token` still replaces the token. Moving the default file was rejected, because terminals read it at
 its documented path.
 
-**Test.** `tests/client/test_agent_token.py`.
+**Test.** `test_token_outlives_the_state_directory_and_can_be_replaced`, on a real agent.
 
 **Cost.** A second private file. If the directory of `store.toml` is not writable, the agent logs a warning and has no
 copy.

@@ -211,10 +211,10 @@ class FixedPlanner:
         self.open_count = self.decision_count - sum(status.shared_counts.values())
         idle_s = abs(status.now_s - status.last_decision_s)
         is_interrupted = idle_s >= MAX_KEYLESS_SPAN_S or not self.has_advanced
-        self.has_advanced = True
+        self.has_advanced, wait_s = True, self.wait_s + status.report_lag_s
         if status.budget_left < self.cost:
             self.open_count = 0
-        elif self.open_count <= 0 and idle_s >= self.wait_s and status.now_s >= status.earliest_seal_s:
+        elif self.open_count <= 0 and idle_s >= wait_s and status.now_s >= status.earliest_seal_s:
             return Seal(("apple",), 1000, self.cost - 1000)
         elif 0 < self.open_count < self.decision_count and is_interrupted and self.can_discard:
             return Discard()

@@ -30,6 +30,7 @@ from tests.client.harness import OFFER_IDS, create_config
 from tests.waiting import wait_until
 
 PROCESS_TIMEOUT_S = 60
+EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "terminal.mjs"
 
 
 class Agent:
@@ -271,8 +272,7 @@ def test_terminal_imports_neither_numpy_nor_opendp():
 
 @pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
 def test_javascript_example(agent):
-    script_path = Path(__file__).parents[2] / "examples" / "terminal.mjs"
-    decision = json.loads(subprocess.check_output(["node", script_path, agent.url]))
+    decision = json.loads(subprocess.check_output(["node", EXAMPLE_PATH, agent.url]))
     assert agent.record_outcome(decision["decision_id"]) == "duplicate"
 
 
@@ -326,3 +326,63 @@ def test_health_needs_no_token_and_metrics_do(create_agent):
     wait_until((agent.directory / "state" / "store.sqlite3").exists)
     (agent.directory / "state" / "store.sqlite3").unlink()
     wait_until(lambda: agent.call_api("/v2/decisions", b"", **headers) and agent.call_api("/healthz")[0] == 503)
+
+
+def test_token_outlives_the_state_directory_and_can_be_replaced(create_agent):
+    def restart_agent(deleted_path):
+        assert agent.stop_process(signal.SIGTERM) == 0
+        shutil.rmtree(deleted_path) if deleted_path.is_dir() else deleted_path.unlink()
+        agent.start_process(host_option)
+
+    def is_accepted(token):
+        return agent.call_api("/v2/status", Authorization=f"Bearer {token.strip()}")[0] == 200
+
+    host_option = "--host=127.1"  # It binds to loopback, but the agent takes it for a network's host name.
+    agent = create_agent().start_process(host_option)
+    token_path = agent.directory / "state" / "agent-token"
+    token = token_path.read_text()
+    assert is_accepted(token)
+    restart_agent(token_path.parent)
+    assert is_accepted(token)
+    assert (agent.directory / "store.toml.agent-token").stat().st_mode & 0o077 == 0
+    restart_agent(token_path)
+    new_token = token_path.read_text()
+    assert is_accepted(new_token)
+    restart_agent(token_path.parent)
+    assert is_accepted(new_token) and not is_accepted(token)
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+def test_javascript_example_keeps_its_state_and_obeys_the_blocklist(create_agent, tmp_path):
+    def run_example(*arguments):
+        return subprocess.run(["node", EXAMPLE_PATH, agent.url, *arguments], capture_output=True)
+
+    agent, state_path = create_agent().start_process(), tmp_path / "terminal.json"
+    assert run_example(state_path).returncode == 0
+    agent.stop_process()
+    (agent.directory / "state" / "blocklist.txt").write_text("apple\r\nbread\n")
+    decision = json.loads(run_example(state_path).stdout)
+    assert decision["offer_id"] == "cheese"
+    (tmp_path / "own.txt").write_text("apple\n", encoding="utf-16")
+    assert json.loads(run_example(state_path, tmp_path / "own.txt").stdout)["offer_id"] is None
+    agent.start_process()
+    assert run_example(state_path).returncode == 0
+    assert agent.record_outcome(decision["decision_id"]) == "duplicate"
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+def test_javascript_example_withdraws_a_checkout_that_timed_out(create_agent):
+    agent = create_agent().start_process()
+    script = f"""
+import {{ Terminal }} from "{EXAMPLE_PATH.as_uri()}";
+const terminal = new Terminal({{ url: "{agent.url}" }}), realFetch = fetch;
+while (!terminal.isConnected) await terminal.synchronizeAgent();
+globalThis.fetch = (url, options) => realFetch(url, {{ ...options, signal: null }}).then(() => Promise.reject());
+await terminal.selectOffer("card");
+globalThis.fetch = realFetch;
+await terminal.close();
+"""
+    subprocess.run(["node", "--input-type=module", "--eval", script], check=True)
+    agent.stop_process(signal.SIGTERM)
+    events = [json.loads(line) for line in (agent.directory / "log").read_text().splitlines()]
+    assert [each["event"] for each in events] == ["decision", "withdrawal", "decision"]

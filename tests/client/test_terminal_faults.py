@@ -1,6 +1,9 @@
 """A real terminal and agent, whose store saves and synchronizes only when the test runs its steps."""
 
+import json
+import shutil
 import threading
+import time
 
 import pytest
 from click.testing import CliRunner
@@ -9,9 +12,10 @@ from fedbandit import TerminalClient
 from fedbandit.cli.main import main
 from fedbandit.client.agent import api
 from fedbandit.client.agent.server import AgentServer
+from fedbandit.client.agent.terminal_state import TerminalStateFile
 from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.protocol.errors import StorageError
-from tests.client.harness import fail_writes
+from tests.client.harness import Store, fail_writes
 from tests.waiting import wait_until
 
 
@@ -141,3 +145,123 @@ def test_agent_counts_a_checkout_with_any_number_of_eligible_ids(store, open_ter
         wait_for_delivery(terminal)
         decision = terminal.select_offer([*(f"{prefix}{index}" for index in range(id_count)), "bread"])
     assert (decision.offer_id, store.status.decision_count) == ("bread", 1)
+
+
+@pytest.mark.parametrize("count", [None, 2])
+def test_recall_without_a_new_version_reaches_offline_decisions(store, agent, open_terminal, count):
+    """The agent obeys a recall before it has saved the view, and so under the previous version."""
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+        with fail_writes():
+            store.skip_time(61)
+        assert not (terminal.select_offers(count, ["bread"]) if count else terminal.select_offer(["bread"]).offer_id)
+        agent.is_down = True
+        assert terminal.select_offer(["bread"]).offer_id is None
+
+
+@pytest.mark.parametrize("can_write", [True, False])
+def test_version_does_not_go_backward_after_a_crash(store, agent, open_terminal, tmp_path, monkeypatch, can_write):
+    def write_slowly(file, ranking):
+        time.sleep(0.2)
+        return save_state(file, ranking) if can_write else setattr(file, "error", "the disk is full")
+
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        first_version, save_state = terminal.select_offer().view_version, TerminalStateFile.save_state
+        monkeypatch.setattr(TerminalStateFile, "save_state", write_slowly)
+        store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+        store.skip_time(61)
+        version = terminal.select_offer().view_version
+        shutil.copy(tmp_path / "terminal", tmp_path / "crashed")
+        monkeypatch.undo()
+    agent.is_down = True
+    with TerminalClient(agent.url, state_path=tmp_path / "crashed") as terminal:
+        decision = terminal.select_offer(["bread"])
+    assert decision.view_version == version
+    assert (version > first_version, decision.offer_id is None) == (can_write, can_write)
+
+
+@pytest.mark.parametrize("late_part", ["request", "reply"])
+def test_checkout_that_times_out_is_not_uploaded(store, agent, tmp_path, late_part):
+    may_continue, has_finished = threading.Event(), threading.Event()
+
+    def delay_checkout(handler):
+        if handler.path == api.DECISIONS_PATH:
+            send_reply = handler._send_reply
+
+            def send_late_reply(*arguments):
+                may_continue.wait()
+                has_finished.set()
+                send_reply(*arguments)
+
+            handler._send_reply = send_late_reply
+            if late_part == "request":
+                may_continue.wait()
+
+    with TerminalClient(agent.url, state_path=tmp_path / "terminal") as terminal:
+        wait_for_delivery(terminal)
+        agent.on_request = delay_checkout
+        assert terminal.select_offer().decision_id.startswith("t")
+        wait_for_delivery(terminal)
+        may_continue.set()
+        wait_until(has_finished.is_set)
+    served_count = 4 - store.status.unreleased_decision_count
+    store.serve_customers(served_count)
+    store.skip_time(601)
+    assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(served_count, served_count)]]
+
+
+def test_backlog_drains_and_recalls_arrive_on_a_slow_link(store, agent, open_terminal):
+    def limit_bandwidth(handler):
+        """A body that would outlast any timeout is dropped at once."""
+        if (byte_count := int(handler.headers.get("Content-Length", 0))) > 40_000:
+            raise ConnectionResetError
+        time.sleep(byte_count / 20_000)
+
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        agent.is_down = True
+        decisions = [terminal.select_offer(["bread"]) for _ in range(2_000)]
+        store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+        store.skip_time(61)
+        agent.on_request, agent.is_down = limit_bandwidth, False
+        wait_until(lambda: terminal.get_status().is_connected)
+        assert terminal.get_status().queued_report_count > 0
+        assert terminal.select_offer(["bread"]).offer_id is None
+        wait_for_delivery(terminal)
+    assert store.client.record_outcome(decisions[-1].coupon_code, True) == "recorded"
+
+
+def test_close_raises_if_the_agent_has_not_saved_the_only_copy(store, agent, monkeypatch):
+    monkeypatch.setattr("fedbandit.client.agent.terminal.FLUSH_TIMEOUT_S", 0.3)
+    terminal = TerminalClient(agent.url)
+    terminal.record_outcome(store.client.select_offer().decision_id, True)
+    wait_for_delivery(terminal)
+    with pytest.raises(StorageError, match="1 reports are lost: the agent has not confirmed"):
+        terminal.close()
+
+
+def test_import_ends_only_after_the_agent_has_synced(store, agent, tmp_path):
+    def run_step(handler):
+        store.run_for(2 if handler.path == api.RANKING_PATH else 0)
+
+    (tmp_path / "coupons.csv").write_text(f"coupon_code\n{store.client.select_offer().coupon_code}\n")
+    progress, agent.on_request = store.client.get_save_progress(), run_step
+    result = CliRunner().invoke(main, ["coupons", "import", str(tmp_path / "coupons.csv"), "--agent", agent.url])
+    assert "1 recorded" in result.stdout
+    assert store.client.get_save_progress().has_synced(progress)
+
+
+def test_decision_log_has_an_offline_decision_once(coordinator, agent, open_terminal, tmp_path):
+    agent.client = Store(coordinator, tmp_path / "logged", decision_log_path=tmp_path / "log").client
+    with agent.client, open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        agent.is_down = True
+        terminal.record_outcome(terminal.select_offer().decision_id, True)
+        agent.is_down = False
+        wait_for_delivery(terminal)
+    assert [json.loads(each)["event"] for each in (tmp_path / "log").read_text().splitlines()] == [
+        "decision",
+        "outcome",
+    ]

@@ -164,3 +164,10 @@ def test_early_views_drain_the_download_bucket_no_faster_than_polling():
         return time_s
 
     assert measure_burst_s(0.25) == pytest.approx(measure_burst_s(1.0), rel=0.1)
+
+
+def test_seal_is_later_by_the_report_lag():
+    prompt, lagging = PlannedStore(), PlannedStore()
+    lagging.status = replace(lagging.status, report_lag_s=10.0)
+    assert prompt.run_for(1_000) == lagging.run_for(1_000) is not None
+    assert lagging.now_s == prompt.now_s + 10

@@ -1,0 +1,106 @@
+"""The agent seals an increment only after its terminals could deliver their redemptions."""
+
+import math
+import signal
+import threading
+
+from click.testing import CliRunner
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedbandit import TerminalClient
+from fedbandit.cli.commands import agent
+from fedbandit.client.agent import terminal_registry
+from fedbandit.client.agent.server import AgentServer
+from fedbandit.client.agent.terminal_registry import (
+    CATCH_UP_DURATION_S,
+    MAX_HOLD_S,
+    REPORT_LAG_S,
+    SILENCE_TIMEOUT_S,
+    TerminalRegistry,
+)
+from tests.client.harness import ManualClock, create_config
+from tests.waiting import wait_until
+
+
+@settings(deadline=None, derandomize=True)
+@given(spans=st.lists(st.tuples(st.sets(st.sampled_from("ab")), st.integers(1, 90), st.booleans()), max_size=12))
+def test_lag_is_constant_unless_a_terminal_was_recently_silent(tmp_path_factory, spans):
+    clock, directory = ManualClock(), tmp_path_factory.mktemp("state")
+    registry = TerminalRegistry(directory, clock.get_monotonic_s)
+    contact_times_s, last_outage_s = {}, clock.monotonic_s
+    for connected_ids, duration_s, has_restart in spans:
+        if has_restart:
+            registry.save_ids()
+            registry = TerminalRegistry(directory, clock.get_monotonic_s)
+            contact_times_s, last_outage_s = dict.fromkeys(contact_times_s, -math.inf), clock.monotonic_s
+        for _ in range(duration_s):
+            clock.advance_time(1)
+            if any(clock.monotonic_s - each > SILENCE_TIMEOUT_S for each in contact_times_s.values()):
+                last_outage_s = clock.monotonic_s
+            for terminal_id in connected_ids:
+                registry.record_contact(terminal_id)
+                contact_times_s[terminal_id] = clock.monotonic_s
+            is_held = clock.monotonic_s < last_outage_s + CATCH_UP_DURATION_S
+            assert registry.get_report_lag_s() == (math.inf if is_held else REPORT_LAG_S)
+
+
+def test_silent_or_flapping_terminal_holds_seals_for_a_limited_time(tmp_path):
+    clock, lags_s = ManualClock(), []
+    registry = TerminalRegistry(tmp_path, clock.get_monotonic_s)
+    registry.record_contact("silent")
+    for second in range(int(MAX_HOLD_S) + 2):
+        if second % 10 == 0:
+            registry.record_contact("flapping")
+        lags_s.append(registry.get_report_lag_s())
+        clock.advance_time(1)
+    assert lags_s == [math.inf] * (int(MAX_HOLD_S) + 1) + [REPORT_LAG_S]
+
+
+def test_restarted_agent_uploads_the_redemptions_that_a_terminal_queued(store, tmp_path, monkeypatch):
+    """The real command, whose store has the test's clock and link."""
+    serve_forever, state_path = AgentServer.serve_forever, tmp_path / "terminal"
+    registry_path = store.directory / terminal_registry.FILE_NAME
+
+    def open_client(config, directory, **options):
+        store.client = store.create_client(planner=store.create_planner(), **options)
+        return store.client
+
+    def run_agent(scenario):
+        def serve_scenario(server):
+            threading.Thread(target=serve_forever, args=(server, 0.01), daemon=True).start()
+            try:
+                scenario(server.url)
+            finally:
+                server.shutdown()
+
+        monkeypatch.setattr(AgentServer, "serve_forever", serve_scenario)
+        CliRunner().invoke(agent.command, ["--port=0"], catch_exceptions=False)
+
+    def serve_customers(url):
+        store.run_for(1)
+        terminals.append(TerminalClient(url, state_path=state_path, timeout_s=60))
+        wait_until(lambda: terminals[0].get_status().is_connected)
+        decisions.extend(terminals[0].select_offer(customer_key=str(index)) for index in range(4))
+        wait_until(registry_path.exists)
+
+    def deliver_reports(url):
+        store.run_for(2 * CATCH_UP_DURATION_S)
+        assert store.link.list_increments() == []
+        TerminalClient(url, state_path=state_path).close()
+        store.run_for(2 * CATCH_UP_DURATION_S)
+
+    monkeypatch.setattr(agent, "load_store_config", lambda path: (create_config(), store.directory))
+    monkeypatch.setattr(agent, "StoreClient", open_client)
+    monkeypatch.setattr(agent, "TerminalRegistry", lambda path: TerminalRegistry(path, store.clock.get_monotonic_s))
+    monkeypatch.setattr(signal, "signal", lambda *arguments: None)
+    terminals, decisions = [], []
+    store.client.close()
+    run_agent(serve_customers)
+    with terminals[0] as terminal:
+        assert terminal.select_offer().decision_id.startswith("t")
+        for decision in decisions:
+            terminal.record_outcome(decision.decision_id, True)
+    store.clock.advance_time(3_600)
+    run_agent(deliver_reports)
+    assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(4, 4)]]
