@@ -48,7 +48,7 @@ def test_lock_is_never_held_during_file_access_imports_or_waits(tmp_path, planne
     )
 
     def record_call(frame, event, function):
-        if event == "c_call" and store.client._decider._lock.locked():
+        if event == "c_call" and store.client._decider._lock._is_owned():
             calls.add((function.__module__ or type(function.__self__).__module__, function.__name__))
 
     coordinator.publish_demand()

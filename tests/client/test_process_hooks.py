@@ -21,7 +21,8 @@ decision_id = client.select_offer().decision_id
 
 
 def run_script(script, directory):
-    return subprocess.check_output([sys.executable, "-c", PREAMBLE + script, directory], text=True).strip()
+    command = [sys.executable, "-c", PREAMBLE + script, directory]
+    return subprocess.check_output(command, text=True, timeout=100).strip()
 
 
 def test_exit_without_close_saves_the_last_outcome(coordinator, tmp_path):
@@ -65,3 +66,83 @@ wait_until(try_decision)
 print(True)
 """
     assert run_script(script, tmp_path) == "True"
+
+
+def test_close_within_a_call_saves_the_state(coordinator, tmp_path):
+    """A profiling function runs where a signal handler can: at each call and return of the interrupted code."""
+    script = """
+import itertools
+from contextlib import suppress
+from fedbandit.client.arguments import ClosedError
+
+def close_client(frame, event, argument):
+    if next(event_indexes) == index:
+        client.close()
+
+for index in itertools.count(0, 2):
+    recorded_ids, event_indexes = [decision_id], itertools.count()
+    client.record_outcome(decision_id, True)
+    with suppress(ClosedError):
+        sys.setprofile(close_client)
+        client.record_outcome(decision_id := client.select_offer().decision_id, True)
+        recorded_ids.append(decision_id)
+    sys.setprofile(None)
+    if next(event_indexes) <= index:
+        break
+    client = open_client()
+    assert all(client.record_outcome(each, True) == "duplicate" for each in recorded_ids), index
+    decision_id = client.select_offer().decision_id
+print(index)
+"""
+    assert int(run_script(script, tmp_path)) > 20
+
+
+def test_signal_handler_that_exits_during_close_loses_nothing(coordinator, tmp_path):
+    script = """
+def handle_signal(frame, event, argument):
+    if event == "call" and frame.f_code.co_name == "interrupt_wait":
+        client.close()
+        os._exit(0)
+
+client.record_outcome(decision_id, True)
+print(decision_id, flush=True)
+sys.setprofile(handle_signal)
+client.close()
+sys.exit(1)
+"""
+    decision_id = run_script(script, tmp_path)
+    assert Store(coordinator, tmp_path).client.record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
+
+
+def test_multiprocessing_child_saves_after_its_last_thread(coordinator, tmp_path):
+    script = """
+import multiprocessing, threading
+
+def record_last_outcome(client):
+    threading.main_thread().join()
+    assert client.record_outcome(decision_id, True) == "recorded"
+
+client.close()
+child = multiprocessing.get_context("fork").Process(
+    target=lambda: threading.Thread(target=record_last_outcome, args=[open_client()]).start()
+)
+child.start()
+child.join()
+print(decision_id)
+"""
+    decision_id = run_script(script, tmp_path)
+    assert Store(coordinator, tmp_path).client.record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
+
+
+def test_noise_is_drawn_after_the_main_thread_has_returned(tmp_path):
+    script = """
+import threading
+from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool
+
+def draw_blocks():
+    threading.main_thread().join()
+    print(len(NoisePool().add_noise([0] * 2 * STORE_BLOCK_SIZE, 1)) // STORE_BLOCK_SIZE)
+
+threading.Thread(target=draw_blocks).start()
+"""
+    assert run_script(script, tmp_path) == "2"

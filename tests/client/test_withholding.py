@@ -1,8 +1,13 @@
 """A store does not serve an offer that is blocked, recalled, or not confirmed recently enough."""
 
-import pytest
+import os
+from unicodedata import normalize
 
-from fedbandit.client.blocklist import FILE_NAME, MAX_FILE_BYTES
+import pytest
+from hypothesis import assume, given, settings
+from hypothesis import strategies as st
+
+from fedbandit.client.blocklist import FILE_NAME, MAX_FILE_BYTES, Blocklist
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -54,7 +59,13 @@ def test_blocklist_in_another_encoding_holds_after_a_restart(tmp_path, encoding)
 
 
 @pytest.mark.parametrize(
-    "create_file", [lambda path: path.mkdir(), lambda path: path.write_bytes(bytes(MAX_FILE_BYTES + 1))]
+    "create_file",
+    [
+        os.mkdir,
+        os.mkfifo,
+        lambda path: path.symlink_to("missing"),
+        lambda path: path.write_bytes(bytes(MAX_FILE_BYTES + 1)),
+    ],
 )
 def test_unreadable_blocklist_withholds_every_offer(store, create_file):
     create_file(store.directory / FILE_NAME)
@@ -108,3 +119,41 @@ def test_connected_store_downloads_within_the_age_limit(tmp_path):
     for _ in range(30):
         store.run_for(7)
         assert store.status.view_age_s < 31
+
+
+LINE_ENCODINGS = ["utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"]
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    st.lists(
+        st.tuples(
+            st.sampled_from(["apple", "crème", "чай", "a b"]),
+            st.sampled_from(["NFC", "NFD"]),
+            st.sampled_from(["\n", "\r\n", "\u200b\n"]),
+            st.sampled_from(LINE_ENCODINGS),
+        ),
+        min_size=1,
+        max_size=3,
+    )
+)
+def test_appended_line_blocks_its_offer_in_any_unicode_form(tmp_path_factory, lines):
+    path = tmp_path_factory.mktemp("blocklist") / FILE_NAME
+    assume(not any("\u200b" in end and not encoding.startswith("utf-8") for _, _, end, encoding in lines))
+    path.write_bytes(b"".join((normalize(form, text) + end).encode(encoding) for text, form, end, encoding in lines))
+    (blocklist := Blocklist(path)).reload_file()
+    blocked_ids, _ = blocklist.match_offers(["apple", "bread", "crème", "чай", "a b"])
+    assert {offer_id for offer_id, *_ in lines} <= blocked_ids and "bread" not in blocked_ids
+
+
+@pytest.mark.parametrize("link_name", [FILE_NAME, "directory"])
+def test_blocklist_on_a_share_that_disappears_withholds_every_offer(tmp_path, link_name):
+    (share := tmp_path / "share").mkdir()
+    (share / FILE_NAME).write_text("apple\n")
+    (link := tmp_path / link_name).symlink_to(share / FILE_NAME if link_name == FILE_NAME else share)
+    (blocklist := Blocklist(link if link_name == FILE_NAME else link / FILE_NAME)).reload_file()
+    share.rename(tmp_path / "unmounted")
+    for _ in range(2):
+        blocklist.reload_file()
+        assert blocklist.match_offers(OFFER_IDS)[0] == set(OFFER_IDS)
+    assert "symbolic link" in blocklist.error

@@ -46,7 +46,7 @@ class CopyDetector:
         self._marker = None
 
     def create_marker(self, unsaved: Records) -> None:
-        """Call it before each commit. It does nothing while the marker is valid."""
+        """Call it before each commit. It does nothing once a commit has named a valid marker."""
         if self._marker is None:
             name = _NAME_PREFIX + secrets.token_hex(8)
             try:
@@ -55,6 +55,7 @@ class CopyDetector:
                 self._marker, self._is_deletion_due = self._read_marker(name), True
             except OSError as error:
                 raise StorageError(f"cannot write {self._directory / name}: {error.strerror}") from error
+        if self._is_deletion_due:
             unsaved.put_section(Section.MARKER, self._marker)
 
     def delete_expired_markers(self) -> None:

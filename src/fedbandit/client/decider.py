@@ -7,7 +7,8 @@ budget, never on eligibility, and the planner is told nothing but public informa
 import math
 import random
 import threading
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
 
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.arguments import ClosedError
@@ -54,7 +55,8 @@ class Decider:
         blocklist: Blocklist,
         decision_log: DecisionLog | None,
     ) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        """Reentrant for a signal handler, which can run within a call."""
         self._is_closed = False
         self._planner = planner
         self._timeline = timeline
@@ -170,7 +172,11 @@ class Decider:
             if self._is_closed:
                 raise ClosedError
             result = self._record_own_outcome(reference, redeemed)
-            return self._record_coupon_outcome(reference, redeemed) if result is _UNKNOWN else result
+            if result is _UNKNOWN:
+                result = self._record_coupon_outcome(reference, redeemed)
+            if self._is_closed:  # By a signal handler, whose snapshot may lack the outcome.
+                raise ClosedError
+            return result
 
     def import_decision(self, decision: OfflineDecision) -> str:
         with self._lock:
@@ -204,10 +210,24 @@ class Decider:
             errors.append(f"no view is within the max_view_age_s of {len(stale_ids)} offers, such as {stale_ids[0]!r}")
         return errors
 
-    def refuse_calls(self) -> None:
-        """Call it before the last snapshot, so that no outcome is reported as recorded after it."""
+    @contextmanager
+    def refuse_calls(self) -> Iterator[None]:
+        """Take the last snapshot within it. No outcome is reported as recorded after that snapshot.
+
+        If a signal handler has interrupted a call, that call's lock is released meanwhile, for the background thread.
+        """
         with self._lock:
             self._is_closed = True
+        held_count = 0
+        with suppress(RuntimeError):  # This thread does not hold the lock.
+            while True:
+                self._lock.release()
+                held_count += 1
+        try:
+            yield
+        finally:
+            for _ in range(held_count):
+                self._lock.acquire()
 
     def set_view(self, view: DecodedView) -> None:
         with self._lock:

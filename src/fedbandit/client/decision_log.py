@@ -48,31 +48,34 @@ class DecisionLog:
     def add_withdrawal(self, time_s: float, decision_id: str) -> None:
         self._events.append(_WithdrawalEvent(time_s, decision_id))
 
+    def report_blocked_write(self) -> None:
+        self.error = f"cannot write the decision log {self._path}: the write does not return"
+
     def write_events(self) -> None:
         """Append whole lines only. Events that cannot be written wait in memory, up to `MAX_UNWRITTEN_BYTES`."""
         events = [self._events.popleft() for _ in range(len(self._events))]
+        self._dropped_count += len(events) == MAX_BUFFERED_EVENT_COUNT  # The buffer has dropped an unknown number.
         if len(self._unwritten) < MAX_UNWRITTEN_BYTES:
             self._unwritten += JSON_ENCODER.encode_lines(events)
         else:
             self._dropped_count += len(events)
-        if not self._unwritten:
-            return
         try:
-            self._append_unwritten()
+            if self._unwritten:
+                self._append_unwritten()
             errors = []
         except OSError as error:
             errors = [f"cannot write the decision log {self._path}: {error.strerror}"]
         if self._dropped_count:
-            errors.append(f"the decision log {self._path} lacks {self._dropped_count} events")
+            errors.append(f"the decision log {self._path} lacks at least {self._dropped_count} events")
         self.error = "; ".join(errors) or None
 
     def _append_unwritten(self) -> None:
-        """Open the file for each write, so that it can be rotated."""
-        descriptor = os.open(self._path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o600)
+        """Open the file for each write, so that it can be rotated. Read access would keep a pipe from breaking."""
+        descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         written_count = 0
         try:
             size = os.fstat(descriptor).st_size
-            if size and os.pread(descriptor, 1, size - 1) != b"\n":  # A power cut can leave a partial line.
+            if size and self._read_byte(size - 1) != b"\n":  # A power cut can leave a partial line.
                 size += os.write(descriptor, b"\n")
             while written_count < len(self._unwritten):
                 written_count += os.write(descriptor, memoryview(self._unwritten)[written_count:])
@@ -83,3 +86,7 @@ class DecisionLog:
                     os.ftruncate(descriptor, size + complete_count)
             del self._unwritten[:complete_count]
             os.close(descriptor)
+
+    def _read_byte(self, offset: int) -> bytes:
+        with self._path.open("rb") as file:
+            return os.pread(file.fileno(), 1, offset)

@@ -16,24 +16,26 @@ Invariants:
 import math
 import random
 import secrets
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.blocklist import Blocklist
 from fedbandit.client.copy_detector import CopyDetector
-from fedbandit.client.database import Database
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.download_schedule import DownloadSchedule
 from fedbandit.client.exchanger import Exchanger, Result
 from fedbandit.client.failover import Failover
+from fedbandit.client.file_task import FileTask
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
 from fedbandit.client.records import Records, Section
 from fedbandit.client.releases import ReleaseTable
 from fedbandit.client.results import ReachedLimit, SaveProgress, StoreStatus
 from fedbandit.client.sealing import build_increment, load_mask
 from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
+from fedbandit.client.state_writer import StateWriter
 from fedbandit.client.synchronizer import Synchronizer
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.transport import HoldingTransport, Transport, TransportError
@@ -49,6 +51,9 @@ from fedbandit.protocol.store_config import StoreConfig
 
 PERSIST_INTERVAL_REAL_S = 0.9
 CHECKPOINT_INTERVAL_REAL_S = 30.0
+MAX_SAVE_DELAY_REAL_S = 10.0
+"""After so long without a saved snapshot, the status reports it, whatever the cause."""
+DECISION_LOG_CLOSE_TIMEOUT_S = 5.0
 PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
 STEP_PADDING_REAL_S = 0.02
@@ -72,6 +77,8 @@ class Dependencies:
     copy_detector: CopyDetector
     blocklist: Blocklist
     decision_log: DecisionLog | None
+    is_threaded: bool
+    """If False, the caller runs the steps at its own pace, and they access files directly."""
     get_report_lag_real_s: Callable[[], float]
 
 
@@ -79,7 +86,7 @@ class Engine:
     """Only `decider` and `get_status` may be used from other threads. Times are elapsed times."""
 
     def __init__(
-        self, config: StoreConfig, dependencies: Dependencies, saved: Records, database: Database | StorageError
+        self, config: StoreConfig, dependencies: Dependencies, saved: Records, database: StateWriter | StorageError
     ) -> None:
         """`database` is the error if the saved state is unreadable. Nothing is then written or released."""
         saved_store_id = saved.decode_section(Section.STORE_ID, str)
@@ -97,11 +104,11 @@ class Engine:
         self._write_error: StorageError | None = None
         self._instance_id = secrets.token_hex(8)
         self._started_count = self._written_count = self._synced_count = 0
-        self._first_snapshot_number = saved.snapshot_number
+        self._snapshot_s, self._saved_real_s = -math.inf, time.monotonic()
         self._checkpoint_error: str | None = None
-        self._unsaved = Records()
+        self._unsaved = Records() if self._database is None else self._database.recovered
+        self._is_durable_commit_due = bool(self._unsaved.tables)
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
-        self._is_durable_commit_due = False
         self.reply_descriptor: int | None = None
         """When it is readable, the next step is due."""
         self.padding_end_s = -math.inf
@@ -116,8 +123,13 @@ class Engine:
         is_original = dependencies.copy_detector.verify_marker(saved)
         if is_original is False:
             self._uploader.mark_as_copy()
+        if self._is_durable_commit_due:  # The recovered records can hold a seal, which needs a new marker.
+            dependencies.copy_detector.expire_marker()
         view = load_view(saved)
         dependencies.blocklist.reload_file()
+        is_threaded = dependencies.is_threaded
+        self._blocklist_task = FileTask("fedbandit-blocklist", self._reload_blocklist, is_threaded=is_threaded)
+        self._log_task = FileTask("fedbandit-decision-log", self._write_decision_log, is_threaded=is_threaded)
         self.decider = Decider(
             store_id=config.store_id,
             catalogue=config.catalogue,
@@ -193,7 +205,13 @@ class Engine:
 
     def commit_final_state(self) -> None:
         """Raise `StorageError` if the write fails."""
-        self._commit_state(self._timeline.get_elapsed_s(), is_durable=True)
+        try:
+            self._commit_state(self._timeline.get_elapsed_s(), is_durable=True)
+        finally:
+            self._blocklist_task.close()
+            log = self._dependencies.decision_log
+            if log is not None and not self._log_task.run_last_time(DECISION_LOG_CLOSE_TIMEOUT_S):
+                log.report_blocked_write()
         if self._database is None:
             raise StorageError(f"the changes since the start are lost: {self._storage_error}")
         if self._write_error is not None:
@@ -212,7 +230,7 @@ class Engine:
         can_share_keys = reached_limit is ReachedLimit.KEYLESS_ACCOUNT and traffic.keyed_checkout_count > 0
         decision_log = self._dependencies.decision_log
         timeline = self._timeline
-        storage_error = self._storage_error or self._checkpoint_error
+        storage_error = self._storage_error or self._checkpoint_error or self._describe_save_delay()
         errors = (
             storage_error,
             self.synchronizer.last_error,
@@ -248,22 +266,56 @@ class Engine:
     def _find_snapshot_after_s(self, time_s: float) -> float:
         return find_next_slot_s(self._next_persist_s, PERSIST_INTERVAL_REAL_S * self._clock.scale, time_s)
 
+    def _describe_save_delay(self) -> str | None:
+        delay_s = time.monotonic() - self._saved_real_s
+        is_late = self._dependencies.is_threaded and delay_s > MAX_SAVE_DELAY_REAL_S
+        return f"the background thread has saved nothing for {delay_s:.0f} s" if is_late else None
+
     def _persist_if_due(self, now_s: float) -> None:
-        if now_s < self._next_persist_s:
-            return
+        if now_s >= self._next_persist_s:
+            try:
+                self._start_slot(now_s)
+            finally:
+                self._commit_state(now_s, is_durable=False)
+
+    def _start_slot(self, now_s: float) -> None:
         self._next_persist_s = self._find_snapshot_after_s(now_s)
         self._timeline.follow_wall_clock()
         self._accountant.renew_budget(self._timeline.get_proven_s())
+        self._blocklist_task.run_unless_busy()
+        if self._blocklist_task.is_blocked and self._dependencies.blocklist.mark_unreadable("the read does not return"):
+            self.decider.apply_blocklist()
+
+    def _reload_blocklist(self) -> None:
         if self._dependencies.blocklist.reload_file():
             self.decider.apply_blocklist()
-        self._commit_state(now_s, is_durable=False)
+
+    def _write_decision_log(self) -> None:
+        assert self._dependencies.decision_log is not None
+        self._dependencies.decision_log.write_events()
+
+    def _take_snapshot(self, now_s: float) -> None:
+        self._started_count += 1
+        self._snapshot_s = max(self._snapshot_s, now_s)  # `now_s` can be from before a wait for the disk.
+        self.decider.save_state(self._snapshot_s, self._unsaved)
+        if (log := self._dependencies.decision_log) is not None:
+            self._log_task.run_unless_busy()
+            if self._log_task.is_blocked:
+                log.report_blocked_write()
+
+    def _persist_during_disk_wait(self) -> float:
+        """Return the real seconds until the next snapshot."""
+        assert self._database is not None
+        if (now_s := self._timeline.get_elapsed_s()) >= self._next_persist_s:
+            self._start_slot(now_s)
+            self._take_snapshot(now_s)
+        if self._database.write_overflow(self._unsaved):
+            self._saved_real_s = time.monotonic()
+        return self._clock.to_real_s(max(0.0, self._next_persist_s - self._timeline.get_elapsed_s()))
 
     def _commit_state(self, now_s: float, *, is_durable: bool) -> None:
         self._is_durable_commit_due |= is_durable
-        self._started_count += 1
-        self.decider.save_state(now_s, self._unsaved)
-        if self._dependencies.decision_log is not None:
-            self._dependencies.decision_log.write_events()
+        self._take_snapshot(now_s)
         is_checkpoint_due = now_s >= self._next_checkpoint_s
         if is_checkpoint_due:
             self._next_checkpoint_s = now_s + CHECKPOINT_INTERVAL_REAL_S * self._clock.scale
@@ -274,25 +326,24 @@ class Engine:
             self._timeline.save_state(self._unsaved)
         if not self._unsaved.tables:
             if self._database is not None:
-                self._written_count = self._started_count
+                self._written_count, self._saved_real_s = self._started_count, time.monotonic()
             return
-        if self._database is not None:
+        if self._database is None:
+            self._unsaved.tables.clear()
+        else:
             if is_checkpoint_due:  # Before the commit, or an outcome could decide which step syncs the log's header.
                 self._checkpoint_log(self._database)
+            snapshot_count, on_wait = self._started_count, self._persist_during_disk_wait
             try:
-                self._unsaved.put_section(Section.SNAPSHOT_NUMBER, self._first_snapshot_number + self._started_count)
-                self._dependencies.copy_detector.create_marker(self._unsaved)
-                self._database.commit_records(self._unsaved, is_durable=self._is_durable_commit_due)
-                self._dependencies.copy_detector.delete_expired_markers()
+                self._database.commit_records(self._unsaved, on_wait, is_durable=self._is_durable_commit_due)
             except StorageError as error:
                 self._write_error, self._checkpoint_error = error, None
                 self._storage_error = f"{error}; no increment is released until a write succeeds"
                 return
             self._storage_error = self._write_error = None
-            self._written_count = self._started_count
+            self._written_count, self._saved_real_s = snapshot_count, time.monotonic()
             if self._is_durable_commit_due:
-                self._synced_count = self._started_count
-        self._unsaved.tables.clear()
+                self._synced_count = snapshot_count
         self._is_durable_commit_due = False
         view = self.synchronizer.view
         if view is not None and view is not self.decider.view:
@@ -300,9 +351,9 @@ class Engine:
             self._acknowledged_sequence = self._uploader.acknowledged_sequence
             self._schedule_download(view.confirmed_s)
 
-    def _checkpoint_log(self, database: Database) -> None:
+    def _checkpoint_log(self, database: StateWriter) -> None:
         try:
-            if database.checkpoint_log():
+            if database.checkpoint_log(self._persist_during_disk_wait):
                 self._synced_count = self._written_count
             self._checkpoint_error = None
         except StorageError as error:

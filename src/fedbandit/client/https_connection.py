@@ -1,8 +1,9 @@
 """One HTTPS connection to a replica, which never blocks up to the first bytes of a reply."""
 
 import base64
-import concurrent.futures
+import encodings.idna  # noqa: F401  The first connection would load it from the disk, while holding the GIL.
 import errno
+import functools
 import http.client
 import ipaddress
 import os
@@ -10,7 +11,6 @@ import select
 import socket
 import ssl
 import sys
-import threading
 import time
 import urllib.request
 from collections.abc import Callable, Generator, Iterator
@@ -19,6 +19,7 @@ from typing import Any, NamedTuple, TypeVar
 from urllib.parse import SplitResult, unquote, urlsplit
 
 from fedbandit.client.hedging import Stage
+from fedbandit.protocol.worker import start_call
 
 T = TypeVar("T")
 
@@ -197,15 +198,8 @@ def _resolve_host(host: str, port: int) -> Steps[list[Any]]:
     with suppress(ValueError):
         family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
         return [(family, socket.SOCK_STREAM, 0, "", (host, port))]
-    future: concurrent.futures.Future[list[Any]] = concurrent.futures.Future()
-
-    def run_resolution() -> None:
-        try:
-            future.set_result(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
-        except (OSError, ValueError) as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run_resolution, name="fedbandit-resolver", daemon=True).start()
+    resolve = functools.partial(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM)
+    future = start_call("fedbandit-resolver", resolve, is_daemon=True)
     end_s = time.monotonic() + RESOLUTION_TIMEOUT_S
     while not future.done():
         if time.monotonic() > end_s:

@@ -1,7 +1,10 @@
 """Ties a client to the process that opened it: the process's exit closes it, and a forked child cannot use it."""
 
 import atexit
+import multiprocessing
+import multiprocessing.util
 import os
+import threading
 import weakref
 from collections.abc import Callable
 
@@ -18,6 +21,7 @@ class ProcessHooks:
         self.is_inherited = False
         """True in a forked child, which has neither the client's threads nor valid locks."""
         self._close: Callable[[], None] | None = None
+        self._finalizer: multiprocessing.util.Finalize[None] | None = None
         _instances.add(self)
 
     def check_owner(self) -> None:
@@ -27,11 +31,33 @@ class ProcessHooks:
     def close_at_exit(self, close: Callable[[], None]) -> None:
         self._close = close
         atexit.register(close)
+        if multiprocessing.parent_process() is not None and multiprocessing.get_start_method() != "spawn":
+            # A forked child ends with `os._exit`, after these finalizers and then its non-daemon threads.
+            self._finalizer = multiprocessing.util.Finalize(None, _ExitThread(close).start, exitpriority=0)
 
     def cancel_exit_hook(self) -> None:
         if self._close is not None:
             atexit.unregister(self._close)
             self._close = None
+        if self._finalizer is not None:
+            self._finalizer.cancel()
+
+
+class _ExitThread(threading.Thread):
+    """Closes a client after the application's threads, which may still use it."""
+
+    def __init__(self, close: Callable[[], None]) -> None:
+        super().__init__(name="fedbandit-exit", daemon=False)
+        self._close = close
+
+    def run(self) -> None:
+        while threads := [each for each in threading.enumerate() if _is_application_thread(each)]:
+            threads[0].join()
+        self._close()
+
+
+def _is_application_thread(thread: threading.Thread) -> bool:
+    return thread.is_alive() and not thread.daemon and not isinstance(thread, _ExitThread)
 
 
 _instances: weakref.WeakSet[ProcessHooks] = weakref.WeakSet()

@@ -66,6 +66,23 @@ class Records:
     def put_section(self, section: Section, record: object) -> None:
         self.put_row(Table.SECTIONS, section, record)
 
+    def copy_rows(self) -> "Records":
+        copy = Records()
+        copy.tables.update({table: rows.copy() for table, rows in self.tables.items()})
+        return copy
+
+    def apply_changes(self, changes: "Records") -> None:
+        """For loaded rows, from which a deletion removes its row."""
+        for table, rows in changes.tables.items():
+            self.tables[table] = {key: body for key, body in (self.tables[table] | rows).items() if body is not None}
+
+    def remove_rows(self, committed: "Records") -> None:
+        """Remove the rows that are equal in `committed`, and every table that is then empty."""
+        for table, rows in list(self.tables.items()):
+            self.tables[table] = dict(rows.items() - committed.tables[table].items())
+            if not self.tables[table]:
+                del self.tables[table]
+
     def decode_rows(self, table: Table, record_type: type[T]) -> Iterator[T]:
         """Yield the records in ascending order of row ID."""
         for _, body in sorted(self.tables[table].items()):

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 import msgspec
 
-from fedbandit.client.database import Database
 from fedbandit.client.records import Records, Table
+from fedbandit.client.state_writer import StateWriter
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import compute_digest
@@ -52,7 +52,7 @@ class Release(msgspec.Struct, array_like=True):
 class ReleaseTable:
     """Reads include the changes that await a commit, and raise `StorageError` if the file is unreadable."""
 
-    def __init__(self, database: Database | None, unsaved: Records) -> None:
+    def __init__(self, database: StateWriter | None, unsaved: Records) -> None:
         self._database = database
         self._unsaved = unsaved
 

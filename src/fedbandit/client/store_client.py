@@ -24,6 +24,7 @@ from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.process_hooks import ProcessHooks
 from fedbandit.client.records import Records
 from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
+from fedbandit.client.state_writer import StateWriter
 from fedbandit.client.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
 from fedbandit.client.wakeup import Wakeup
@@ -38,6 +39,8 @@ from fedbandit.protocol.store_config import StoreConfig
 logger = logging.getLogger(__name__)
 
 LOAD_RETRY_DELAYS_S = (0.05, 0.25, 1.0)
+CLOSE_TIMEOUT_S = 60.0
+_CLOSE_POLL_INTERVAL_S = 0.002
 _REAL_TIME_CLOCK = Clock()
 
 
@@ -93,23 +96,26 @@ class StoreClient:
             copy_detector=self.copy_detector_class(state_directory),
             blocklist=blocklist.Blocklist(state_directory / blocklist.FILE_NAME),
             decision_log=None if decision_log_path is None else DecisionLog(Path(decision_log_path).absolute()),
+            is_threaded=start_thread,
             get_report_lag_real_s=get_report_lag_real_s,
         )
         self._database = self.database_class(state_directory)
+        copy_detector = self._dependencies.copy_detector
+        self._writer = StateWriter(state_directory, self._database, copy_detector, is_threaded=start_thread)
         try:
             self._engine = self._load_engine(config, state_directory)
         except BaseException:
-            self._database.close()
+            self._writer.close()
             raise
         self.state_directory = state_directory.absolute()
         self._decider: Decider = self._engine.decider
         self._process = ProcessHooks()
-        self._is_closed = self._is_sync_requested = False
+        self._is_closed = self._is_sync_requested = self._is_finished = self._has_close_returned = False
+        self._close_error: Exception | None = None
         self._step_lock = threading.Lock()
         self._wakeup = self.wakeup_class()
-        self._thread = threading.Thread(target=self._run_steps, name="fedbandit-store", daemon=True)
         if start_thread:
-            self._thread.start()
+            threading.Thread(target=self._run_thread, name="fedbandit-store", daemon=True).start()
             self._process.close_at_exit(self.close)
 
     @classmethod
@@ -221,22 +227,27 @@ class StoreClient:
     def close(self) -> None:
         """Abandon any request, save the state and release the state directory. A pending increment stays pending.
 
-        Raises `StorageError` if the state cannot be written. A normal exit of the process calls it too.
+        Raises `StorageError` if the state cannot be written. A normal exit calls it too, and a signal handler may.
         """
-        if self._is_closed or self._process.is_inherited:
+        if self._has_close_returned or self._process.is_inherited:
             return
-        self._is_closed = True
+        with self._decider.refuse_calls():
+            self._is_closed = True
+            self._wakeup.interrupt_wait()
+            if not self._dependencies.is_threaded:
+                self._save_and_release()
+            # The background thread saves, where no signal interrupts it. A lock could deadlock in a nested call.
+            end_s = time.monotonic() + CLOSE_TIMEOUT_S
+            while not self._is_finished and time.monotonic() < end_s:
+                time.sleep(_CLOSE_POLL_INTERVAL_S)
+        self._has_close_returned = True
         self._process.cancel_exit_hook()
-        self._decider.refuse_calls()
-        self._wakeup.interrupt_wait()
-        if self._thread.is_alive():
-            self._thread.join()
-        with self._step_lock, closing(self._database):
-            self._dependencies.transport.close()
-            self._engine.commit_final_state()
-        decision_log = self._dependencies.decision_log
-        for error in filter(None, (self._engine.get_status().storage_error, decision_log and decision_log.error)):
-            logger.error("closed with unsaved changes: %s", error)
+        if not self._is_finished:
+            raise StorageError(f"the background thread has not saved the state within {CLOSE_TIMEOUT_S:.0f} s")
+        if self._close_error is not None:
+            raise self._close_error
+        if (decision_log := self._dependencies.decision_log) is not None and decision_log.error is not None:
+            logger.error("closed with unsaved changes: %s", decision_log.error)
 
     def __enter__(self) -> Self:
         return self
@@ -248,7 +259,7 @@ class StoreClient:
 
     def _load_engine(self, config: StoreConfig, state_directory: Path) -> Engine:
         try:
-            return Engine(config, self._dependencies, self._load_records(), self._database)
+            return Engine(config, self._dependencies, self._load_records(), self._writer)
         except StorageError as error:
             storage_error = error
         except ProtocolError as error:
@@ -260,14 +271,27 @@ class StoreClient:
         """SQLite reports some I/O errors as damage, so every error is retried."""
         for delay_s in LOAD_RETRY_DELAYS_S:
             with suppress(StorageError):
-                return self._database.load_records()
+                return self._writer.load_records()
             time.sleep(delay_s)
-        return self._database.load_records()
+        return self._writer.load_records()
 
     def _handle_wait(self) -> None:
         if self._is_closed:
             raise TransportError("the StoreClient is closing")
         self._engine.persist_during_request()
+
+    def _save_and_release(self) -> None:
+        try:
+            with self._step_lock, closing(self._writer):
+                self._dependencies.transport.close()
+                self._engine.commit_final_state()
+        except Exception as error:
+            self._close_error = error
+        self._is_finished = True
+
+    def _run_thread(self) -> None:
+        self._run_steps()
+        self._save_and_release()
 
     def _run_steps(self) -> None:
         clock = self._dependencies.clock

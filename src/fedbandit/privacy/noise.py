@@ -12,7 +12,7 @@ import functools
 import os
 import threading
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any
 
 import numpy as np
@@ -23,6 +23,7 @@ from opendp.metrics import l1_distance
 from opendp.mod import enable_features
 
 from fedbandit.privacy.budget import NANOEPSILON_PER_EPSILON
+from fedbandit.protocol.worker import start_call
 
 Draws = NDArray[np.int64]
 Sampler = Callable[[Sequence[int], int], list[int]]
@@ -102,7 +103,4 @@ class NoisePool:
             return draws
 
     def _start_block(self) -> Future[Draws]:
-        executor = ThreadPoolExecutor(1, thread_name_prefix="fedbandit-noise")
-        block = executor.submit(self._draw_block, self._block_size)
-        executor.shutdown(wait=False)  # The thread ends with its block, so an idle store has none.
-        return block
+        return start_call("fedbandit-noise", functools.partial(self._draw_block, self._block_size), is_daemon=False)

@@ -1,0 +1,249 @@
+"""A slow or hung file stops neither saves, recalls nor `close`, and the status reports it. The threads are real."""
+
+import os
+import shutil
+import threading
+from contextlib import suppress
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedbandit import OutcomeResult, StoreClient
+from fedbandit.client import blocklist, engine, state_writer, store_client
+from fedbandit.client.copy_detector import CopyDetector
+from fedbandit.client.database import FILE_NAME, Database
+from fedbandit.client.records import Records, Section, Table
+from fedbandit.client.state_writer import StateWriter
+from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.protocol.errors import StorageError
+from tests.client.harness import Coordinator, FakeLink, FixedPlanner, ManualClock, create_config
+from tests.waiting import wait_until
+
+
+class Gate:
+    """Blocks its callers while it is closed."""
+
+    def __init__(self):
+        self.opened, self.reached = threading.Event(), threading.Event()
+        self.opened.set()
+
+    def pass_through(self):
+        if not self.opened.is_set():
+            self.reached.set()
+        self.opened.wait()
+
+    def block_next_call(self):
+        self.opened.clear()
+        wait_until(self.reached.is_set)
+
+
+@pytest.fixture
+def gate():
+    yield (gate := Gate())
+    gate.opened.set()
+
+
+@pytest.fixture
+def open_client(coordinator, tmp_path, gate, monkeypatch):
+    monkeypatch.setattr(engine, "PERSIST_INTERVAL_REAL_S", 0.1)
+    clients = []
+
+    def open_client(client_class=StoreClient, **options):
+        options |= {"transport": FakeLink(coordinator), "planner": FixedPlanner(0)}
+        clients.append(client := client_class(create_config(), tmp_path / "state", **options))
+        wait_until(lambda: client.get_status().view_version)
+        return client
+
+    yield open_client
+    gate.opened.set()
+    for client in clients:
+        with suppress(StorageError):
+            client.close()
+
+
+def create_gated_class(gate):
+    class GatedDatabase(Database):
+        def commit_records(self, records, *, is_durable):
+            gate.pass_through()
+            super().commit_records(records, is_durable=is_durable)
+
+    return type("GatedClient", (StoreClient,), {"database_class": GatedDatabase})
+
+
+def record_redemption(client):
+    decision_id = client.select_offer().decision_id
+    assert client.record_outcome(decision_id, True) is OutcomeResult.RECORDED
+    return decision_id
+
+
+def wait_until_outcome_survives_a_crash(client):
+    def is_saved():
+        directory = client.state_directory.with_name("after-crash")
+        shutil.rmtree(directory, ignore_errors=True)
+        with suppress(shutil.Error):  # A temporary file has been renamed.
+            shutil.copytree(client.state_directory, directory)
+        options = {"transport": FakeLink(Coordinator(ManualClock())), "start_thread": False}
+        with suppress(StorageError), StoreClient(create_config(), directory, **options) as restarted:
+            return restarted.record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
+
+    decision_id = record_redemption(client)
+    wait_until(is_saved)
+
+
+def wait_until_recall_applies(client, coordinator):
+    coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+    client.request_sync()
+    wait_until(lambda: client.select_offer(["bread"]).offer_id is None)
+
+
+def test_slow_commit_delays_neither_outcomes_nor_the_blocklist(open_client, gate, monkeypatch):
+    monkeypatch.setattr(state_writer, "DISK_TIMEOUT_S", 1_000.0)
+    client = open_client(create_gated_class(gate))
+    gate.opened.clear()
+    client.request_sync()
+    wait_until(gate.reached.is_set)
+    wait_until_outcome_survives_a_crash(client)
+    (client.state_directory / blocklist.FILE_NAME).write_text("apple\n")
+    wait_until(lambda: client.select_offer(["apple"]).offer_id is None)
+    decision_id = record_redemption(client)
+    gate.opened.set()
+    client.close()
+    assert not list(client.state_directory.glob("*overflow*"))
+    assert open_client().record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
+
+
+def test_hung_disk_is_reported_obeys_recalls_and_recovers(open_client, gate, coordinator, monkeypatch):
+    client = open_client(create_gated_class(gate))
+    monkeypatch.setattr(state_writer, "DISK_TIMEOUT_S", 0.5)
+    gate.opened.clear()
+    record_redemption(client)
+    wait_until(lambda: client.get_status().storage_error)
+    version = client.get_status().view_version
+    wait_until_recall_applies(client, coordinator)
+    wait_until_outcome_survives_a_crash(client)
+    assert client.get_status().view_version == version
+    gate.opened.set()
+    wait_until(lambda: client.get_status().storage_error is None and client.get_status().view_version > version)
+
+
+def test_close_raises_on_a_hung_disk(open_client, gate, monkeypatch):
+    client = open_client(create_gated_class(gate))
+    monkeypatch.setattr(state_writer, "DISK_TIMEOUT_S", 0.5)
+    gate.opened.clear()
+    with pytest.raises(StorageError, match="are lost"):
+        client.close()
+
+
+def test_step_that_does_not_complete_is_reported_and_close_raises(open_client, gate, monkeypatch):
+    class BlockedClient(StoreClient):
+        def run_step(self):
+            gate.pass_through()
+            return super().run_step()
+
+    client = open_client(BlockedClient)
+    monkeypatch.setattr(engine, "MAX_SAVE_DELAY_REAL_S", 0.5)
+    monkeypatch.setattr(store_client, "CLOSE_TIMEOUT_S", 0.5)
+    gate.block_next_call()
+    wait_until(lambda: "has saved nothing" in (client.get_status().storage_error or ""))
+    with pytest.raises(StorageError, match="has not saved"):
+        client.close()
+
+
+@pytest.mark.parametrize("has_reader", [False, True], ids=["no reader", "reader exits"])
+def test_decision_log_on_a_pipe_stops_nothing(open_client, coordinator, tmp_path, monkeypatch, has_reader):
+    monkeypatch.setattr(engine, "DECISION_LOG_CLOSE_TIMEOUT_S", 0.1)
+    os.mkfifo(path := tmp_path / "log")
+    reader = os.open(path, os.O_RDONLY | os.O_NONBLOCK) if has_reader else None
+    client = open_client(decision_log_path=path)
+    for _ in range(2_000):
+        client.select_offer()
+    wait_until(lambda: "cannot write the decision log" in (client.get_status().last_error or ""))
+    if has_reader:
+        os.close(reader)
+    wait_until_outcome_survives_a_crash(client)
+    wait_until_recall_applies(client, coordinator)
+    client.close()
+    os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))  # Ends the blocked thread.
+
+
+def test_blocked_blocklist_withholds_every_offer_and_stops_no_save(open_client, gate, monkeypatch):
+    def reload_slowly(self):
+        gate.pass_through()
+        return reload_file(self)
+
+    reload_file = blocklist.Blocklist.reload_file
+    monkeypatch.setattr(blocklist.Blocklist, "reload_file", reload_slowly)
+    client = open_client()
+    gate.block_next_call()
+    wait_until(lambda: client.select_offer().offer_id is None)
+    progress = client.get_save_progress()
+    assert "every offer is withheld" in client.get_status().last_error
+    wait_until(lambda: client.get_save_progress().has_written(progress))
+    gate.opened.set()
+    wait_until(lambda: client.select_offer().offer_id)
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(
+    st.lists(
+        st.tuples(
+            st.dictionaries(st.integers(0, 3), st.none() | st.integers(0, 99), max_size=3),
+            st.sampled_from(["commit", "overflow", "late commit", "failed commit", "crash"]),
+        ),
+        max_size=12,
+    )
+)
+def test_restart_loads_the_last_saved_snapshot(tmp_path_factory, steps):
+    directory, rows, saved_rows = tmp_path_factory.mktemp("state"), {}, {}
+
+    class FaultyDatabase(Database):
+        def commit_records(self, records, *, is_durable):
+            if action != "failed commit":
+                super().commit_records(records, is_durable=False)
+            if action != "commit":
+                raise StorageError("timeout")
+
+    def open_writer():
+        writer = StateWriter(directory, FaultyDatabase(directory), CopyDetector(directory), is_threaded=False)
+        loaded = writer.load_records()
+        assert list(loaded.decode_rows(Table.KEY_CHARGES, int)) == [saved_rows[key] for key in sorted(saved_rows)]
+        return writer
+
+    writer = open_writer()
+    for changes, action in [*steps, ({}, "crash")]:
+        unsaved = writer.recovered
+        for row_id, value in changes.items():
+            if value is None:
+                unsaved.delete_row(Table.KEY_CHARGES, row_id)
+            else:
+                unsaved.put_row(Table.KEY_CHARGES, row_id, value)
+        rows = {key: value for key, value in (rows | changes).items() if value is not None}
+        if action == "crash":
+            writer.close()
+            writer, rows = open_writer(), saved_rows
+        elif action == "overflow":
+            assert writer.write_overflow(unsaved)
+        else:
+            with suppress(StorageError):
+                writer.commit_records(unsaved, lambda: 0.0, is_durable=False)
+        saved_rows = saved_rows if action == "failed commit" else rows
+    writer.close()
+
+
+def test_recovered_seal_gets_a_new_marker(store):
+    """Otherwise a backup from before the seal would count as the original, and release its decisions again."""
+    (marker_path,) = store.directory.glob("marker-*")
+    changes = Records()
+    changes.put_section(Section.LATE_REDEMPTION_COUNT, 7)
+    store.client._writer.write_overflow(changes)
+    store.restart_after_crash()
+    assert (store.status.late_redemption_count, marker_path.exists()) == (7, False)
+
+
+@pytest.mark.parametrize("byte_count", [0, 4, 10])
+def test_incomplete_overflow_file_is_ignored(store, byte_count):
+    store.client._writer.write_overflow(Records())
+    os.truncate(store.directory / f"{FILE_NAME}-overflow", byte_count)
+    store.restart_after_crash()
+    assert store.status.last_error is None
