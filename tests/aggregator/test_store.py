@@ -1,7 +1,9 @@
 """The real client under distributed privacy."""
 
+import numpy as np
 import pytest
 
+from fedbandit.client.failover import MAX_BACKOFF_S
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.messages import UPLOAD_PATH
 from fedbandit.protocol.store_config import PrivacyConfig
@@ -23,7 +25,9 @@ def test_store_adds_its_share_masks_and_waits_for_its_cohort(tmp_path):
     assert (store.status.pending_sequence, store.status.last_error) == (1, None)
     assert store.status.lifetime_cost == INCREMENT_COST
     assert store.status.view_age_s < 61
-    assert sum(exchange.path == UPLOAD_PATH for exchange in store.link.exchanges) < 15
+    times_s = [exchange.time_s for exchange in store.link.exchanges if exchange.path == UPLOAD_PATH]
+    assert max(np.diff([*times_s, store.clock.true_s])) <= MAX_BACKOFF_S + 1
+    assert len(times_s) <= 1_000 / MAX_BACKOFF_S + 6
     (increment,) = store.link.list_increments()
     assert list(increment.unpack_values()) != [(4, 4)]
     assert list(unmask_increment(increment, PRIVATE_KEY).unpack_values()) == [(4, 4)]

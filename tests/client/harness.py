@@ -194,6 +194,7 @@ class FixedPlanner:
     """Shares "apple" at every checkout, and seals `decision_count` decisions once their outcome windows have closed."""
 
     cost = INCREMENT_COST
+    can_download_early = True
     can_discard = True
     """After a restart or a long pause, an incomplete increment takes no more keyless decisions."""
 

@@ -18,6 +18,8 @@ class HoldingLink(FakeLink):
     """After it, a NAT gateway forgets the connection, and tells neither side."""
     is_full: bool = False
     claimed_held_s: float | None = None
+    round_trip_s: float = 0.0
+    """Of held requests only."""
 
     def send_request(self, replica_url, path, body, timeout_s, on_wait):
         self.is_connected = True
@@ -27,7 +29,7 @@ class HoldingLink(FakeLink):
 
     def poll_reply(self, timeout_s, on_wait):
         exchange = self.exchanges[-1]
-        held_s = self.coordinator.clock.true_s - exchange.time_s
+        held_s = self.coordinator.clock.true_s - exchange.time_s - self.round_trip_s
         request = PARSERS[exchange.path](hash_token(TOKEN), exchange.body)
         is_held = not self.is_full and held_s < get_hold_duration_s(self.coordinator.machine.state, request)
         if is_held or self.is_down or held_s > self.idle_timeout_s:

@@ -23,6 +23,13 @@ def test_export_of_a_running_store_has_the_bytes_that_it_sent(store, tmp_path):
     assert report["lifetime_epsilon"] == store.status.lifetime_epsilon
 
 
+def test_export_is_readable_only_by_its_owner(store, tmp_path):
+    for _ in range(2):
+        run_audit(tmp_path)
+        assert (tmp_path / "audit.json").stat().st_mode & 0o777 == 0o600
+        (tmp_path / "audit.json").chmod(0o644)
+
+
 def test_missing_state_is_an_error_and_is_not_created(tmp_path):
     result = run_audit(tmp_path)
     assert (result.exit_code, "has never run" in result.output) == (1, True)

@@ -1,12 +1,24 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.learning.store.planner import Seal
+from fedbandit.client.traffic import RECENT_CHECKOUT_COUNT
+from fedbandit.coordinator.changes import SetBudgets
+from fedbandit.learning.store.planner import Seal, StorePlanner
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply
 from fedbandit.protocol.store_config import PrivacyConfig
-from tests.client.harness import BUDGET, INCREMENT_COST, Coordinator, FixedPlanner, ManualClock, Store, create_config
+from tests.client.harness import (
+    BUDGET,
+    INCREMENT_COST,
+    STORE_ID,
+    Coordinator,
+    FixedPlanner,
+    ManualClock,
+    Store,
+    create_config,
+)
 
 RENEWING_CONFIG = create_config(privacy=PrivacyConfig(epsilon=1.0, renew_every_days=28))
 
@@ -71,3 +83,33 @@ def test_neither_the_wall_clock_nor_the_coordinator_creates_budget(tmp_path, con
     store.clock.monotonic_s, store.clock.wall_error_s = 0.0, 730 * DAY_S  # A reboot.
     store.start_client()
     assert spend_budget(store) == 5
+
+
+def test_raised_budget_is_not_reported_as_exhausted(tmp_path):
+    store = Store(Coordinator(ManualClock(), period_limit=2 * INCREMENT_COST), tmp_path)
+    spend_budget(store)
+    store.create_planner = lambda: StorePlanner(np.random.default_rng(0))
+    store.restart_after_crash()
+    assert store.status.is_budget_exhausted
+    store.coordinator.apply_change(SetBudgets((STORE_ID,), BUDGET))
+    for checkout_count in (0, 10):
+        store.serve_customers(checkout_count)
+        store.client.request_sync()
+        store.run_for(10)
+        status = store.status
+        assert (status.remaining_cost, status.reached_limit, status.is_budget_exhausted) == (
+            3 * INCREMENT_COST,
+            None,
+            False,
+        )
+
+
+def test_store_that_has_stopped_passing_keys_is_exhausted(store):
+    spend_budget(store)
+    store.serve_customers(1, customer_key="card")
+    store.serve_customers(RECENT_CHECKOUT_COUNT - 1)
+    assert not store.status.is_budget_exhausted
+    store.serve_customers(1)
+    assert store.status.is_budget_exhausted
+    store.serve_customers(1, customer_key="card")
+    assert not store.status.is_budget_exhausted

@@ -45,7 +45,7 @@ def test_day_of_refusals_has_bounded_backoff_and_traffic():
     while time_s < DAY_S:
         time_s += (delay_s := failover.record_failure(0.0, 0.0))
         assert delay_s + MAX_TIMEOUT_S <= 120
-    assert failover.failure_count * bytes_per_attempt < 9e6
+    assert failover.failure_count * bytes_per_attempt < 5.5e6  # One attempt every 90 s would take 3.8 MB.
 
 
 def test_stores_spread_again_after_a_rolling_restart():

@@ -2,6 +2,7 @@
 
 import itertools
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,7 +12,9 @@ from fedbandit.client.database import Database
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S
 from fedbandit.client.exchanger import HOLD_GRACE_REAL_S
 from fedbandit.coordinator.changes import UpdateOffers
-from fedbandit.protocol.clock import HOUR_S
+from fedbandit.learning.store.downloads import DOWNLOAD_BURST, MAX_DOWNLOADS_PER_DAY
+from fedbandit.learning.store.planner import StorePlanner
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
 from fedbandit.protocol.view import ViewVersion
@@ -186,6 +189,7 @@ def test_constant_publication_is_limited_by_the_token_bucket_but_a_recall_is_not
     byte_count = sum(len(body) + download_schedule.EXCHANGE_OVERHEAD_BYTES for body in model_replies)
     limit = download_schedule.DOWNLOAD_BURST_BYTES + HOUR_S * download_schedule.DOWNLOAD_BYTES_PER_S
     assert 0.8 * limit < byte_count < 1.05 * limit
+    assert len(store.link.exchanges) - len(model_replies) <= HOUR_S / download_schedule.MAX_HOLD_LIMIT_REAL_S
     pause_bread(store)
     store.run_for(2)
     assert not is_bread_active(store)
@@ -221,3 +225,32 @@ def test_request_after_a_held_reply_does_not_show_when_the_store_read_it(tmp_pat
     (fast, fast_view_s), (slow, slow_view_s) = observe_requests(0.001), observe_requests(0.3)
     assert fast.body == slow.body
     assert (fast.time_s, fast_view_s) == pytest.approx((slow.time_s, slow_view_s), abs=1e-4)
+
+
+@pytest.mark.parametrize(("download_interval_s", "publication_interval_s"), [(5.0, 1), (5.0, 3), (30.0, 7), (600.0, 2)])
+def test_new_models_cause_no_download_above_the_limit(tmp_path, download_interval_s, publication_interval_s):
+    options = {"create_planner": lambda: StorePlanner(np.random.default_rng(0)), "link_class": HoldingLink}
+    store, versions = Store(Coordinator(ManualClock()), tmp_path, **options), set()
+    for time_s in range(1, 1_500):
+        if time_s % publication_interval_s == 0:
+            store.coordinator.publish_demand(download_interval_s)
+        store.run_for(1)
+        versions.add(store.status.view_version)
+        assert len(versions) <= DOWNLOAD_BURST + MAX_DOWNLOADS_PER_DAY * time_s / DAY_S
+    assert len(versions) > 1_500 / max(download_interval_s, 30)
+    pause_bread(store)
+    store.run_for(2)
+    assert not is_bread_active(store)
+
+
+def test_holds_on_a_slow_link_keep_its_timeout(store):
+    def delay_reply(path, status, body):
+        if decode_message(store.link.exchanges[-1].body, ViewRequest).hold is None:
+            store.clock.advance_time(store.link.round_trip_s)
+        return status, body
+
+    store.link.round_trip_s, store.link.rewrite_reply = 8.0, delay_reply
+    store.client.request_sync()
+    for _ in range(1_000):
+        store.run_for(0.5)
+        assert store.status.last_error is None

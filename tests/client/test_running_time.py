@@ -361,3 +361,30 @@ def test_log_is_checkpointed_at_the_same_times_for_all_outcomes(tmp_path):
     expected = record_checkpoints(tmp_path / "one", False)
     assert len(set(expected)) >= 3
     assert record_checkpoints(tmp_path / "two", True) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit that overruns the padding shows its duration")
+def test_request_times_do_not_depend_on_outcomes_on_a_disk_that_overruns_the_padding(tmp_path):
+    def measure_request_gap_s(has_late_outcomes):
+        clock = ManualClock()
+
+        class SlowDatabase(Database):
+            def commit_records(self, records, *, is_durable):
+                clock.advance_time(0.015 * sum(map(len, records.tables.values())))
+                super().commit_records(records, is_durable=is_durable)
+
+        client_class = type("SlowClient", (StoreClient,), {"database_class": SlowDatabase})
+        store = Store(Coordinator(clock), tmp_path / str(has_late_outcomes), client_class=client_class)
+        decision_ids = []
+        for _ in range(3):
+            decision_ids += [store.client.select_offer(is_private=True).decision_id for _ in range(BLOCK_ENTRY_COUNT)]
+            store.run_for(2)
+        for decision_id in decision_ids[::BLOCK_ENTRY_COUNT] if has_late_outcomes else []:
+            store.client.record_outcome(decision_id, True)
+        for _ in range(2):
+            store.client.request_sync()
+            store.client.run_step()
+            clock.advance_time(store.client.run_step() + 1e-6)
+        return store.link.exchanges[-1].time_s - store.link.exchanges[-2].time_s
+
+    assert measure_request_gap_s(True) == pytest.approx(measure_request_gap_s(False), abs=1e-3)

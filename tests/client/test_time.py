@@ -4,6 +4,8 @@ import sys
 import time
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult, StoreClient
 from fedbandit.client.database import Database
@@ -12,7 +14,7 @@ from fedbandit.client.records import Section, Table
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
-from tests.client.harness import START_S, SYNC_DURATION_S, Store, create_config, fail_writes
+from tests.client.harness import START_S, SYNC_DURATION_S, Coordinator, ManualClock, Store, create_config, fail_writes
 
 WALL_ERRORS_S = [0, 900 * DAY_S, -900 * DAY_S]
 
@@ -182,3 +184,25 @@ def test_age_limit_of_an_inactive_offer_adds_no_download(coordinator, tmp_path, 
     store = Store(coordinator, tmp_path)
     store.run_for(590)
     assert len(store.link.exchanges) == 10
+
+
+@settings(derandomize=True, deadline=None, max_examples=40)
+@given(wall_error_s=st.integers(-30 * 86_400, 900 * 86_400), downtime_s=st.integers(10, 40 * 86_400))
+def test_downtime_counts_with_a_constant_clock_error(tmp_path_factory, wall_error_s, downtime_s):
+    coordinator = Coordinator(ManualClock())
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + downtime_s - 2),)))
+    coordinator.clock.wall_error_s = wall_error_s
+    store = Store(coordinator, tmp_path_factory.mktemp("state"))
+    store.link.is_down = True
+    store.reboot_machine(downtime_s, wall_error_s)
+    with store.client as client:
+        decision = client.select_offer(["dates"])
+    assert (decision.offer_id, decision.view_age_s) == (None, pytest.approx(downtime_s, abs=1))
+
+
+def test_clock_that_was_set_during_a_reboot_adds_no_downtime(coordinator, tmp_path):
+    coordinator.clock.wall_error_s = -900 * DAY_S
+    store = Store(coordinator, tmp_path)
+    store.link.is_down = True
+    store.reboot_machine(HOUR_S)
+    assert store.status.view_age_s == pytest.approx(HOUR_S, abs=1)

@@ -4,11 +4,14 @@ import select
 import socket
 import socketserver
 import ssl
+import subprocess
+import sys
 import threading
 import time
 from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler
 
+import msgspec
 import pytest
 
 from fedbandit import StoreClient
@@ -293,3 +296,36 @@ def test_name_resolution_does_not_block_the_waiting_callback(monkeypatch, tls_fi
     transport = HttpsTransport(create_config(ca_certificate=tls_files.ca_path.read_text()))
     with pytest.raises(TransportError, match="name resolution"):
         transport.post("https://localhost", "/", b"", 1.0, was_called_back.set)
+
+
+def test_open_store_imports_no_module(start_server, tls_files, tmp_path):
+    """Loading an extension module reads the disk while it holds the GIL, which stalls decisions."""
+
+    def answer_request(handler):
+        send_reply(handler, *coordinator.answer_request(handler.path, handler.body))
+
+    script = """
+import sys, time
+from fedbandit import StoreClient
+from fedbandit.protocol.clock import Clock
+
+class ImportRecorder:
+    def find_spec(self, name, path, target):
+        if name not in sys.builtin_module_names:
+            print(name)
+
+client = StoreClient.open(sys.argv[1], decision_log_path=sys.argv[1] + ".log", clock=Clock(scale=100))
+sys.meta_path.insert(0, ImportRecorder())
+(client.state_directory / "blocklist.txt").write_text("cr\\xe8me", "utf-8")
+while not client.get_status().acknowledged_sequence:
+    client.record_outcome(client.select_offers(2)[0].coupon_code, True)
+    time.sleep(0.001)
+client.close()
+"""
+    coordinator = Coordinator(ManualClock())
+    coordinator.publish_demand()
+    urls = (f"https://127.0.0.1:{start_server(answer_request)}",)
+    config = create_config(replica_urls=urls, ca_certificate=tls_files.ca_path.read_text(), download_mode="polling")
+    (tmp_path / "store.toml").write_bytes(msgspec.toml.encode(config))
+    (tmp_path / "state").mkdir()
+    assert subprocess.check_output([sys.executable, "-c", script, tmp_path / "store.toml"], timeout=120) == b""

@@ -5,7 +5,9 @@ import contextlib
 import json
 import os
 import re
+import select
 import signal
+import socket
 import typing
 from concurrent.futures import ThreadPoolExecutor
 
@@ -127,6 +129,14 @@ def test_head_has_the_headers_of_get_and_no_body(client, path):
             assert (response.status, bool(response.read())) == (200, method == "GET")
             lengths.append(response.getheader("content-length"))
     assert lengths[0] in (None, lengths[1])
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="granian ends a TLS handshake after 10 s")
+def test_handshake_may_take_as_long_as_the_round_trip_of_a_congested_link(client):
+    with client.connect() as connection, socket.create_connection((connection.host, connection.port)) as stream:
+        is_closed = bool(select.select([stream], [], [], 25)[0])
+    assert not is_closed
 
 
 def test_stalled_bodies_block_no_request(client):

@@ -15,7 +15,7 @@ from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import pack_values
 from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND
-from fedbandit.protocol.messages import RESEND_PATH, Grant, ResendReply, ReserveRequest, UploadReply, ViewReply
+from fedbandit.protocol.messages import RESEND_PATH, Grant, Hold, ResendReply, ReserveRequest, UploadReply, ViewReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion, compute_checksum
 from tests.faults import chain, events
@@ -149,6 +149,14 @@ def decide_from_an_old_view(history):
 @corrupt_for("check_one_version_has_one_view")
 def answer_with_an_old_version(history):
     replace_in_reply(get_last_upload(history), "view", version=history.get_exchanges(UploadReply)[0].version)
+
+
+@corrupt_for("check_one_version_has_one_view")
+def answer_a_heartbeat_with_another_checksum(history):
+    download, upload = history.get_exchanges(ViewReply)[0], get_last_upload(history)
+    download.request = replace(download.request, known=upload.request.known, hold=Hold(20, 21))
+    view = replace(upload.reply.view, catalogue=None, estimates=None, checksum=download.reply.view.checksum)
+    download.reply = replace(download.reply, view=view)
 
 
 @corrupt_for("check_replies_are_current")

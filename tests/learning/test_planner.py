@@ -159,8 +159,8 @@ def test_early_views_drain_the_download_bucket_no_faster_than_polling():
     def measure_burst_s(share):
         schedule, time_s = downloads.DownloadIntervals(np.random.default_rng(0), 0.0), 0.0
         while (delay_s := schedule.draw_delay_s(5.0, math.inf)) < 10:
-            schedule.refund_download(share * delay_s)
-            time_s += share * delay_s
+            schedule.record_download(elapsed_s := share * delay_s if schedule.can_download_early else delay_s)
+            time_s += elapsed_s
         return time_s
 
     assert measure_burst_s(0.25) == pytest.approx(measure_burst_s(1.0), rel=0.1)

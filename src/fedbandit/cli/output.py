@@ -18,8 +18,12 @@ format_option = click.option(
 )
 
 
-def write_json(path: Path | None, result: object) -> None:
+def write_json(path: Path | None, result: object, *, is_private: bool = False) -> None:
+    """With `is_private`, only the owner can read a regular file, also one that existed."""
     if path is not None:
+        if is_private and path != Path("-") and (path.is_file() or not path.exists()):
+            path.touch(0o600)
+            path.chmod(0o600)
         with click.open_file(path, "wb") as file:
             file.write(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
 

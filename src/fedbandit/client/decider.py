@@ -98,6 +98,10 @@ class Decider:
         return self._planner.cost
 
     @property
+    def can_download_early(self) -> bool:
+        return self._planner.can_download_early
+
+    @property
     def unreleased_count(self) -> int:
         return len(self._shared)
 
@@ -332,7 +336,9 @@ class Decider:
         if not self._active_since_s <= campaign_s < self._active_until_s:
             self._advance_learner(campaign_s)
         self.traffic.checkout_count += 1
-        self.traffic.keyed_checkout_count += customer_key is not None
+        if customer_key is not None:
+            self.traffic.keyed_checkout_count += 1
+            self.traffic.last_keyed_checkout_number = self.traffic.checkout_count
         shared = None if is_private or self._is_holdout else self._draw_shared_decision(customer_key, now_s, campaign_s)
         is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
         offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids)

@@ -1,6 +1,7 @@
 """When a store downloads a view, and for how long a replica may hold that request. Times are elapsed times.
 
-Invariant: a store that holds gets a view no later than one that polls, and never within `min_interval_s` of the last.
+Invariant: a store that holds gets a view when its download is due at the latest, and never within `min_interval_s`
+of the last.
 
 Only a reply shows that a replica and the link work, so a long wait consists of several holds. All but the last are
 heartbeats: a reply without a new section is not a download, and changes no state.
@@ -15,11 +16,11 @@ MIN_HOLD_REAL_S = 2.0
 """A shorter interval is polled, because a held request starts up to a second after the previous reply."""
 DOWNLOAD_BYTES_PER_S = 300_000 / DAY_S
 DOWNLOAD_BURST_BYTES = 50_000
-"""Estimates are sent early only within this token bucket. With keep-alive probes, a day takes at most 0.4 MB."""
+"""Estimates are sent early only within this token bucket."""
 EXCHANGE_OVERHEAD_BYTES = 550
 """The HTTP, TLS, TCP and IP headers of one request and its reply."""
 LAUNCH_INTERVAL_S = 300.0
-"""A view that suggests a shorter interval expects an update, so estimates are always sent after half of it."""
+"""A view that suggests a shorter interval expects an update, so the bytes delay them by at most half of it."""
 MIN_HOLD_LIMIT_REAL_S = 10.0
 MAX_HOLD_LIMIT_REAL_S = 20.0
 """With the grace period and the next request, a recall bypasses a hung replica within 30 s."""
@@ -42,8 +43,8 @@ class DownloadSchedule:
     def next_request_s(self) -> float:
         return min(self._due_s, max(self._hold_start_s, self._pause_end_s))
 
-    def schedule_download(self, since_s: float, interval_s: float) -> None:
-        """The view of `since_s` must be replaced within `interval_s`."""
+    def schedule_download(self, since_s: float, interval_s: float, *, is_model_early: bool) -> None:
+        """The view of `since_s` must be replaced within `interval_s`. With `is_model_early`, a new model can do so."""
         self._due_s = since_s + max(interval_s, self._min_interval_s)
         self._hold_start_s = since_s + self._min_interval_s
         if not self._can_hold or self._clock.to_real_s(self._due_s - self._hold_start_s) < MIN_HOLD_REAL_S:
@@ -51,6 +52,8 @@ class DownloadSchedule:
         self._estimates_due_s = self._bucket_full_s - DOWNLOAD_BURST_BYTES / DOWNLOAD_BYTES_PER_S
         if interval_s < LAUNCH_INTERVAL_S:
             self._estimates_due_s = min(self._estimates_due_s, since_s + interval_s / 2)
+        if not is_model_early:
+            self._estimates_due_s = math.inf
 
     def request_download(self) -> None:
         self._due_s = -math.inf

@@ -227,7 +227,7 @@ class Engine:
         latest_sequence = self._uploader.acknowledged_sequence if pending is None else pending.sequence
         accountant, view = self._accountant, self.decider.view
         reached_limit, traffic = accountant.find_reached_limit(self.decider.plan_cost), self.decider.traffic
-        can_share_keys = reached_limit is ReachedLimit.KEYLESS_ACCOUNT and traffic.keyed_checkout_count > 0
+        can_share_keys = reached_limit is ReachedLimit.KEYLESS_ACCOUNT and traffic.has_recent_keys
         decision_log = self._dependencies.decision_log
         timeline = self._timeline
         storage_error = self._storage_error or self._checkpoint_error or self._describe_save_delay()
@@ -360,7 +360,8 @@ class Engine:
             self._checkpoint_error = f"{error}; the latest outcomes may not survive a power cut"
 
     def _schedule_download(self, since_s: float) -> None:
-        self.synchronizer.schedule.schedule_download(since_s, self.decider.draw_download_delay_s(since_s))
+        delay_s = self.decider.draw_download_delay_s(since_s)
+        self.synchronizer.schedule.schedule_download(since_s, delay_s, is_model_early=self.decider.can_download_early)
 
     def _is_disconnection_due(self, now_s: float) -> bool:
         return self.exchanger.is_disconnection_due(max(now_s, self._get_next_request_s()))

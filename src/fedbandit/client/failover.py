@@ -10,6 +10,8 @@ SHORT_OUTAGE_BACKOFF_S = 4.0
 LONG_OUTAGE_BACKOFF_CAMPAIGN_S = 600.0
 MAX_BACKOFF_S = 90.0
 """Uploads must resume within 120 s after a fault ends."""
+MIN_LONGEST_BACKOFF_S = 60.0
+"""At `MAX_BACKOFF_S`, the remaining jitter spreads stores enough, and more would only add attempts."""
 BACKOFF_PER_OUTAGE_S = 1 / 16
 """The backoff limit grows with the outage, which bounds the traffic of a day of refusals."""
 MAX_SUBSTITUTE_REQUEST_COUNT = 8
@@ -41,19 +43,19 @@ class Failover:
         return min(MAX_TIMEOUT_S, self._base_timeout_s * 2.0**doubling_count)
 
     def record_success(self, duration_s: float) -> None:
-        self._base_timeout_s = max(MIN_TIMEOUT_S, 2 * duration_s, 0.7 * self._base_timeout_s)
+        self._base_timeout_s = max(MIN_TIMEOUT_S, min(2 * duration_s, MAX_TIMEOUT_S), 0.7 * self._base_timeout_s)
         self._substitute_count += self.replica_url != self._preferred_urls[0]
         if self._substitute_count == MAX_SUBSTITUTE_REQUEST_COUNT:
             self._replica_urls, self._substitute_count = list(self._preferred_urls), 0
         self.reset_backoff()
 
     def record_failure(self, duration_s: float, retry_after_s: float) -> float:
-        """Move to the next replica, and return the delay before the next attempt, with full jitter."""
+        """Move to the next replica, and return the delay before the next attempt, with jitter."""
         self._slow_failure_count += duration_s >= self.timeout_s
         self._replica_urls.append(self._replica_urls.pop(0))
         limit_s = self.get_backoff_limit_s(self._outage_s)
         limit_s = min(limit_s, FIRST_BACKOFF_S * 2 ** min(self.failure_count, _MAX_DOUBLING_COUNT))
-        delay_s = self._random_source.uniform(0, limit_s)
+        delay_s = self._random_source.uniform(MIN_LONGEST_BACKOFF_S if limit_s == MAX_BACKOFF_S else 0, limit_s)
         if self.failure_count + 1 >= len(self._replica_urls):  # Retry-After applies to one replica only.
             delay_s += retry_after_s * self._random_source.uniform(1, 1.5)
         self.failure_count += 1

@@ -148,12 +148,16 @@ class Synchronizer:
         return Request(failover.replica_url, path, body, timeout_s, now_s, release, hold_s, hold, is_heartbeat)
 
     def handle_reply(self, request: Request, status: int, body: bytes, now_s: float) -> None:
+        held_s = 0.0
         try:
             if status != HTTPStatus.OK:
                 self._handle_refusal(request, _decode_refusal(status, body), now_s)
                 return
             if request.release is None:
-                self._handle_view_reply(request, body, now_s)
+                reply = decode_message(body, messages.ViewReply)
+                if request.download_hold is not None:
+                    held_s = min(reply.held_s * self._timeline.clock.scale, now_s - request.sent_s)
+                self._handle_view_reply(request, reply, len(body), held_s, now_s)
             elif request.path == messages.RESERVE_PATH:
                 self._handle_grant(request.release, decode_message(body, messages.Grant), now_s)
             elif request.path == messages.RESEND_PATH:
@@ -163,7 +167,9 @@ class Synchronizer:
         except (ProtocolError, StorageError) as error:
             self.handle_failure(request, str(error), now_s)
         else:
-            self._failover.record_success(self._measure_duration_s(request, now_s) - request.hold_s)
+            self._failover.record_success(
+                self._timeline.clock.to_real_s(now_s - request.sent_s - held_s) - request.hold_s
+            )
 
     def handle_failure(self, request: Request, reason: str, now_s: float, retry_after_real_s: float = 0.0) -> None:
         clock = self._timeline.clock
@@ -200,12 +206,13 @@ class Synchronizer:
         return decoded_view
 
     def _measure_duration_s(self, request: Request, now_s: float) -> float:
-        """Return real seconds. The duration of a held download says nothing about the link."""
+        """Return real seconds. The time until a held download fails says nothing about the link."""
         return 0.0 if request.download_hold else self._timeline.clock.to_real_s(now_s - request.sent_s)
 
-    def _handle_view_reply(self, request: Request, body: bytes, now_s: float) -> None:
-        reply, previous, hold = decode_message(body, messages.ViewReply), self.view, request.download_hold
-        held_s = 0.0 if hold is None else min(reply.held_s * self._timeline.clock.scale, now_s - request.sent_s)
+    def _handle_view_reply(
+        self, request: Request, reply: messages.ViewReply, reply_byte_count: int, held_s: float, now_s: float
+    ) -> None:
+        previous, hold = self.view, request.download_hold
         view = self._decode_view(reply.view, request.sent_s + held_s)
         if self._upload_failure is not None:
             self._upload_failure.has_download_succeeded = True
@@ -217,7 +224,7 @@ class Synchronizer:
                 self.schedule.request_download()
             return
         self._observe_ledger(reply.view.version, reply.ledger)
-        self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + len(body))
+        self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + reply_byte_count)
         if hold is not None and self.view is view and is_unchanged:
             self.schedule.record_unchanged_view(hold, request.sent_s)
 

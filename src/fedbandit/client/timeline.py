@@ -22,6 +22,8 @@ REPLY_TIME_RESOLUTION_REAL_S = 1.0
 """A held reply is dated by the snapshot before it."""
 MAX_PLAUSIBLE_DOWNTIME_S = 3 * DAY_S
 """Covers a long weekend. After a longer downtime, outcome windows stay open longer, which loses nothing."""
+MAX_CONSTANT_ERROR_S = 35 * DAY_S
+"""A clock that was slower and now shows a later time has been set. Otherwise the store was down for even longer."""
 
 
 class _TimeRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -125,7 +127,8 @@ class Timeline:
         unsaved.put_section(Section.TIME, record)
 
     def _estimate_missing_s(self, wall_offset_s: float) -> float:
-        """The wall clock either has the same error as before the reboot, or none. Return the lower possible result."""
+        """The wall clock has the same error as before the reboot, unless only a corrected one explains its time."""
         references_s = [each for each in (self._reboot_wall_offset_s, self._confirmed_offset_s) if each is not None]
         gaps_s = [wall_offset_s - reference_s for reference_s in references_s]
-        return max(0.0, min((gap_s for gap_s in gaps_s if gap_s > -WALL_CLOCK_TOLERANCE_S), default=0.0))
+        gaps_s = [gap_s for gap_s in gaps_s if gap_s > -WALL_CLOCK_TOLERANCE_S]
+        return max(0.0, next((gap_s for gap_s in gaps_s if gap_s - min(gaps_s) <= MAX_CONSTANT_ERROR_S), 0.0))

@@ -8,6 +8,7 @@ from fedbandit.protocol.clock import DAY_S
 
 MIN_OBSERVED_S = 1.0
 RATE_STEPS_PER_DOUBLING = 2
+RECENT_CHECKOUT_COUNT = 1_000
 
 
 class Traffic(msgspec.Struct, array_like=True):
@@ -19,6 +20,12 @@ class Traffic(msgspec.Struct, array_like=True):
     updated_count: int = 0
     keyed_checkout_count: int = 0
     keyless_shared_decision_count: int = 0
+    last_keyed_checkout_number: int = 0
+
+    @property
+    def has_recent_keys(self) -> bool:
+        keyless_run_length = self.checkout_count - self.last_keyed_checkout_number
+        return self.keyed_checkout_count > 0 and keyless_run_length < RECENT_CHECKOUT_COUNT
 
     def update_rate(self, now_s: float) -> None:
         """Advance an exponentially weighted rate with a time constant of one day."""

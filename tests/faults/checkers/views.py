@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from fedbandit.protocol.messages import UploadReply, ViewReply
 from fedbandit.protocol.view import Checksum, ViewVersion, compute_tag
@@ -19,6 +19,7 @@ class CompleteView:
     time_s: float
     catalogue: bytes | None
     estimates: bytes | None
+    """None if the request deferred the model."""
     checksum: Checksum
 
 
@@ -29,10 +30,10 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
     sections_by_tag = {compute_tag(section): section for section in sections}
     for exchange, view in zip(exchanges, views, strict=True):
         known, hold = exchange.request.known, getattr(exchange.request, "hold", None)
-        if hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is None and view.estimates is None:
-            continue  # A heartbeat's reply omits even a new model, and the store does not adopt it.
         catalogue = sections_by_tag.get(known.catalogue_tag) if view.catalogue is None else view.catalogue
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
+        if hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is None:
+            estimates = view.estimates  # Such a reply omits even a new model, so the omission says nothing.
         yield exchange, CompleteView(view.time_s, catalogue, estimates, view.checksum)
 
 
@@ -93,6 +94,10 @@ def check_one_version_has_one_view(history: History) -> Iterator[str]:
     for exchange, view in complete_views(history):
         key = (history.stores[exchange.store_id].segment, exchange.version)
         first_exchange, first_view = first_seen.setdefault(key, (exchange, view))
+        if first_view.estimates is None:
+            first_seen[key] = (exchange, view)
+        if None in (view.estimates, first_view.estimates):
+            view = replace(view, estimates=first_view.estimates)
         if view != first_view:
             yield f"{exchange} and {first_exchange} returned different views for {exchange.version}"
 

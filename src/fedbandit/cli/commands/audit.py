@@ -15,7 +15,7 @@ from fedbandit.client.store_client import load_store_config
 def command(config_path: Path, json_path: Path | None) -> None:
     """List a store's sealed increments and its privacy budget. The store may be running."""
     report = build_audit_report(*load_store_config(config_path))
-    write_json(json_path, report)
+    write_json(json_path, report, is_private=True)  # It includes increments that never left the store.
     if json_path == Path("-"):
         return
     click.echo(

@@ -126,6 +126,11 @@ class StorePlanner:
         self._counted_until_s = self._last_advance_s = -math.inf
         self._saved: bytes | None = None
 
+    @property
+    def can_download_early(self) -> bool:
+        """Whether a new model may end the delay that `draw_download_delay_s` last returned."""
+        return self._downloads.can_download_early
+
     def set_model(self, model: SegmentModel | None, catalogue: Catalogue) -> None:
         self._model, self._catalogue, self._has_new_model = model, catalogue, True
 
@@ -144,7 +149,7 @@ class StorePlanner:
         if not self._plan_offer_ids:
             if any(status.shared_counts.values()):
                 return Discard()
-            self.cost = status.budget_left
+            self.cost = self._select_cost(status)
             if has_new_checkouts and sharing.may_start_plan(status.view_age_s, status.earliest_seal_s - now_s):
                 self._start_plan(status)
             if not self._plan_offer_ids:
@@ -181,7 +186,7 @@ class StorePlanner:
         starts_s = (max(offer.start_s, self._catalogue.campaign_start_s) for offer in self._catalogue.offers)
         next_start_s = min((start_s for start_s in starts_s if start_s > now_s), default=math.inf)
         interval_s = MAX_DOWNLOAD_INTERVAL_S if self._model is None else self._model.download_interval_s
-        self._downloads.refund_download(now_s - self._download_s)
+        self._downloads.record_download(now_s - self._download_s)
         self._download_s = now_s
         return self._downloads.draw_delay_s(interval_s, next_start_s - now_s)
 
@@ -243,14 +248,18 @@ class StorePlanner:
         self._counted_until_s = now_s
         return True
 
+    def _select_cost(self, status: SharingStatus) -> int:
+        """A store with hardly any keys spends what its keyless account has left."""
+        checkout_count, _, keyed_count, _ = self._policy.traffic[:, 0].tolist()
+        lacks_keys = not keyed_count or keyed_count < constants.MIN_UNSPENT_SHARE * checkout_count
+        can_pay_keyless = status.keyless_budget_left >= status.min_cost
+        return status.keyless_budget_left if lacks_keys and can_pay_keyless else status.budget_left
+
     def _start_plan(self, status: SharingStatus) -> None:
         model, policy, now_s = self._model, self._policy, status.now_s
         if model is None or status.budget_left < status.min_cost:
             return
-        checkout_count, _, keyed_count, _ = policy.traffic[:, 0].tolist()
-        cost = status.budget_left
-        if keyed_count < constants.MIN_UNSPENT_SHARE * checkout_count and status.keyless_budget_left >= status.min_cost:
-            cost = status.keyless_budget_left
+        cost = self._select_cost(status)
         offer_ids = {offer.number: offer.offer_id for offer in self._catalogue.offers if offer.is_active(now_s)}
         numbers = np.fromiter(offer_ids, np.int64)
         has_keyless_budget = np.array([status.keyless_budget_left >= cost])
