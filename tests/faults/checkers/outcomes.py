@@ -58,6 +58,7 @@ def _find_written_until_s(process: ProcessRecord, has_failed_disk: bool) -> floa
 
     Unlike a deadline before the crash, this bound also holds on a full disk and for a thread that gets no CPU time.
     """
-    requests = [exchange.sent for exchange in process.exchanges if exchange.sent.charged_cost is not None]
+    sent_by_id = {exchange.sent.exchange_id: exchange.sent for exchange in process.exchanges}  # A resend has several.
+    requests = [request for request in sent_by_id.values() if request.charged_cost is not None]
     sent_times_s = [request.time_s for request in requests if not (request.has_storage_error and has_failed_disk)]
     return sent_times_s[-2] - MAX_WRITE_DELAY_S if len(sent_times_s) >= 2 else -math.inf
