@@ -28,8 +28,7 @@ IDLE_TIMEOUT_S = 30
 PROXY_PORT = 9443
 RECALL_TIMES_S = (10, 110, 310, 510, 700, 800, 900)
 PROXY_DELAY_LIMITS_S = (2,) * 7
-FIREWALL_DELAY_LIMITS_S = (195,) * 4 + (IDLE_TIMEOUT_S + 15,) * 3
-"""Keep-alive finds the first silent losses. Then a hold exceeds the idle timeout only slightly, and times out."""
+FIREWALL_DELAY_LIMITS_S = (30,) * 7
 
 NGINX_CONFIGURATION = """
 daemon off; master_process off; pid {directory}/nginx.pid; events {{}}

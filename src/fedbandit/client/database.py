@@ -38,6 +38,7 @@ class Database:
     def __init__(self, directory: Path) -> None:
         """Lock `directory`. The lock needs no disk space, and ends with the process."""
         self._path = directory.absolute() / FILE_NAME
+        self._log_paths = reader.resolve_log_paths(self._path)
         self._inode: int | None = None
         self._connection: sqlite3.Connection | None = None
         self._log_descriptor: int | None = None
@@ -129,7 +130,7 @@ class Database:
 
     def _read_stamps(self) -> tuple[FileStamp | None, FileStamp | None, int | None]:
         """Readers write to the shared index, so only its inode counts."""
-        log_stamp, index_stamp = map(read_file_stamp, reader.resolve_log_paths(self._path))
+        log_stamp, index_stamp = map(read_file_stamp, self._log_paths)
         return read_file_stamp(self._path), log_stamp, None if index_stamp is None else index_stamp.inode
 
     def _check_files(self) -> None:
@@ -211,7 +212,8 @@ class Database:
             new_tables = [table for table in Table if table not in TABLES_BY_VERSION.get(version, ())]
             statements = "".join(f"{reader.define_table(table)};" for table in new_tables)
             connection.executescript(f"BEGIN; {statements} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
-        self._log_descriptor = os.open(reader.resolve_log_paths(self._path)[0], os.O_WRONLY)
+        self._log_paths = reader.resolve_log_paths(self._path)
+        self._log_descriptor = os.open(self._log_paths[0], os.O_WRONLY)
         return connection
 
     def _verify_and_disconnect(self) -> None:
