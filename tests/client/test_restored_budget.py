@@ -80,3 +80,47 @@ def test_snapshot_spends_nothing_if_a_copy_of_the_settings_shows_later_grants(st
     coordinator.apply_command(ReportSettings("replica", 1, settings))
     assert spend_budget(Store(coordinator, tmp_path / "snapshot", client_class=SnapshotClient)) == 0
     assert coordinator.account.missing_count == 5
+
+
+def open_renewed_store(coordinator, directory):
+    store = Store(coordinator, directory, config=RENEWING_CONFIG, seed=1)
+    store.skip_time(29 * DAY_S)
+    return store
+
+
+def test_wipe_between_two_restores_loses_no_increment_of_the_new_state(tmp_path):
+    coordinator = Coordinator(ManualClock(), renewal_ms=RENEWAL_MS)
+    empty_backup = coordinator.create_backup()
+    assert spend_budget(Store(coordinator, tmp_path / "lost", config=RENEWING_CONFIG)) == 5
+    backup = coordinator.create_backup()
+    coordinator.restore_backup(empty_backup)
+    store = open_renewed_store(coordinator, tmp_path / "new")
+    assert spend_budget(store) == 5
+    coordinator.restore_backup(backup)
+    store.run_for(700)
+    assert coordinator.account.merged_count == 10
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_other_state_takes_no_sequence_number_of_an_offline_store_after_a_restore(tmp_path, is_copy):
+    coordinator = Coordinator(ManualClock(), renewal_ms=RENEWAL_MS)
+    original, backup = Store(coordinator, tmp_path / "original", config=RENEWING_CONFIG), coordinator.create_backup()
+    original.client.close()
+    if is_copy:
+        shutil.copytree(original.directory, tmp_path / "other")
+    original.start_client()
+    assert spend_budget(original) == 5
+    coordinator.restore_backup(backup)
+    assert spend_budget(open_renewed_store(coordinator, tmp_path / "other")) == 5
+    original.run_for(700)
+    assert coordinator.account.merged_count == 10
+
+
+def test_lifetime_epsilon_of_a_wiped_store_includes_the_earlier_periods(tmp_path):
+    coordinator = Coordinator(ManualClock(), renewal_ms=RENEWAL_MS)
+    store = Store(coordinator, tmp_path / "lost", config=RENEWING_CONFIG)
+    for _ in range(3):
+        store.skip_time(29 * DAY_S)
+        spend_budget(store)
+    status = Store(coordinator, tmp_path / "new", config=RENEWING_CONFIG).status
+    assert (status.epsilon_spent, status.lifetime_epsilon) == (1, store.status.lifetime_epsilon) == (1, 3)

@@ -60,7 +60,7 @@ def describe_state(state):
         "totals": totals,
         "evidence": sorted(rows.tolist()),
         "ledgers": [
-            replace(state.build_ledger(each), next_grant_s=0, grant_before_restore=None)
+            replace(state.build_ledger(each), next_grant_s=0, grant_before_restore=None, sequence_bound=0)
             for each in state.accounts.values()
         ],
         "stores": [[getattr(account, name) for name in names] for account in state.accounts.values()],

@@ -20,6 +20,11 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.store_config import PrivacyConfig
 
+UNKNOWN_CHARGES_ERROR = (
+    "this state is new and the coordinator was restored, so nothing is shared in this budget period; "
+    "if the store has never uploaded, the operator can run `fedbandit stores confirm-new`"
+)
+
 
 class _Account(msgspec.Struct, array_like=True):
     lifetime_cost: int = 0
@@ -94,6 +99,14 @@ class Accountant:
         return 0 if self._account.ledger is None else self._account.ledger.period_index
 
     @property
+    def sequence_bound(self) -> int:
+        return 0 if self._account.ledger is None else self._account.ledger.sequence_bound
+
+    @property
+    def error(self) -> str | None:
+        return UNKNOWN_CHARGES_ERROR if self._account.has_unknown_charges else None
+
+    @property
     def _carried_cost(self) -> int:
         """Without renewal, the limit also covers the periods that an earlier configuration closed."""
         return self._account.closed_cost if self._period_s == math.inf else 0
@@ -160,6 +173,11 @@ class Accountant:
         account = self._account
         account.period_start_s, account.ledger_period_index = math.inf, None
         account.lifetime_cost += cost or 0
+        if (
+            cost is not None and self._period_s < math.inf
+        ):  # What exceeds this period's limit was spent in earlier ones.
+            closed_cost = account.closed_cost + max(0, account.period_cost + cost - self._own_limit)
+            account.closed_cost = max(account.closed_cost, min(closed_cost, self._own_limit * self.ledger_period_index))
         cost = self._own_limit if cost is None else cost
         account.common_cost += cost
         account.max_sealed_cost += cost

@@ -51,6 +51,8 @@ class _Progress(msgspec.Struct, array_like=True):
     """True from the start of a copied state directory until the first reply."""
     settled_sequence: int = 0
     """The current epoch began with every increment up to this one."""
+    skips_sequences: bool = False
+    """Until the next seal, if a restore may have lost grants to another copy, which that copy will send again."""
 
 
 class Uploader:
@@ -103,7 +105,8 @@ class Uploader:
 
     @property
     def next_sequence(self) -> int:
-        return self._progress.last_sequence + 1
+        sequence_bound = self._accountant.sequence_bound if self._progress.skips_sequences else 0
+        return max(self._progress.last_sequence, sequence_bound) + 1
 
     @property
     def next_seal_s(self) -> float:
@@ -126,7 +129,7 @@ class Uploader:
             campaign_s,
             has_keyless=increment.keyless_count > 0,
         )
-        self._progress.last_sequence = increment.sequence
+        self._progress.last_sequence, self._progress.skips_sequences = increment.sequence, False
         self._save_release(self.pending)
 
     def build_request(self, release: Release, known: KnownSections) -> ReserveRequest | UploadRequest | ResendRequest:
@@ -169,10 +172,13 @@ class Uploader:
         self._accountant.adopt_ledger(ledger)
         if progress.is_copy and is_restored:  # The ledger may have lost the other copy's grants.
             self._accountant.charge_foreign_grants(None)
+        may_have_copy = progress.is_copy or self.epoch == 0 or progress.adopted_digest != b""
         progress.version, progress.is_copy = version, False
-        has_foreign_grant = self._charge_foreign_grants(ledger, own) | self._charge_lost_grant(ledger)
+        has_foreign_grant = self._charge_foreign_grants(ledger, own)
+        has_lost_grant = self._charge_lost_grant(ledger)
+        progress.skips_sequences |= has_lost_grant or (is_restored and may_have_copy)
         self._save_progress()
-        return has_foreign_grant or is_restored
+        return has_foreign_grant or has_lost_grant or is_restored
 
     def accept_grant(self, release: Release, elapsed_s: float) -> None:
         self._granted = release

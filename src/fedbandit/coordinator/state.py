@@ -37,6 +37,7 @@ class Section:
 
 
 EMPTY_ESTIMATES = Section.from_bytes(b"")
+MAX_SEQUENCE_BOUND = 2**30
 
 
 def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> None:
@@ -320,4 +321,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             account.period_increment_count if is_current else 0,
             account.max_increment_count,
             None if account.recovery is None else account.recovery.highest_grant,
+            0 if account.recovery is None else self._compute_sequence_bound(),
         )
+
+    def _compute_sequence_bound(self) -> int:
+        """It rises at least as fast as the sequence numbers of a store, even one that skipped to an earlier bound."""
+        step_ms = min(max(1, self.upload_interval_ms), 1_000)
+        return min((self.time_ms - self.created_ms) // step_ms + 1, MAX_SEQUENCE_BOUND)

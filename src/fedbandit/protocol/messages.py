@@ -62,6 +62,8 @@ class Ledger(Message, frozen=True):
     """Of grants in one period."""
     grant_before_restore: tuple[Count, bytes] | None = None
     """None unless a restore may have lost grants. Then the sequence number and digest of the highest known one."""
+    sequence_bound: Count = 0
+    """Then also above the sequence number of every lost grant."""
 
 
 class Hold(Message, frozen=True):
