@@ -206,3 +206,11 @@ def test_clock_that_was_set_during_a_reboot_adds_no_downtime(coordinator, tmp_pa
     store.link.is_down = True
     store.reboot_machine(HOUR_S)
     assert store.status.view_age_s == pytest.approx(HOUR_S, abs=1)
+
+
+@pytest.mark.parametrize("fields", [{"is_paused": True}, {"end_s": START_S - 1}, {"start_s": START_S + DAY_S}])
+def test_age_limit_of_an_inactive_offer_is_no_error(coordinator, tmp_path, fields):
+    coordinator.apply_change(UpsertOffers((Offer("dates", max_view_age_s=60.0, **fields),)))
+    store = Store(coordinator, tmp_path, config=create_config(min_download_interval_s=600))
+    store.run_for(100)
+    assert store.status.view_age_s > 60 and store.status.last_error is None

@@ -23,7 +23,12 @@ class Withholding:
         }
 
     def find_stale_ids(self, campaign_s: float) -> list[str]:
-        return [offer_id for offer_id, expiry_s in self.expiry_times_s.items() if expiry_s <= campaign_s]
+        """Return the offers that would be active with a newer view."""
+        return [
+            offer.offer_id
+            for offer in self._catalogue.offers
+            if self.expiry_times_s.get(offer.offer_id, math.inf) <= campaign_s and offer.is_active(campaign_s)
+        ]
 
     def pause_offers(self, campaign_s: float) -> Catalogue:
         """Return the catalogue with every withheld offer paused."""
