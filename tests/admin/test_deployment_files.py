@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fedbandit.admin import stores
+from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
 from fedbandit.coordinator.enrolment import get_store_config_path
@@ -154,3 +155,27 @@ def test_aggregator_gets_new_certificates(stopped_chain, tmp_path, action):
     current.verify_directly_issued_by(read_bundle(directory / "ca.crt")[0])
     expected_link = replace(link, ca_certificate=(directory / "ca.crt").read_text())
     assert load_toml(directory / "link.toml", AggregatorLink) == expected_link
+
+
+def test_privacy_mode_of_a_revoked_store_applies_to_its_next_token(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        directory, key = DeploymentDirectory(chain.deployment.admin_config_path), "09" * 32
+        directory.update_admin_config(privacy=replace(chain.admin.config.privacy, aggregator_key=key))
+        chain.get_store_path("002").unlink()
+        for store_id in ("001", "002"):
+            chain.run_command("stores", "revoke-token", store_id)
+        chain.run_command("stores", "set-privacy", "distributed")
+        for store_id in ("001", "002"):
+            chain.run_command("stores", "rotate-token", store_id)
+            assert load_toml(chain.get_store_path(store_id), StoreConfig).privacy.aggregator_key == key
+
+
+def test_host_with_a_zone_is_refused(stopped_chain, tmp_path):
+    for arguments in (("init", tmp_path / "other"), ("replicas", "replace", "replica-2")):
+        assert "has a zone" in stopped_chain.run_command(*arguments, "--host", "::1%lo", exit_code=1)
+
+
+def test_forced_start_of_an_aggregator_names_the_cause(stopped_chain, tmp_path):
+    (path,) = create_aggregator_deployment(tmp_path / "other", ClusterOptions(replica_count=1)).replica_config_paths
+    arguments = ("replicas", "force-start", path, "--changes", stopped_chain.write_file("empty.sqlite", ""))
+    assert "belongs to an aggregator" in stopped_chain.run_command(*arguments, exit_code=1)

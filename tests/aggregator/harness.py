@@ -15,6 +15,7 @@ from fedbandit.coordinator.commands import CloseCohorts
 from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol.aggregation import RANGE_PATH, BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.replication import state_machine
 from fedbandit.replication.log import Snapshot
 from fedbandit.replication.state_machine import ReplicatedState, encode_genesis
 
@@ -38,7 +39,7 @@ class InMemoryAggregator:
         )
 
     async def commit(self, command):
-        self.replicated.machine.apply_batch(0, encode_message([command]))
+        self.replicated.machine.apply_batch(0, encode_message([command]), state_machine.FORMAT_VERSION)
 
     def restart(self):
         snapshot = Snapshot(0, encode_genesis(self.replicated.machine))

@@ -19,7 +19,7 @@ class ListMachine:
     def __init__(self):
         self.commands = []
 
-    def apply_batch(self, position, encoded_commands):
+    def apply_batch(self, position, encoded_commands, format_version):
         self.commands += msgspec.msgpack.decode(encoded_commands)
 
     def capture_state(self):

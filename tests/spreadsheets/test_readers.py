@@ -1,3 +1,4 @@
+import contextlib
 import csv
 import functools
 import io
@@ -287,3 +288,16 @@ def test_date_is_read_as_written_or_refused(read_text, order, day, month, year):
         assert cell in str(error)
     else:
         assert datetime.fromtimestamp(offer.start_s, UTC).timetuple()[:3] == (2000 + year, month, day)
+
+
+@pytest.mark.parametrize("segment", ["city", ""])
+def test_exported_ranking_sets_no_segments(read_text, segment):
+    with pytest.raises(InputError, match="in a ranking"):
+        read_text(f"segment,rank,offer_id,name,value\n{segment},1,tea,Tea,1\n")
+    assert read_text("segments,rank,offer_id,name,value\ncity,1,tea,Tea,1\n")[0].segments == ("city",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row equals a valid one with a window of 80 s")
+def test_unquoted_decimal_comma_in_a_short_row_is_not_misread(read_text):
+    with contextlib.suppress(InputError):
+        assert read_text("offer_id,name,value,outcome_window_s\ntea,Tea,1,80\n")[0].value == 1.8

@@ -50,7 +50,16 @@ class Authority:
         certificates.write_bundle(Path(config.replication.ca_path), certificates.read_bundle(self._bundle_path))
         issue_certificates(self._credential, config, self._read_chain())
 
+    @property
+    def starts_late(self) -> bool:
+        """Whether a host with a slow clock can reject the authority, as it can one of release 0.1.0."""
+        return self._credential.certificate.not_valid_before_utc > certificates.VALIDITY_START
+
     def renew_certificates(self) -> None:
+        if self.starts_late:
+            previous, self._credential = self._credential, certificates.backdate_authority(self._credential)
+            others = [each for each in certificates.read_bundle(self._bundle_path) if each != previous.certificate]
+            certificates.write_bundle(self._bundle_path, [self._credential.certificate, *others])
         for path in find_replica_configs(self._directory.path):
             self.issue_certificates(path)
         self._directory.update_admin_config(ca_certificate=self._bundle_path.read_text())

@@ -11,6 +11,7 @@ from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
+from fedbandit.admin.watchdog import watch_connection
 from fedbandit.aggregator.status import SUMMARY_PATH, BatchSummary
 from fedbandit.client.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
@@ -22,12 +23,15 @@ from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import FedbanditError, ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import ErrorBody
+from fedbandit.server.routes import HEALTH_PATH
 
 T = TypeVar("T")
 ConfigT = TypeVar("ConfigT", bound=AdminConfig | AggregatorLink)
 
 CONNECT_TIMEOUT_S = 3.0
 RESPONSE_TIMEOUT_S = 60.0
+HEALTH_TIMEOUT_S = 3.0
+MIN_APPLIED_BYTES_PER_S = 500_000
 RETRY_DELAY_S = 0.2
 DEFAULT_RETRY_TIMEOUT_S = 15.0
 
@@ -57,17 +61,17 @@ class ServiceClient(Generic[ConfigT]):
     def send_request(self, path: str, body: bytes | None = None) -> bytes:
         """Return the body of the first successful response. The replica that gave it is tried first next time."""
         deadline_s = time.monotonic() + self._retry_timeout_s
+        errors: dict[str, str] = {}
         while True:
-            errors = []
             for replica_url in list(self._replica_urls):
                 try:
                     return self.send_to_replica(replica_url, path, body)
                 except UnavailableError as error:
-                    errors.append(f"  {replica_url}: {error}")
+                    errors[replica_url] = f"  {replica_url}: {error}"
                     self._replica_urls = [*(url for url in self._replica_urls if url != replica_url), replica_url]
-            if time.monotonic() >= deadline_s:
-                advice = "" if body is None else "; the change may have been applied, and is safe to repeat"
-                raise UnavailableError("\n".join([f"no replica answered {path}{advice}", *errors]))
+                if time.monotonic() >= deadline_s and errors.keys() >= set(self._replica_urls):
+                    advice = "" if body is None else "; the change may have been applied, and is safe to repeat"
+                    raise UnavailableError("\n".join([f"no replica answered {path}{advice}", *errors.values()]))
             time.sleep(RETRY_DELAY_S)
 
     def send_to_replica(
@@ -83,10 +87,11 @@ class ServiceClient(Generic[ConfigT]):
             with contextlib.closing(connection):
                 connection.connect()
                 connection.sock.settimeout(timeout_s)
-                # A replica that refuses a request closes the connection without reading its body.
-                with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-                    connection.request("GET" if body is None else "POST", path, body, headers)
-                response = connection.getresponse()
+                with watch_connection(connection.sock, lambda: self._probe_replica(replica_url, path, body)):
+                    # A replica that refuses a request closes the connection without reading its body.
+                    with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                        connection.request("GET" if body is None else "POST", path, body, headers)
+                    response = connection.getresponse()
                 content = response.read()
         except (OSError, http.client.HTTPException) as error:
             raise UnavailableError(str(error) or type(error).__name__) from error
@@ -99,6 +104,16 @@ class ServiceClient(Generic[ConfigT]):
             raise UnavailableError(refusal.message)
         message = self.token_advice if refusal.code is RefusalCode.UNAUTHENTICATED else refusal.message
         raise AdminRefusedError(Refusal(refusal.code, message))
+
+    def _probe_replica(self, replica_url: str, path: str, body: bytes | None) -> bool:
+        """Return whether the request for `path` may keep waiting. A large `body` blocks the replica for a while."""
+        timeout_s = HEALTH_TIMEOUT_S + len(body or b"") / MIN_APPLIED_BYTES_PER_S
+        try:
+            if path != HEALTH_PATH:
+                self.send_to_replica(replica_url, HEALTH_PATH, timeout_s=timeout_s)
+        except FedbanditError:
+            return False
+        return True
 
 
 class AggregatorClient(ServiceClient[AggregatorLink]):

@@ -12,6 +12,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedbandit.aggregator.machine import AggregatorMachine
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.coordinator.genesis import decode_state, encode_state
@@ -21,7 +22,7 @@ from fedbandit.coordinator.restoration import RestoreReport, RestoreSources, res
 from fedbandit.coordinator.settings import Settings
 from fedbandit.coordinator.settings_mirror import read_settings_file, write_settings_file
 from fedbandit.coordinator.state import CoordinatorState
-from fedbandit.protocol.errors import FedbanditError, InputError
+from fedbandit.protocol.errors import FedbanditError, InputError, ProtocolError
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
 from fedbandit.replication.log import Snapshot
@@ -87,10 +88,20 @@ def _read_own_state(config: ReplicaConfig) -> CoordinatorState:
     replicated = ReplicatedState(CoordinatorMachine())
     for item in asyncio.run(read_log_offline(config.replication)):
         if isinstance(item, Snapshot):
+            _check_not_aggregator(config, item)
             replicated.restore_snapshot(item)
         else:
             replicated.apply_entry(item)
     return replicated.machine.state
+
+
+def _check_not_aggregator(config: ReplicaConfig, snapshot: Snapshot) -> None:
+    with contextlib.suppress(ProtocolError):
+        ReplicatedState(AggregatorMachine()).restore_snapshot(snapshot)
+        raise InputError(
+            f"{config.name} belongs to an aggregator, which has no forced start: on an outdated log, it could "
+            "answer twice for one increment; start a majority of its replicas"
+        )
 
 
 def _check_hosts(config: ReplicaConfig, options: RecoveryOptions) -> None:

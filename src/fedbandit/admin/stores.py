@@ -1,6 +1,6 @@
 """Enrols stores, replaces their tokens and writes their store.toml files.
 
-Invariant: a store.toml is written only for a token that the cluster holds, from the operator's records. Repeating an
+Invariant: a store.toml is created only for a token that the cluster holds, from the operator's records. Repeating an
 interrupted command therefore completes it. Writers hold a lock on the stores directory and read the tokens under it, so
 the last writer has the newest ones. No change to the cluster waits for that lock.
 """
@@ -109,23 +109,24 @@ def rotate_all_tokens(session: AdminSession) -> int:
 
 def _issue_tokens(session: AdminSession, store_ids: Sequence[str]) -> dict[str, bytes]:
     """Record a new token for each store, with the budget that it was last issued. Return the tokens' hashes."""
-    issued_privacy, default = session.tokens.list_privacy(store_ids), [session.client.config.privacy]
+    issued_privacy = {
+        store_id: issued[-1].privacy for store_id, issued in session.tokens.list_tokens(store_ids).items()
+    }
     tokens, tokens_by_privacy = {store_id: generate_token() for store_id in store_ids}, defaultdict(list)
     for store_id, token in tokens.items():
-        tokens_by_privacy[issued_privacy.get(store_id, default)[-1]].append((store_id, token))
+        tokens_by_privacy[issued_privacy.get(store_id, session.client.config.privacy)].append((store_id, token))
     for privacy, pairs in tokens_by_privacy.items():
         session.tokens.add_tokens(pairs, privacy)
     return {store_id: hash_token(token) for store_id, token in tokens.items()}
 
 
 def set_aggregator_key(session: AdminSession, stores: Sequence[StoreRecord], aggregator_key: str | None) -> None:
-    """Record the privacy mode of `stores`, and write it to their files. Tokens and budgets stay."""
-    hashes = _get_token_hashes(stores)
-    issued_tokens = session.tokens.find_tokens(hashes)
+    """Record the privacy mode of `stores`, revoked or not, and write it to their files. Tokens and budgets stay."""
     tokens_by_privacy = defaultdict(list)
-    for store_id, token_hash in hashes.items():
-        if (issued := issued_tokens.get(token_hash)) and issued.privacy.aggregator_key != aggregator_key:
-            tokens_by_privacy[issued.privacy].append((store_id, issued.token))
+    for store_id, issued_tokens in session.tokens.list_tokens(store.store_id for store in stores).items():
+        for issued in issued_tokens:
+            if issued.privacy.aggregator_key != aggregator_key:
+                tokens_by_privacy[issued.privacy].append((store_id, issued.token))
     for privacy, tokens in tokens_by_privacy.items():
         session.tokens.add_tokens(tokens, replace(privacy, aggregator_key=aggregator_key))
     write_configs(session, stores, resets_privacy_mode=True)
@@ -142,7 +143,7 @@ def write_configs(
 ) -> tuple[int, list[str]]:
     """Write store.toml for each store that is not revoked, keeping the settings that were edited in it.
 
-    With `resets_privacy_mode`, the recorded `aggregator_key` replaces the file's.
+    With `resets_privacy_mode`, the recorded `aggregator_key` replaces the file's, also in that of a revoked store.
     Returns the number of files written, and the IDs of the stores whose token the operator's records lack.
     """
     store_ids = {store.store_id for store in stores}
@@ -156,6 +157,11 @@ def _write_configs(
     session: AdminSession, stores: Sequence[StoreRecord], resets_privacy_mode: bool
 ) -> tuple[int, list[str]]:
     hashes = _get_token_hashes(stores)
+    if resets_privacy_mode:  # A later token keeps the settings of the file.
+        revoked_ids = [store.store_id for store in stores if store.token_hash is None]
+        for store_id, revoked_tokens in session.tokens.list_tokens(revoked_ids).items():
+            if has_config_file(session, store_id):
+                hashes[store_id] = hash_token(revoked_tokens[-1].token)
     issued_tokens = session.tokens.find_tokens(hashes)
     specialize = functools.cache(session.client.get_catalogue().specialize)
     holdout_offer_ids = session.client.get_status().holdout_offer_ids

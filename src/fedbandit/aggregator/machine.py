@@ -73,7 +73,7 @@ class AggregatorMachine:
         watermark = self._deleted.watermarks.get(store_id)
         return watermark is not None and sequence <= watermark.sequence
 
-    def apply_batch(self, position: int, encoded_commands: bytes) -> None:
+    def apply_batch(self, position: int, encoded_commands: bytes, format_version: int) -> None:
         for batch in decode_message(encoded_commands, list[StoreBatch]):
             if batch.number == self.batch_count + 1:
                 self._add_batch(batch)

@@ -29,6 +29,7 @@ from fedbandit.coordinator.operator_commands import apply_operator_command
 from fedbandit.coordinator.state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
 from fedbandit.coordinator.uploads import apply_merge, apply_resend, apply_reserve
 from fedbandit.protocol.view import ViewVersion
+from fedbandit.replication.state_machine import FORMAT_VERSION
 
 _decode_commands = msgspec.msgpack.Decoder(list[Command]).decode
 
@@ -41,10 +42,10 @@ class CoordinatorMachine:
         if state is not None:
             self.state = state
 
-    def apply_batch(self, position: int, encoded_commands: bytes) -> None:
-        self.apply_commands(position, _decode_commands(encoded_commands))
+    def apply_batch(self, position: int, encoded_commands: bytes, format_version: int = FORMAT_VERSION) -> None:
+        self.apply_commands(position, _decode_commands(encoded_commands), format_version)
 
-    def apply_commands(self, position: int, commands: Iterable[Command]) -> None:
+    def apply_commands(self, position: int, commands: Iterable[Command], format_version: int = FORMAT_VERSION) -> None:
         state = self.state
         state.version = ViewVersion(state.version.epoch, position)
         for command in commands:
@@ -65,7 +66,7 @@ class CoordinatorMachine:
             elif isinstance(command, RecordEstimates):
                 state.history = state.history.add_point(command)
             elif isinstance(command, ApplyChange):
-                apply_operator_command(state, command)
+                apply_operator_command(state, command, limits_empty_segments=format_version == 2)
             elif isinstance(command, ReportSettings):
                 apply_settings_report(state, command)
             else:

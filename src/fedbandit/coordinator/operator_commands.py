@@ -35,13 +35,19 @@ class Plan:
     holdout_offer_ids: tuple[str, ...] | None = None
 
 
-def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
-    """Record the outcome of an authorized command in `state.change_outcomes`, unless it is there or conflicts."""
+def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, limits_empty_segments: bool) -> None:
+    """Record the outcome of an authorized command in `state.change_outcomes`, unless it is there or conflicts.
+
+    `limits_empty_segments` is the rule of log format 2, in which they counted towards `MAX_SEGMENT_COUNT`.
+    """
     if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
         return
     if has_conflict(state, command.change, command.base_position):
         return
     try:
+        if limits_empty_segments and isinstance(command.change, changes.UpsertStores):
+            names = state.segments.keys() | {enrolment.segment for enrolment in command.change.stores}
+            _check_limit("segments", len(names), MAX_SEGMENT_COUNT)
         summary = apply_change(state, command.change, command.keeps_period_start)
     except InputError as error:
         record_outcome(state, command.command_id, str(error), None)

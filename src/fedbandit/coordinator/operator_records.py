@@ -82,12 +82,12 @@ class TokenRecords(_RecordFile):
         """Return every token that was issued to `store_ids`, by its hash. Of several records, the last counts."""
         return {hash_token(issued.token): issued for _, issued in self._read_records(store_ids)}
 
-    def list_privacy(self, store_ids: Iterable[str]) -> dict[str, list[PrivacyConfig]]:
-        """Return every budget that was issued to each of `store_ids`."""
-        privacy_by_store = defaultdict(list)
+    def list_tokens(self, store_ids: Iterable[str]) -> dict[str, list[IssuedToken]]:
+        """Return the last record of each token of each of `store_ids`, in the order in which they were issued."""
+        records_by_store: dict[str, dict[str, IssuedToken]] = defaultdict(dict)
         for store_id, issued in self._read_records(store_ids):
-            privacy_by_store[store_id].append(issued.privacy)
-        return privacy_by_store
+            records_by_store[store_id][issued.token] = issued
+        return {store_id: list(records.values()) for store_id, records in records_by_store.items()}
 
     def _read_records(self, store_ids: Iterable[str]) -> list[tuple[str, IssuedToken]]:
         decode_privacy = functools.cache(msgspec.json.Decoder(PrivacyConfig).decode)

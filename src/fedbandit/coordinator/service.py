@@ -23,7 +23,7 @@ from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.publisher import publish_estimates
 from fedbandit.coordinator.settings_mirror import SettingsMirror
 from fedbandit.coordinator.state import CoordinatorState
-from fedbandit.coordinator.store_api import StoreRequest, answer_request, check_request
+from fedbandit.coordinator.store_api import UPGRADE_RESPONSE, StoreRequest, answer_request, check_request
 from fedbandit.coordinator.uploads import authenticate_store
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -131,7 +131,7 @@ class Coordinator:
         # Also after a refusal, which is what a store that needs an upgrade gets.
         if version and is_new_version and authenticate_store(state, store_id, request.token_hash):
             self._clock_reporter.new_client_versions[store_id] = version
-        if response.status == 200 and request.known is not None:
+        if (response.status == 200 or response is UPGRADE_RESPONSE) and request.known is not None:
             account = state.accounts[store_id]
             self._clock_reporter.contacted_store_ids.add(account.store_id)
             if account.previous_token_hash is not None and request.token_hash == account.token_hash:

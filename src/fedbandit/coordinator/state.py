@@ -38,6 +38,18 @@ class Section:
 
 EMPTY_ESTIMATES = Section.from_bytes(b"")
 MAX_SEQUENCE_BOUND = 2**30
+_FOUR_ENTRY_MAP_HEADER = b"\x84"
+
+
+def _encode_released_catalogue(catalogue: Catalogue, epoch: int) -> bytes:
+    """Release 0.1.0 refuses unknown fields, and gets a view, which shows it a new epoch, only with a new catalogue.
+
+    The MessagePack map therefore starts with `epoch` under a key that it repeats. The last value of a key counts.
+    """
+    offers = tuple(replace(offer, max_view_age_s=None, prior_rate=None) for offer in catalogue.offers)
+    start_s, end_s = catalogue.campaign_start_s, catalogue.campaign_end_s
+    items = ("campaign_end_s", epoch % 2**31, "offers", offers, "campaign_start_s", start_s, "campaign_end_s", end_s)
+    return _FOUR_ENTRY_MAP_HEADER + b"".join(map(encode_message, items))
 
 
 def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> None:
@@ -192,7 +204,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
     row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
     """The rows that `flushed_evidence` and the segments' `flushed_totals` lack. The checksums include them."""
-    store_catalogues: dict[tuple[str, bool, bool], Section] = {}
+    store_catalogues: dict[tuple[str, bool, bool, int], Section] = {}
     """The cache of `get_store_catalogue`."""
 
     @property
@@ -240,14 +252,11 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return self.aggregation.replayed_epoch < self.version.epoch
 
     def get_store_catalogue(self, account: Account, is_released_format: bool = False) -> Section:
-        """Release 0.1.0 refuses a catalogue with a field that it does not know."""
-        key = (account.segment, account.is_holdout, is_released_format)
+        key = (account.segment, account.is_holdout, is_released_format, self.version.epoch)
         if key not in self.store_catalogues:
             catalogue = self.catalogue.specialize(account.segment, self.holdout_offer_ids if key[1] else None)
-            if is_released_format:
-                offers = tuple(replace(offer, max_view_age_s=None, prior_rate=None) for offer in catalogue.offers)
-                catalogue = replace(catalogue, offers=offers, is_holdout=False)
-            self.store_catalogues[key] = Section.from_bytes(encode_message(catalogue))
+            encoded = _encode_released_catalogue(catalogue, key[3]) if is_released_format else encode_message(catalogue)
+            self.store_catalogues[key] = Section.from_bytes(encoded)
         return self.store_catalogues[key]
 
     def has_current_catalogue(self, account: Account) -> bool:

@@ -32,6 +32,7 @@ UPGRADE_REQUIRED = Refusal(
     retry_after_s=300.0,
 )
 """Answers an outdated store whose catalogue is current. The store shows it as `last_error`, and seals nothing."""
+UPGRADE_RESPONSE = encode_refusal(UPGRADE_REQUIRED)
 _RELEASED_EMPTY_TOTALS = ((),) * 5
 _RELEASED_EMPTY_ESTIMATES = encode_message((0, _RELEASED_EMPTY_TOTALS, b""))
 
@@ -205,7 +206,7 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
     else:
         view = _build_view(state, account, request)
         if request.is_outdated and view.catalogue is None:
-            return encode_refusal(UPGRADE_REQUIRED)
+            return UPGRADE_RESPONSE
         reply = messages.ViewReply(view, ledger, request.held_s)
     return Response(200, encode_message(reply))
 

@@ -108,6 +108,13 @@ def create_authority(name: str) -> Credential:
     return Credential(builder.sign(private_key, hashes.SHA256()), private_key)
 
 
+def backdate_authority(authority: Credential) -> Credential:
+    """Return the same authority, valid from `VALIDITY_START`. A peer may trust either certificate."""
+    subject, expiry = authority.certificate.subject, authority.certificate.not_valid_after_utc
+    builder = _create_builder(subject, authority.private_key, expiry, is_authority=True).issuer_name(subject)
+    return Credential(builder.sign(authority.private_key, hashes.SHA256()), authority.private_key)
+
+
 def cross_sign_authority(predecessor: Credential, successor: Credential) -> x509.Certificate:
     """Return a certificate by which a peer that trusts only `predecessor` accepts what `successor` signs."""
     subject, expiry = successor.certificate.subject, successor.certificate.not_valid_after_utc

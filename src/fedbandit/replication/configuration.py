@@ -54,6 +54,8 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     def __post_init__(self) -> None:
         validate_host(self.host)
+        if "%" in self.host:
+            raise ValueError(f"host {self.host!r} has a zone, which no certificate can name; use another address")
 
     @property
     def peer_url(self) -> str:

@@ -24,8 +24,11 @@ _LENGTH_BYTES = 4
 class StateMachine(Protocol):
     """Deterministic and without I/O."""
 
-    def apply_batch(self, position: int, encoded_commands: bytes) -> None:
-        """Apply a MessagePack array of commands. Consecutive batches can have the same position."""
+    def apply_batch(self, position: int, encoded_commands: bytes, format_version: int) -> None:
+        """Apply a MessagePack array of commands from a record of `format_version`.
+
+        Consecutive batches can have the same position.
+        """
 
     def capture_state(self) -> Iterator[bytes]:
         """Capture the state now, and return an iterator that encodes it in short steps, whatever is applied later."""
@@ -117,7 +120,7 @@ class ReplicatedState(Generic[MachineT]):
             return False
         fragments += (record.payload,)
         if len(fragments) == record.fragment_count:
-            self.machine.apply_batch(self.position, b"".join(fragments))
+            self.machine.apply_batch(self.position, b"".join(fragments), record.format_version)
             fragments = ()
         self._proposers[record.replica_name] = Proposer(self.position, record.nonce, fragments)
         return True

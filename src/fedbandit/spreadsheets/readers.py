@@ -52,6 +52,7 @@ _OFFER_COLUMNS = (
     Column("segments", ("segment",), is_required=False),
     Column("prior_rate", is_required=False, is_numeric=True),
 )
+_RANKING_TITLES = frozenset(("rank", "rate", "expected_value"))
 _UPDATE_COLUMNS = (_OFFER_COLUMNS[0], *(replace(column, is_required=False) for column in _OFFER_COLUMNS[1:]))
 
 
@@ -96,6 +97,11 @@ def _normalize_segment(segment: str) -> str:
 def read_offers(path: Path, options: CsvOptions, listed: Collection[Offer] | None = None) -> list[Offer]:
     """An offer in `listed` keeps the fields whose columns the file lacks, so only `offer_id` is then required."""
     table = read_columns(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options, MAX_OFFER_COUNT)
+    if table.titles.get("segments") == "segment" and _RANKING_TITLES.intersection(table.ignored_columns):
+        raise InputError(
+            f"{path}: in a ranking, the column segment says where an offer was measured; delete the column, "
+            "or rename it to segments to serve the offers only there"
+        )
     return table.parse_rows(_OfferParser(table.rows, options, listed or ()).parse_offer)
 
 

@@ -63,9 +63,11 @@ def command() -> None:
 @_service_option
 def renew_certificates(service: _Service) -> None:
     """Issue new keys and certificates to every replica. Stores need no change."""
-    authority = service.authority
+    authority, started_late = service.authority, service.authority.starts_late
     authority.renew_certificates()
     click.echo(f"Issued new certificates. {_RESTART_ADVICE}")
+    if started_late:
+        click.echo(f"The authority is now also valid for a slow clock. {service.distribution_advice}")
     if authority.is_rotation_due:
         click.echo(
             f"They expire with their authority on {authority.expiry:%F}. Run `fedbandit certificates rotate-authority`."

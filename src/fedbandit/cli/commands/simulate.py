@@ -40,7 +40,7 @@ class LearnerListCommand(click.Command):
     help=f"Any of: {', '.join(list_learner_names())}.",
 )
 @click.option("--seed", type=click.IntRange(min=0), default=0, help="Seed of checkouts, outcomes and noise.")
-@click.option("--epsilon", type=click.FloatRange(0, 1000, min_open=True), default=1.0, help="The budget per store.")
+@click.option("--epsilon", type=click.FloatRange(0, 1000, min_open=True), default=1.0, help="The budget per customer.")
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local")
 @click.option("--outcome-delay", "outcome_delay_s", metavar="SECONDS", type=click.FloatRange(min=0), default=0.0)
 @click.option(

@@ -1,0 +1,107 @@
+"""A chain that release 0.1.0 created, and its stores that still run that release."""
+
+import contextlib
+import http.client
+import sqlite3
+import subprocess
+import sys
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+
+from fedbandit.client.transport import create_tls_context
+from fedbandit.coordinator.changes import ChangePosition, ChangeReceipt, Enrolment, RetireOffers, UpsertStores
+from fedbandit.coordinator.commands import ApplyChange
+from fedbandit.coordinator.operator_records import ChangeRecords
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.codec import decode_message, encode_message, load_toml
+from fedbandit.protocol.messages import ViewRequest
+from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.protocol.view import KnownSections, compute_tag
+from fedbandit.replication import certificates
+from fedbandit.replication.log import Entry, Snapshot
+from fedbandit.replication.state_machine import Record, ReplicatedState, encode_record
+from tests.admin.harness import run_chain
+from tests.coordinator.harness import ADMIN_HASH, InMemoryCoordinator
+from tests.waiting import wait_until
+
+RELEASED_VIEW_PATH = "/v2/view"
+
+
+def download_view(post_request, store_id, catalogue=None):
+    """Return the status, and the view's version and catalogue, for a store that holds `catalogue`."""
+    known = KnownSections(compute_tag(catalogue), b"model") if catalogue else KnownSections()
+    status, body = post_request(RELEASED_VIEW_PATH, store_id, encode_message(ViewRequest(store_id, known)))
+    version, _, catalogue, *_ = decode_message(body, list)[0] if status == 200 else [None] * 3
+    return status, version, catalogue
+
+
+def test_store_gets_a_view_of_each_new_epoch_with_the_same_offers():
+    coordinator = InMemoryCoordinator()
+    backup, (_, _, catalogue) = coordinator.create_backup(), download_view(coordinator.post, "a")
+    for _ in range(2):
+        assert download_view(coordinator.post, "a", catalogue)[0] == 404
+        coordinator.advance_time()
+        coordinator.restore_backup(backup)
+        status, version, catalogue = download_view(coordinator.post, "a", catalogue)
+        assert (status, version) == (200, list(coordinator.state.version))
+        assert decode_message(catalogue, Catalogue) == coordinator.state.catalogue
+
+
+def test_store_with_the_current_offers_ends_its_token_rotation(tmp_path):
+    def post_request(path, store_id, body):
+        config = load_toml(chain.get_store_path(store_id), StoreConfig)
+        context = create_tls_context(config.ca_certificate)
+        connection = http.client.HTTPSConnection(urlsplit(config.replica_urls[0]).netloc, context=context)
+        with contextlib.closing(connection):
+            connection.request("POST", path, body, {"authorization": f"Bearer {config.token}"})
+            response = connection.getresponse()
+            return response.status, response.read()
+
+    with run_chain(tmp_path) as chain:
+        _, _, catalogue = download_view(post_request, "001")
+        chain.run_command("stores", "rotate-tokens")
+        assert download_view(post_request, "001", catalogue)[0] == 404
+        wait_until(lambda: not chain.admin.get_store("001").has_previous_token)
+
+
+@pytest.mark.parametrize("format_version, expected_segment", [(2, "first0"), (3, "second0"), (4, "second0")])
+def test_import_replays_under_the_segment_limit_of_its_log_format(format_version, expected_segment):
+    coordinator, commands = InMemoryCoordinator(), []
+    for name in ("first", "second"):
+        enrolments = tuple(Enrolment(str(index), f"{name}{index}", bytes(32), 1) for index in range(150))
+        commands.append(ApplyChange(name, ADMIN_HASH, UpsertStores(enrolments)))
+    replicated = ReplicatedState(coordinator.machine)
+    replicated.restore_snapshot(Snapshot(0, coordinator.create_backup()))
+    record = Record(format_version, "replica-1", b"nonce", 0, 0, 1, encode_message(commands))
+    replicated.apply_entry(Entry(1, encode_record(record)))
+    assert coordinator.state.accounts["0"].segment == expected_segment
+
+
+@pytest.mark.parametrize("release_version, released_files", [("0.1.0", "etcd")], indirect=["released_files"])
+def test_renewal_makes_the_authority_valid_for_a_slow_clock(released_files):
+    directory = released_files.directory
+    (previous,) = certificates.read_bundle(directory / "ca.crt")
+    assert "stores write-configs" in released_files.run_command("certificates", "renew")
+    (authority,) = certificates.read_bundle(directory / "ca.crt")
+    assert authority.not_valid_before_utc == certificates.VALIDITY_START < previous.not_valid_before_utc
+    assert released_files.admin.config.ca_certificate == (directory / "ca.crt").read_text()
+    for trusted in (previous, authority):
+        certificates.read_bundle(directory / "replica-1" / "server.crt")[0].verify_directly_issued_by(trusted)
+
+
+def test_converted_changes_have_format_2_and_their_confirmed_order(tmp_path):
+    records, output_path = ChangeRecords(tmp_path / "changes.sqlite"), tmp_path / "converted.sqlite"
+    for offer_id in ("second", "interrupted", "first", "unsupported"):
+        records.add_change(offer_id, ChangePosition(1, 4), RetireOffers((offer_id,)))
+    for number, offer_id in enumerate(("first", "second", "unsupported"), 4):
+        records.confirm_change(offer_id, ChangeReceipt(1, number, 0))
+    with contextlib.closing(sqlite3.connect(records.path)) as connection, connection:
+        connection.execute("UPDATE changes SET change = ? WHERE command_id = 'unsupported'", [b'{"type": "other"}'])
+    tool_path = Path(__file__).parents[2] / "tools" / "convert_changes.py"
+    assert subprocess.check_output([sys.executable, tool_path, records.path, output_path]).count(b"Omitted") == 2
+    with contextlib.closing(sqlite3.connect(output_path)) as connection:
+        assert connection.execute("PRAGMA user_version").fetchone() == (2,)
+    converted = [(record.position, record.change.offer_ids) for record in ChangeRecords(output_path).list_changes()]
+    assert converted == [((1, 4), ("first",)), ((1, 5), ("second",))]
