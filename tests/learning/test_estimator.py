@@ -1,5 +1,7 @@
 """The chain's fit recovers what was planted in its evidence, and no rows make it fail."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy import stats
@@ -10,6 +12,7 @@ from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view import delay
 from fedbandit.learning.view import demand as lottery
 from fedbandit.learning.view.model import decode_model, encode_model
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.samples import BUDGET, START_S, describe_chain, draw_evidence, estimate_prior
 
@@ -104,6 +107,36 @@ def test_daily_cycle_is_recovered(rng, amplitude):
     tables = [draw_evidence(chain, rates * np.exp(row), each, rng) for row, each in zip(cycle, times_s, strict=True)]
     prior = estimate_prior(np.concatenate(tables), chain)
     assert np.std((prior.cycle_profile.T @ prior.cycle_loadings)[hours] - cycle) < 0.08
+
+
+def draw_days(rng, daily_factors):
+    """Return the prior after these days, on each of which all rates have one factor."""
+    rates, times_s = draw_rates(rng, 60), START_S + np.arange(3, 24 * len(daily_factors), 6) * HOUR_S
+    chain = describe_chain(60, OFFER_COUNT, times_s[-1] + 600)
+    factors = np.repeat(daily_factors, 4)
+    tables = [draw_evidence(chain, rates * factor, each, rng) for factor, each in zip(factors, times_s, strict=True)]
+    return estimate_prior(np.concatenate(tables), chain)
+
+
+@pytest.mark.parametrize("day_count", [10, 13])
+def test_one_day_without_redemptions_is_no_weekly_cycle(rng, day_count):
+    prior = draw_days(rng, np.arange(day_count) != 5)
+    assert prior.mean_rate == pytest.approx(MEAN_RATES, rel=0.2)
+    assert np.abs(prior.cycle_profile.T @ prior.cycle_loadings).max() < 0.1
+
+
+def test_second_weekend_of_all_offers_is_a_weekly_cycle(rng):
+    prior = draw_days(rng, np.where(np.arange(16) % 7 < 5, 1, 2))
+    cycle = prior.cycle_profile.T @ prior.cycle_loadings
+    assert cycle[5 * 24 + 15] - cycle[2 * 24 + 15] == pytest.approx(np.log(2), abs=0.15)
+
+
+@pytest.mark.parametrize("prior_rate", [1e-4, 0.9])
+def test_prior_rate_of_one_offer_does_not_move_the_others(prior_rate):
+    chain = describe_chain(30, OFFER_COUNT, START_S)
+    offers = (Offer("0", prior_rate=prior_rate), *chain.catalogue.offers[1:])
+    prior = estimate_prior(create_evidence_table(), replace(chain, catalogue=Catalogue(offers, START_S)))
+    assert prior.mean_rate[1:] == pytest.approx(estimate_prior(create_evidence_table(), chain).mean_rate[1:])
 
 
 @pytest.mark.parametrize("median_delay_s", [HOUR_S, DAY_S])

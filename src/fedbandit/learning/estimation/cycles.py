@@ -60,9 +60,7 @@ def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_va
     precision, score = precision * retention, score * retention
     jump_variance = _find_daily_jumps(precision.sum(axis=1), score.sum(axis=1))
     step_variance = step_variance + jump_variance
-    # The hour of a jump is unknown, so the days around it say little about that offer's cycle.
-    nearby = np.pad(jump_variance, ((1, 0), (0, 0))) + np.pad(jump_variance, ((0, 1), (0, 0)))
-    retention = 1 / (1 + precision.sum(axis=1, keepdims=True) * nearby[:, None])
+    retention = _discount_jump_days(precision, jump_variance)
     precision, score = precision * retention, score * retention
     days = first_day + np.arange(len(precision))
     features = _FEATURES[(24 * days[:, None] + np.arange(24)) % HOURS_PER_WEEK]
@@ -72,8 +70,10 @@ def fit_cycles(precision: FloatArray, score: FloatArray, first_day: int, step_va
     common_score = (score - precision * offer_mean).sum(axis=2, keepdims=True)
     profiles, loadings = [], []
 
-    level_steps = np.full((len(step_variance), 1), constants.DRIFT_VARIANCE_PER_DAY + constants.CELL_VARIANCE)
     retention = 1 / (1 + total * constants.CELL_VARIANCE) / 2
+    shock_variance = _find_common_shocks((total * retention).sum(axis=1), (common_score * retention).sum(axis=1))
+    level_steps = constants.DRIFT_VARIANCE_PER_DAY + constants.CELL_VARIANCE + shock_variance
+    retention *= _discount_jump_days(total * retention, shock_variance)
     if factor := _fit_factor(*_integrate_walks(total * retention, common_score * retention, features, level_steps)):
         profiles.append(factor[0] * factor[1])
         loadings.append(np.ones(precision.shape[2]))
@@ -98,6 +98,22 @@ def _find_daily_jumps(precision: FloatArray, score: FloatArray) -> FloatArray:
     steps -= np.median(steps, axis=1, keepdims=True) if len(steps) else 0.0
     typical = variance[1:] + variance[:-1] + np.median(steps**2, axis=1, keepdims=True) + constants.CYCLE_SD**2 / 4
     return np.asarray(np.maximum(steps**2 - constants.RESIDUAL_LIMIT**2 * typical, 0.0))
+
+
+def _find_common_shocks(precision: FloatArray, score: FloatArray) -> FloatArray:
+    """Return, by step between days, the variance of a change in all offers that no other week repeats on that day."""
+    variance = 1 / (precision + 1 / constants.STORE.jump_variance)
+    steps, noise = np.diff(score * variance, axis=0), variance[1:] + variance[:-1]
+    distances = np.arange(len(steps))[:, None] - np.arange(len(steps))
+    is_repeated = (distances % 7 == 0) & (distances != 0) & (np.abs(steps - steps.T) < np.abs(steps) / 2)
+    excess = np.maximum(steps**2 - constants.RESIDUAL_LIMIT**2 * noise, 0.0)
+    return np.asarray(excess * ~is_repeated.any(axis=1, keepdims=True))
+
+
+def _discount_jump_days(precision: FloatArray, jump_variance: FloatArray) -> FloatArray:
+    """Return the evidence's weight. The hour of a jump is unknown, so the days around it say little about a cycle."""
+    nearby = np.pad(jump_variance, ((1, 0), (0, 0))) + np.pad(jump_variance, ((0, 1), (0, 0)))
+    return np.asarray(1 / (1 + precision.sum(axis=1, keepdims=True) * nearby[:, None]))
 
 
 def _integrate_walks(

@@ -260,7 +260,9 @@ def fit_delays(
     shares, offers = fit.reported_shares, fit.offers
     # The common level is left free, because it cannot be told from the share reported at one wait.
     relative = fit.paths.offer[0] - offers.prior.log_rate
-    weight = weighted.trust / (1 + fit.structure.spread[rows.offers] * weighted.expected)
+    weight = weighted.trust / (
+        1 + (fit.structure.spread[rows.offers] + fit.structure.level_variance) * weighted.expected
+    )
     expected = (
         weighted.expected
         / shares[rows.offers, rows.age_bins]

@@ -93,7 +93,7 @@ def get_initial_log_rates(values: FloatArray, prior_rates: FloatArray) -> FloatA
     """Return the log rates that are expected before any evidence. A prior rate is NaN if the catalogue has none."""
     is_known = np.isfinite(prior_rates)
     log_rates = np.log(np.clip(np.where(is_known, prior_rates, constants.DEFAULT_RATE), 1e-4, 1.0))
-    typical = log_rates[is_known].mean() if is_known.any() else np.log(constants.DEFAULT_RATE)
+    typical = np.median(log_rates) if len(log_rates) else 0.0  # A few exceptional offers say little about the others.
     return np.asarray(np.where(is_known, log_rates, typical + constants.VALUE_SLOPE * center_log_values(values)))
 
 
