@@ -36,6 +36,7 @@ def test_wiped_store_spends_nothing_in_the_period_of_a_restore(tmp_path, is_rene
     store = Store(coordinator, tmp_path / "new", config=RENEWING_CONFIG)
     store.restart_after_crash()
     assert (spend_budget(store), store.status.reached_limit, store.status.epsilon_spent) == (0, "all_customers", 1)
+    assert "stores confirm-new" in store.status.last_error
     store.skip_time((29 if is_renewed else 27) * DAY_S)
     assert (spend_budget(store), store.status.lifetime_epsilon) == ((5, 2) if is_renewed else (0, 1))
 

@@ -1,4 +1,4 @@
-"""The known issues of restores, as expected failures."""
+"""The known issues of restores and wipes, as expected failures."""
 
 import shutil
 
@@ -11,6 +11,7 @@ from tests.aggregator.harness import InMemoryDriver
 from tests.aggregator.test_restores import create_parties, merge_increments, set_checkpoint_interval
 from tests.client.harness import Coordinator, ManualClock, SnapshotClient, Store
 from tests.client.test_budget import spend_budget
+from tests.client.test_customer_filter import list_sums, open_store, release_round
 from tests.coordinator.harness import InMemoryCoordinator
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
@@ -36,6 +37,14 @@ def test_snapshot_spends_nothing_if_no_copy_of_the_settings_shows_later_grants(t
     spend_budget(store)
     coordinator.restore_backup(backup)
     assert spend_budget(Store(coordinator, tmp_path / "snapshot", client_class=SnapshotClient)) == 0
+
+
+def test_store_without_its_state_directory_shares_new_customers(tmp_path):
+    lost = open_store(tmp_path / "lost")
+    release_round(lost)
+    store = open_store(tmp_path / "new", lost.coordinator)
+    release_round(store)
+    assert list_sums(store) == [0]
 
 
 @set_checkpoint_interval(2)

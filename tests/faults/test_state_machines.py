@@ -121,6 +121,17 @@ class CopiedStoreMachine(UnreliableLinkMachine):
         store.run_steps(deliveries)
         self.start_copy(store.enrolment, source, is_clone, is_snapshot)
 
+    @rule(index=indices, deliveries=deliveries, is_backup_outdated=st.booleans())
+    def lose_database(self, index, deliveries, is_backup_outdated):
+        """Only the backup of the charges remains."""
+        store = self.get_store(index)
+        outdated = store.copy_state()
+        store.run_steps(deliveries)
+        source = outdated if is_backup_outdated else store.copy_state()
+        for path in source.glob("store.sqlite3*"):
+            path.unlink()
+        self.start_copy(store.enrolment, source, is_clone=False, is_snapshot=False)
+
     @rule(index=indices)
     def upgrade_store(self, index):
         store = self.get_store(index)

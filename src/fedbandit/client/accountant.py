@@ -149,6 +149,11 @@ class Accountant:
             self.keys.clear_charges()
             self._save_account()
 
+    def restart_period(self) -> None:
+        """Keep the charges for a whole period from the next `renew_budget` call."""
+        self._account.period_start_s = math.inf
+        self._save_account()
+
     def charge_increment(self, cost: int, key_hashes: Collection[int | None]) -> None:
         budget_left = min(map(self.get_budget_left, key_hashes))
         if not self.min_cost <= cost <= budget_left:

@@ -115,6 +115,12 @@ class Engine:
         self._padding_real_s = 0.0
         self._timeline = Timeline(clock, saved)
         self._next_persist_s = self._next_checkpoint_s = self._timeline.get_elapsed_s()
+        charges = Records()
+        if self._database is not None and saved_store_id is None:
+            charges = self._database.charge_backup.load_charges(config.store_id)
+            saved.apply_changes(charges)
+            self._unsaved.apply_changes(charges)
+        self._saved_grant_state: tuple[int, int] | None = None
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
         releases = ReleaseTable(self._database, self._unsaved)
         self._uploader = dependencies.uploader_class(config, self._accountant, releases, saved, self._unsaved)
@@ -123,6 +129,8 @@ class Engine:
         is_original = dependencies.copy_detector.verify_marker(saved)
         if is_original is False:
             self._uploader.mark_as_copy()
+        if charges.tables:
+            self._uploader.mark_as_rebuilt()
         if self._is_durable_commit_due:  # The recovered records can hold a seal, which needs a new marker.
             dependencies.copy_detector.expire_marker()
         view = load_view(saved)
@@ -234,6 +242,7 @@ class Engine:
         errors = (
             storage_error,
             self.synchronizer.last_error,
+            accountant.error,
             None if view is None else view.model_error,
             self._dependencies.blocklist.error,
             *self.decider.describe_withholding(),
@@ -334,13 +343,20 @@ class Engine:
             if is_checkpoint_due:  # Before the commit, or an outcome could decide which step syncs the log's header.
                 self._checkpoint_log(self._database)
             snapshot_count, on_wait = self._started_count, self._persist_during_disk_wait
+            grant_state = self._uploader.grant_state
             try:
-                self._database.commit_records(self._unsaved, on_wait, is_durable=self._is_durable_commit_due)
+                self._database.commit_records(
+                    self._unsaved,
+                    on_wait,
+                    is_durable=self._is_durable_commit_due,
+                    saves_charges=grant_state != self._saved_grant_state,
+                )
             except StorageError as error:
                 self._write_error, self._checkpoint_error = error, None
                 self._storage_error = f"{error}; no increment is released until a write succeeds"
                 return
             self._storage_error = self._write_error = None
+            self._saved_grant_state = grant_state
             self._written_count, self._saved_real_s = snapshot_count, time.monotonic()
             if self._is_durable_commit_due:
                 self._synced_count = snapshot_count

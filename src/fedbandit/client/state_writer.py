@@ -11,6 +11,7 @@ from concurrent.futures import wait
 from pathlib import Path
 from typing import TypeVar
 
+from fedbandit.client.charge_backup import ChargeBackup
 from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.file_task import QUICK_IO_TIMEOUT_S
@@ -34,6 +35,7 @@ class StateWriter:
         self._path = directory.absolute() / FILE_NAME
         self._database, self._copy_detector = database, copy_detector
         self._overflow = OverflowFile(directory)
+        self.charge_backup = ChargeBackup(database, directory)
         self._database_worker = Worker("fedbandit-database", is_threaded=is_threaded)
         self._overflow_worker = Worker("fedbandit-overflow", is_threaded=is_threaded)
         self._committed_number = self._snapshot_number = self._timeout_count = 0
@@ -56,13 +58,17 @@ class StateWriter:
     def checkpoint_log(self, on_wait: OnWait) -> bool:
         return self._run_call(self._database.checkpoint_log, on_wait)
 
-    def commit_records(self, unsaved: Records, on_wait: OnWait, *, is_durable: bool) -> None:
+    def commit_records(
+        self, unsaved: Records, on_wait: OnWait, *, is_durable: bool, saves_charges: bool = False
+    ) -> None:
         """Remove the committed rows from `unsaved`, which keeps what `on_wait` has added."""
 
         def commit_snapshot() -> None:
             self._copy_detector.create_marker(snapshot)
             self._database.commit_records(snapshot, is_durable=is_durable)
             self._copy_detector.delete_expired_markers()
+            if saves_charges:
+                self.charge_backup.save_charges()
 
         committed, snapshot = unsaved.copy_rows(), self._number_snapshot(unsaved)
         self._run_call(commit_snapshot, on_wait)

@@ -92,6 +92,11 @@ class Uploader:
         return self._progress.version
 
     @property
+    def grant_state(self) -> tuple[int, int] | None:
+        """Changes with each grant and epoch that the accounts include. None before the first grant."""
+        return (self.epoch, self._progress.explained_cost) if self._progress.explained_cost else None
+
+    @property
     def acknowledged_sequence(self) -> int:
         acknowledgement = self._highest_acknowledgement
         return 0 if acknowledgement is None else acknowledgement.sequence
@@ -153,6 +158,12 @@ class Uploader:
         """Record that another copy of this state may have received grants that only the ledger can show."""
         self._progress.is_copy = True
         self._save_progress()
+
+    def mark_as_rebuilt(self) -> None:
+        """Record that the accounts come from a backup, and that their times are those of a lost timeline."""
+        self._accountant.restart_period()
+        self._progress.next_seal_s = -math.inf
+        self.mark_as_copy()
 
     def observe_ledger(self, version: ViewVersion, ledger: Ledger) -> bool:
         """Adopt `version` and `ledger`. Return True if another copy may have released the shared decisions.
