@@ -15,7 +15,7 @@ from typing import Literal
 
 import msgspec
 
-from fedbandit.client.results import OutcomeResult
+from fedbandit.client.results import Decision, OutcomeResult
 from fedbandit.protocol.view import ViewVersion
 
 FILE_SUFFIX = ".history"
@@ -185,6 +185,53 @@ class RunSettled(_Event):
     storm_start_s: float | None = None
 
 
+class TerminalDecided(_Event):
+    process_id: int
+    terminal_name: str
+    start_s: float
+    eligible_offer_id: str | None
+    """None if every offer was eligible."""
+    decision: Decision
+
+
+class TerminalOutcomeQueued(_Event):
+    process_id: int
+    decision_id: str
+
+
+class TerminalSaved(_Event):
+    """A write of the terminal's state from `start_s` until `time_s` succeeded."""
+
+    process_id: int
+    start_s: float
+
+
+class TerminalKilled(_Event):
+    process_id: int
+
+
+class AgentStarted(_Event):
+    """Written before the start."""
+
+
+class AgentKilled(_Event):
+    """Written after the exit."""
+
+
+class RecallAwaited(_Event):
+    """No fault was active from `start_s` until `time_s`, after the round in which the offer was recalled."""
+
+    start_s: float
+    offer_id: str
+    follows_outage: bool
+
+
+class OutcomesVerified(_Event):
+    """What the agent answered when each outcome of its terminals was repeated, after the terminals had closed."""
+
+    results: dict[str, OutcomeResult]
+
+
 Event = (
     FileHeader
     | RequestSent
@@ -207,6 +254,14 @@ Event = (
     | StateRead
     | StormStarted
     | RunSettled
+    | TerminalDecided
+    | TerminalOutcomeQueued
+    | TerminalSaved
+    | TerminalKilled
+    | AgentStarted
+    | AgentKilled
+    | RecallAwaited
+    | OutcomesVerified
 )
 
 _decode_event = msgspec.msgpack.Decoder(Event).decode

@@ -6,11 +6,15 @@ import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from tests.faults.cluster import Cluster
 from tests.faults.events import EventWriter, StoreEnrolled
 from tests.faults.fleet import Fleet
 from tests.faults.probes import BatchProbes, Probes
+
+if TYPE_CHECKING:
+    from tests.faults.agent_store import AgentStore
 
 
 class Requirement(enum.Enum):
@@ -21,6 +25,7 @@ class Requirement(enum.Enum):
     PEERS = "at least 3 replicas"
     NAMESPACES = "user namespaces or root, with unshare and ip"
     STRACE = "strace"
+    TERMINALS = "an agent on this machine"
 
 
 @dataclass(frozen=True)
@@ -36,6 +41,7 @@ class System:
     cluster: Cluster | None = None
     aggregator: Cluster | None = None
     aggregator_probes: BatchProbes | None = None
+    agent_store: "AgentStore | None" = None
 
 
 @dataclass(frozen=True)

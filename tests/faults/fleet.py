@@ -16,8 +16,8 @@ from tests.faults.store_process import Load, StoreAssignment
 
 RESTART_INTERVAL_S = 0.2
 
-_context = multiprocessing.get_context("forkserver")
-_context.set_forkserver_preload(["tests.faults.fork_server"])
+PROCESS_CONTEXT = multiprocessing.get_context("forkserver")
+PROCESS_CONTEXT.set_forkserver_preload(["tests.faults.fork_server"])
 
 
 @dataclass(eq=False)
@@ -116,7 +116,7 @@ class Fleet:
             with self._lock:
                 is_current = not store.assignment.is_clone or store in self._clones
                 if is_current and not store.stop_count and not (store.process and store.process.is_alive()):
-                    process = _context.Process(target=store_process.run_store, args=[store.assignment])
+                    process = PROCESS_CONTEXT.Process(target=store_process.run_store, args=[store.assignment])
                     process.start()
                     store.process = process
 

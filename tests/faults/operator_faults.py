@@ -31,9 +31,9 @@ define_recovery_fault = functools.partial(
 )
 
 
-def _open_session(system: System) -> AdminSession:
+def open_session(system: System, retry_timeout_s: float = 3.0) -> AdminSession:
     session = AdminSession(system.deployment_directory / ADMIN_FILE_NAME)
-    session.client = AdminClient(session.client.config, retry_timeout_s=3)
+    session.client = AdminClient(session.client.config, retry_timeout_s=retry_timeout_s)
     return session
 
 
@@ -44,11 +44,11 @@ def record_state(system: System, is_required: bool = True) -> None:
         system.writer.write(events.StateRead(time.time(), decode_backup(client.send_request(BACKUP_PATH), path)[1]))
 
 
-def _change_offer(system: System, change: Change, offer_id: str, value: float | None) -> bool:
+def change_offer(system: System, change: Change, offer_id: str, value: float | None) -> bool:
     """Apply `change` as the command line does, so that a restore repeats it. Return whether it was confirmed."""
     start_s, is_confirmed = time.time(), False
     with contextlib.suppress(UnavailableError):
-        _open_session(system).apply_change(change)
+        open_session(system).apply_change(change)
         is_confirmed = True
     system.writer.write(events.OfferChanged(time.time(), start_s, offer_id, value, is_confirmed))
     return is_confirmed
@@ -59,13 +59,13 @@ def change_catalogue(system, random_source):
     """Add, revalue or retire an offer. That is no failure, but it must not disturb the totals during one."""
     offer = Offer(f"added-offer-{random_source.randrange(ADDED_OFFER_COUNT)}", value=random_source.uniform(1, 2))
     is_retired = random_source.random() < 0.3
-    if _change_offer(system, UpsertOffers((offer,)), offer.offer_id, offer.value) and is_retired:
-        _change_offer(system, RetireOffers((offer.offer_id,)), offer.offer_id, None)
+    if change_offer(system, UpsertOffers((offer,)), offer.offer_id, offer.value) and is_retired:
+        change_offer(system, RetireOffers((offer.offer_id,)), offer.offer_id, None)
     yield offer.offer_id + ", retired" * is_retired
 
 
 def create_backup(system: System) -> None:
-    content = _open_session(system).client.send_request(BACKUP_PATH)
+    content = open_session(system).client.send_request(BACKUP_PATH)
     (system.deployment_directory / f"backup-{time.time_ns()}").write_bytes(content)
 
 
@@ -92,7 +92,7 @@ def restore_old_backup(system, random_source):
     with enter_all(each.stop() for each in system.cluster.replicas):
         _delete_archives(system)
         _record_epoch(
-            system, version, recovery.restore_backup(replica.config, path, _open_session(system).changes).epoch
+            system, version, recovery.restore_backup(replica.config, path, open_session(system).changes).epoch
         )
 
 
@@ -107,5 +107,5 @@ def force_start_from_lagging_replica(system, random_source):
                 replica.wipe_disk()
             _delete_archives(system)
             position = asyncio.run(read_log_offline(survivor.config.replication))[-1].position
-            epoch = recovery.force_start(survivor.config, _open_session(system).changes).epoch
+            epoch = recovery.force_start(survivor.config, open_session(system).changes).epoch
             _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)

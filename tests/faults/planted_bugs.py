@@ -22,6 +22,7 @@ from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.messages import UploadRequest
+from tests.faults import terminal_bugs
 
 
 class RedrawingUploader(Uploader):
@@ -246,6 +247,8 @@ class PlantedBug:
     substitute_in_replica: Callable[[], None] = lambda: None
     substitute_in_store: Callable[[], None] = lambda: None
     uploader_class: type[Uploader] = Uploader
+    substitute_in_agent: Callable[[], None] = lambda: None
+    substitute_in_terminal: Callable[[], None] = lambda: None
     replica_count: int = 1
     """The fewest that expose the bug."""
     privacy_mode: str = "local"
@@ -278,6 +281,22 @@ PLANTED_BUGS = {
     ),
     "keys-forgotten": PlantedBug(
         "kill_store", "check_budget_is_never_exceeded", substitute_in_store=_forget_keys_at_start
+    ),
+    "ranking-not-saved": PlantedBug(
+        "restart_terminals_alone_after_recall",
+        "check_terminal_versions_never_decrease",
+        substitute_in_terminal=terminal_bugs.save_only_first_ranking,
+    ),
+    "reports-deleted-early": PlantedBug(
+        "kill_agent", "check_terminal_outcomes_are_saved", substitute_in_terminal=terminal_bugs.delete_sent_reports
+    ),
+    "ranking-lags-decisions": PlantedBug(
+        "kill_agent_after_recall",
+        "check_recalls_stay_obeyed",
+        substitute_in_terminal=terminal_bugs.skip_refresh_after_decision,
+    ),
+    "hold-lost-for-ever": PlantedBug(
+        "recall_offer", "check_recall_delay", substitute_in_agent=terminal_bugs.stop_downloads_after_new_offer
     ),
     "batch-noised-again": CohortBug("replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
     "overlap-unmasked": CohortBug(

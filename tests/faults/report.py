@@ -26,6 +26,7 @@ def build_report(history: History) -> dict:
         "request_count": len(history.exchanges),
         "acknowledged_count": sum(bool(release.acknowledged_uploads) for release in history.releases.values()),
         "held_reply_count": sum(exchange.held_s > 0 for exchange in history.exchanges),
+        "terminal_decision_count": len(history.get_events(events.TerminalDecided)),
         "fault_count": sum(len(event.fault_names) for event in rounds),
         "violation_count": len(violations),
         "violation_counts": {checker: len(group) for checker, group in examples.items()},

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from fedbandit.aggregator.deployment import create_aggregator_deployment
 from tests.faults import chain, events, sandbox, schedule
+from tests.faults.agent_store import start_agent_store
 from tests.faults.aggregator_faults import AGGREGATOR_FAULTS
 from tests.faults.cluster import Cluster
 from tests.faults.fault import Fault, Requirement, System
@@ -21,10 +22,25 @@ from tests.faults.report import build_report
 from tests.faults.store_faults import STORE_FAULTS
 from tests.faults.store_process import Load
 from tests.faults.syscalls import can_inject_into_syscalls
+from tests.faults.terminal_faults import RECALL_FAULTS, TERMINAL_FAULTS
 from tests.faults.waiting import wait_until
 
-FAULTS = {fault.name: fault for fault in (*REPLICA_FAULTS, *STORE_FAULTS, *AGGREGATOR_FAULTS, *OPERATOR_FAULTS)}
-LOAD_FAULT_NAMES = [name for name, fault in FAULTS.items() if Requirement.INTACT_LEDGER not in fault.requirements]
+FAULTS = {
+    fault.name: fault
+    for fault in (
+        *REPLICA_FAULTS,
+        *STORE_FAULTS,
+        *AGGREGATOR_FAULTS,
+        *OPERATOR_FAULTS,
+        *TERMINAL_FAULTS,
+        *RECALL_FAULTS,
+    )
+}
+LOAD_FAULT_NAMES = [
+    name
+    for name, fault in FAULTS.items()
+    if fault.requirements.isdisjoint({Requirement.INTACT_LEDGER, Requirement.TERMINALS})
+]
 """The faults that keep the stores' state directories, for a run whose replicas the harness does not control."""
 START_TIMEOUT_S = 120.0
 WARM_UP_INCREMENT_COUNT = 100
@@ -60,6 +76,7 @@ def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dic
         Requirement.PEERS: cluster is not None and len(cluster.replicas) > 1,
         Requirement.NAMESPACES: cluster is not None and cluster.network is not None,
         Requirement.STRACE: can_inject_into_syscalls(),
+        Requirement.TERMINALS: system.agent_store is not None,
     }
     faults, skipped_names = [], {}
     for fault in (FAULTS[name] for name in options.fault_names or FAULTS):
@@ -126,10 +143,15 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
         schedule.wait_for_acknowledgements(system, WARM_UP_INCREMENT_COUNT)
     end_s = time.time() + options.duration_s
     for fault_round in schedule.draw_rounds(faults, options.seed, options.max_round_size) if faults else []:
+        has_recall = any(fault in RECALL_FAULTS for fault in fault_round.faults)
+        if has_recall:
+            system.agent_store.prepare_recall()
         if options.planted_bug:  # A broken product need not recover.
             schedule.inject_round(system, fault_round)
         elif not schedule.run_round(system, fault_round):
             break
+        if has_recall:
+            system.agent_store.wait_for_recall(any(Requirement.REPLICAS in f.requirements for f in fault_round.faults))
         record_state(system, is_required=not options.planted_bug)
         if time.time() > end_s:
             if not options.planted_bug:
@@ -163,7 +185,13 @@ def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
         stores = chain.create_stores(options.store_count)
         load = (Load.for_storms if options.is_storm_test else Load)(clock, planted_bug=options.planted_bug)
         directories = (directory / "stores", directory / "history")
-        yield replace(stack.enter_context(start_stores(deployment_directory, stores, load, *directories)), **parts)
+        system = replace(stack.enter_context(start_stores(deployment_directory, stores, load, *directories)), **parts)
+        has_terminals = any(
+            Requirement.TERMINALS in FAULTS[name].requirements for name in options.fault_names or FAULTS
+        )
+        if has_terminals and not options.is_storm_test:
+            system = stack.enter_context(start_agent_store(system, directory / "agent"))
+        yield system
 
 
 def run_locally(options: RunOptions, directory: Path) -> dict:

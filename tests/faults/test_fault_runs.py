@@ -8,6 +8,7 @@ import pytest
 
 from tests.faults.cluster import REPOSITORY_DIRECTORY
 from tests.faults.planted_bugs import PLANTED_BUGS
+from tests.faults.terminal_faults import RECALL_FAULTS, TERMINAL_FAULTS
 
 SEARCH_DURATIONS_S = (6, 15, 30, 60)
 
@@ -26,8 +27,15 @@ def test_promises_hold_under_faults(tmp_path, arguments):
     exit_code, report = run_harness(tmp_path, *arguments.split(), "--duration", "20")
     assert report["violations"] == []
     assert exit_code == 0
-    assert report["fault_count"] > 0 and report["held_reply_count"] > 0
+    assert report["fault_count"] > 0 and report["held_reply_count"] > 0 and report["terminal_decision_count"] > 0
     assert report["request_count"] > report["acknowledged_count"] > 0
+
+
+def test_terminals_keep_their_promises_under_each_of_their_faults(tmp_path):
+    options = [f"--fault={fault.name}" for fault in (*TERMINAL_FAULTS, *RECALL_FAULTS)]
+    exit_code, report = run_harness(tmp_path, *options, "--replicas", "1", "--duration", "40")
+    assert (report["violations"], exit_code) == ([], 0)
+    assert report["fault_count"] > 0 and report["terminal_decision_count"] > 0
 
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)

@@ -12,6 +12,7 @@ from tests.faults.checkers import (
     noise,
     outcomes,
     privacy,
+    terminals,
     totals,
     views,
 )
@@ -59,6 +60,12 @@ CHECKERS = {
         decisions.check_view_age_is_not_overstated,
     ),
     "Outcomes": (outcomes.check_outcomes_are_durable, outcomes.check_decision_ids_are_unique),
+    "Terminals": (
+        terminals.check_terminal_versions_never_decrease,
+        terminals.check_terminal_outcomes_are_saved,
+        terminals.check_recall_delay,
+        terminals.check_recalls_stay_obeyed,
+    ),
     "Operations": (changes.check_offer_changes_are_durable, delivery.check_errors_carry_a_refusal),
     "Recovery": (delivery.check_recovery,),
 }

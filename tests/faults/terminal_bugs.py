@@ -1,0 +1,51 @@
+"""Deliberate bugs of the agent and its terminals, for `planted_bugs`."""
+
+import math
+
+from fedbandit.client.agent.decision_channel import DecisionChannel
+from fedbandit.client.agent.report_queue import ReportQueue
+from fedbandit.client.agent.terminal import TerminalClient
+from fedbandit.client.agent.terminal_state import EMPTY_RANKING, TerminalStateFile
+from fedbandit.client.engine import Engine
+
+
+def save_only_first_ranking() -> None:
+    """A terminal keeps its first ranking with a view on disk, and reports newer versions all the same."""
+    save_state = TerminalStateFile.save_state
+
+    def save_with_first_ranking(self, ranking) -> None:
+        save_state(
+            self, ranking if self.ranking is EMPTY_RANKING or not self.ranking.ranking.view_version else self.ranking
+        )
+
+    TerminalStateFile.save_state = save_with_first_ranking
+    TerminalClient._wait_for_saved_ranking = lambda self, end_s: None
+
+
+def delete_sent_reports() -> None:
+    """A terminal deletes a report as soon as the agent has answered."""
+    mark_sent = ReportQueue.mark_sent
+
+    def mark_and_confirm(self, end_number, progress) -> None:
+        mark_sent(self, end_number, None)
+        self.confirm_deliveries(None)
+
+    ReportQueue.mark_sent = mark_and_confirm
+
+
+def skip_refresh_after_decision() -> None:
+    """A terminal's ranking lags its decisions until the next regular refresh."""
+    request_decisions = DecisionChannel.request_decisions
+    DecisionChannel.request_decisions = lambda self, checkout, _: request_decisions(self, checkout, lambda *_: None)
+
+
+def stop_downloads_after_new_offer() -> None:
+    """Once its catalogue has grown, the agent waits for ever for a reply, as after a hold that was lost."""
+    get_next_request_s = Engine._get_next_request_s
+
+    def get_next_request_or_never_s(self) -> float:
+        view = self.decider.view
+        is_lost = view is not None and len(view.catalogue.offers) > len(self._config.catalogue.offers)
+        return math.inf if is_lost else get_next_request_s(self)
+
+    Engine._get_next_request_s = get_next_request_or_never_s
