@@ -20,6 +20,7 @@ from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.version import VERSION
 from tests.admin.harness import STORES, run_chain
 from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
+from tests.coordinator.live import ReplicaClient
 from tests.waiting import wait_until
 
 DAY_S = 86_400
@@ -134,3 +135,21 @@ def test_store_stays_current_after_a_change_that_only_another_segment_receives()
     coordinator.apply(Tick("replica", 1, state.time_ms, tuple(tags), state.catalogue_revision, new_catalogue_tags=tags))
     coordinator.apply_change(UpdateOffers(("tea",), is_paused=True))
     assert [record.has_current_catalogue for record in list_records(coordinator)] == [True, True, False]
+
+
+def test_wiped_store_with_customer_keys_is_out_of_budget_until_the_limit_rises(tmp_path):
+    def is_out_of_budget():
+        store.request_sync()
+        return chain.admin.get_store("001").is_out_of_budget
+
+    with run_chain(tmp_path / "chain") as chain:
+        chain.admin.submit_change(SetBudgets(("001",), 10**9))
+        client = ReplicaClient(chain.deployment)
+        client.exchange(seal_increment("001", 1, {"apple": (10, 3)}, cost=10**9, is_keyed=True), has_keyless=False)
+        assert not chain.admin.get_store("001").is_out_of_budget
+        with chain.open_store("001", is_sealing=False) as store:
+            wait_until(is_out_of_budget)
+            assert store.get_status().reached_limit == "all_customers"
+            assert chain.admin.get_status().stores.counts_by_condition["out-of-budget"] == 1
+            chain.admin.submit_change(SetBudgets(("001",), 10**12))
+            wait_until(lambda: not is_out_of_budget())

@@ -21,6 +21,7 @@ from fedbandit.coordinator.commands import ReportEstimatorFailure, Tick
 from fedbandit.coordinator.estimation_job import JobBuilder
 from fedbandit.coordinator.estimator_process import JobRunner
 from fedbandit.coordinator.evidence import EVIDENCE_ROW, evict_rows
+from fedbandit.coordinator.publication_policy import PUBLICATION_BURST
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import START_S, InMemoryCoordinator
@@ -32,9 +33,10 @@ def connect_stores(coordinator, count):
     coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, tuple(coordinator.state.accounts)[:count]))
 
 
-def append_row(coordinator, index, redemption_count):
+def append_row(coordinator, index, redemption_count, offer_number=None):
+    offer_number = index % 3 if offer_number is None else offer_number
     columns = (index, 1, 0, 6 * 10**7, 94 * 10**7, 1000 * START_S, 3000, 1.0, 1.0, 0.0, 30.0, SLOT_ID, index)
-    coordinator.state.evidence.extend(EVIDENCE_ROW.pack(*columns, index % 3, 100, 100, redemption_count))
+    coordinator.state.evidence.extend(EVIDENCE_ROW.pack(*columns, offer_number, 100, 100, redemption_count))
 
 
 def create_pilot(enrolled_count=100, redemption_count=30, connected_count=100):
@@ -131,3 +133,30 @@ def test_estimator_that_has_never_finished_a_run_becomes_stale():
     assert get_estimator_state() == "failing"
     estimate_tea(coordinator)
     assert get_estimator_state() == "running"
+
+
+def test_lifting_a_segment_limit_keeps_the_weight_of_earlier_rows():
+    def estimate_rate():
+        coordinator.apply(JobRunner().run_job(JobBuilder(False).build_job(coordinator.state)).command)
+        return next(each for each in rank_offers(coordinator.state, "rural") if each.offer_id == "new")
+
+    coordinator = create_pilot()
+    coordinator.apply_change(UpsertStores(tuple(Enrolment(str(index), "rural", None, None) for index in range(8))))
+    coordinator.apply_change(UpsertOffers((Offer("new", segments=("rural",)),)))
+    for index in range(3, 11):
+        append_row(coordinator, index, 10, offer_number=3)
+    expected = estimate_rate()
+    coordinator.advance_time(2**13)
+    coordinator.apply_change(UpsertOffers((Offer("new"),)))
+    actual = estimate_rate()
+    assert (actual.rate, actual.rate_upper) == pytest.approx((expected.rate, expected.rate_upper), rel=0.03)
+
+
+def test_new_estimator_processes_share_one_limit_on_publications():
+    coordinator = InMemoryCoordinator()
+    for _ in range(150):
+        coordinator.apply(JobRunner().run_job(JobBuilder(False).build_job(coordinator.state)).command)
+    assert coordinator.state.estimates_revision == 1 + PUBLICATION_BURST
+    coordinator.apply_change(UpdateOffers(("tea",), is_paused=True))
+    estimate_tea(coordinator)
+    assert coordinator.state.estimates_revision == 2 + PUBLICATION_BURST

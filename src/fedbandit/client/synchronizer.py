@@ -134,7 +134,8 @@ class Synchronizer:
         message: messages.Message
         if release is None:
             self._download_deadline_s = math.inf
-            path, message = messages.VIEW_PATH, messages.ViewRequest(self._store_id, known, VERSION, hold)
+            path, is_exhausted = messages.VIEW_PATH, not self._accountant.budget_left
+            message = messages.ViewRequest(self._store_id, known, VERSION, hold, is_exhausted)
         else:
             deadline_s = now_s + MAX_DOWNLOAD_DELAY_REAL_S * self._timeline.clock.scale
             self._download_deadline_s = min(self._download_deadline_s, deadline_s)

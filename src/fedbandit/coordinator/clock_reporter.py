@@ -53,6 +53,7 @@ class ClockReporter:
         self.first_used_tokens: dict[str, bytes] = {}
         self.new_client_versions: dict[str, str] = {}
         self.catalogue_tags: dict[str, bytes] = {}
+        self.exhaustion_flags: dict[str, bool] = {}
         self._group_commit = group_commit
         self._clock = clock
         self._replica_name = replica_name
@@ -86,6 +87,7 @@ class ClockReporter:
             tokens, self.first_used_tokens = self.first_used_tokens, {}
             versions, self.new_client_versions = self.new_client_versions, {}
             tags, self.catalogue_tags = self.catalogue_tags, {}
+            flags, self.exhaustion_flags = self.exhaustion_flags, {}
             time_ms = to_milliseconds(report_s)
             # While the cluster grows, time must advance with as few clocks as the log needs votes.
             replica_count = (self._group_commit.log.get_status().voter_count or self._replica_count) | 1
@@ -99,6 +101,9 @@ class ClockReporter:
                 is_leader=self._group_commit.is_leading,
                 new_catalogue_tags={
                     key: tag for key, tag in tags.items() if tag != machine.state.get_catalogue_tag(key)
+                },
+                new_exhaustion_flags={
+                    key: flag for key, flag in flags.items() if flag != machine.state.has_reported_exhaustion(key)
                 },
             )
             try:

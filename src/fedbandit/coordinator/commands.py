@@ -90,6 +90,8 @@ class Tick(LoggedCommand, frozen=True, tag=3):
     is_leader: bool = False
     new_catalogue_tags: dict[str, bytes] | None = None
     """By store ID, where `Contact.catalogue_tag` differs from the logged one. None before log format 4."""
+    new_exhaustion_flags: dict[str, bool] = {}
+    """The same for `Contact.is_budget_exhausted`."""
 
 
 class SegmentEstimates(LoggedCommand, frozen=True):
@@ -108,6 +110,8 @@ class PublishEstimates(LoggedCommand, frozen=True, tag=9):
     """None keeps the published estimates."""
     summaries: "dict[int, OfferSummary]" = {}
     """By offer number. The other offers keep theirs."""
+    bucket_full_s: float = 0.0
+    """That of `PublicationPolicy`, after `segments`."""
 
 
 class ReportEstimatorFailure(LoggedCommand, frozen=True, tag=20):

@@ -11,7 +11,7 @@ from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.commands import EstimationBasis, OfferBasis, PublishEstimates
 from fedbandit.coordinator.evidence_copy import EvidenceSender, EvidenceUpdate
 from fedbandit.coordinator.state import Contact, CoordinatorState
-from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 
 BUDGET_SAMPLE_SIZE = 1_000
 CONNECTED_MS = 7 * 86_400_000
@@ -49,6 +49,10 @@ class EstimationJob(msgspec.Struct, frozen=True):
     eviction_count: int
     summary_bases: dict[int, OfferBasis]
     """By offer number, of the logged summaries."""
+    past_segment_limits: dict[int, tuple[SegmentLimit, ...]]
+    previous_change_count: int
+    """Of the last logged run."""
+    publication_bucket_full_s: float
 
 
 class EstimationResult(msgspec.Struct, frozen=True):
@@ -91,6 +95,9 @@ class JobBuilder:
             self._connected_spans_s,
             state.eviction_count,
             {number: summary.basis for number, summary in state.offer_summaries.items()},
+            state.past_segment_limits,
+            state.estimation_basis.change_count,
+            state.publication_bucket_full_s,
         )
 
     def _count_stores(self, state: CoordinatorState) -> None:

@@ -59,10 +59,11 @@ class JobRunner:
             budget_end_s=job.budget.period_end_s or np.inf,
             is_aggregated=job.is_aggregated,
             segment_names=tuple(names),
+            past_segment_limits=job.past_segment_limits,
             connected_spans_s=np.frombuffer(job.connected_spans_s).reshape(-1, 2) if job.connected_spans_s else None,
         )
         if job.previous_revision != self._expected_revision:
-            self._publication.forget_models()
+            self._publication.resume_from_log(job.previous_change_count, job.publication_bucket_full_s)
         segments, table = None, create_evidence_table(time_s=rows["time_ms"] / 1000, **columns)
         if estimate := estimate_models(table, chain, self._fit):
             self._fit = estimate.fit
@@ -74,7 +75,9 @@ class JobRunner:
             decode_model(segment.estimates)  # A model that stores would reject fails the job, and the last one stays.
         self._expected_revision = job.previous_revision + (segments is not None)
         summaries = {} if estimate and segments is None else _summarize_offers(job, table, chain, estimate)
-        command = PublishEstimates(job.previous_revision, job.basis, segments, summaries)
+        command = PublishEstimates(
+            job.previous_revision, job.basis, segments, summaries, self._publication.bucket_full_s
+        )
         return EstimationResult(command, time.process_time() - start_s)
 
 

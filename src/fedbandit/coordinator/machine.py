@@ -93,6 +93,9 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     for store_id, tag in (tick.new_catalogue_tags or {}).items():
         if (previous := contacts.get(store_id)) is not None:
             contacts[store_id] = replace(previous, catalogue_tag=tag)
+    for store_id, flag in tick.new_exhaustion_flags.items():
+        if (previous := contacts.get(store_id)) is not None:
+            contacts[store_id] = replace(previous, is_budget_exhausted=flag)
     for store_id, version in tick.new_client_versions.items():
         if (previous := contacts.get(store_id)) is not None:
             contacts[store_id] = replace(previous, client_version=version)
@@ -118,3 +121,4 @@ def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None
         state.segments[update.segment].estimates = Section.from_bytes(update.estimates)
         state.aggregation.cohort_rules[update.segment] = update.cohort_rule
     state.estimates_revision += 1
+    state.publication_bucket_full_s = command.bucket_full_s

@@ -13,11 +13,12 @@ from fedbandit.coordinator.change_conflicts import has_conflict, record_stripes
 from fedbandit.coordinator.changes import Change, ChangeReceipt, ChangeSummary, Enrolment, compute_change_digest
 from fedbandit.coordinator.commands import ApplyChange
 from fedbandit.coordinator.state import CoordinatorState
-from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.catalogue import Catalogue, Offer, SegmentLimit
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
 
 RETAINED_OUTCOME_COUNT = 1_000
+RETAINED_SEGMENT_LIMIT_COUNT = 16
 MAX_SEGMENT_NAME_COUNT = 2**16
 """With those that are empty now. The evidence table has 16 bits for a segment's index."""
 
@@ -90,6 +91,7 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         state.ensure_segment(account.segment).store_count += 1
     if plan.catalogue is not None and plan.catalogue != state.catalogue:
         state.offer_numbers.update((offer.offer_id, offer.number) for offer in plan.catalogue.offers)
+        _record_segment_limits(state, plan.catalogue)
         state.catalogue, is_served_differently = plan.catalogue, True
     if is_served_differently:
         state.store_catalogues = {}
@@ -97,6 +99,16 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
     if plan.admin_token_hash is not None:
         state.admin_token_hash = plan.admin_token_hash
     state.settings_revision += 1
+
+
+def _record_segment_limits(state: CoordinatorState, catalogue: Catalogue) -> None:
+    if not state.keeps_store_history:
+        return
+    new_segments = {offer.number: offer.segments for offer in catalogue.offers}
+    for offer in state.catalogue.offers:
+        if offer.segments != new_segments.get(offer.number, ()):
+            limits = (*state.past_segment_limits.get(offer.number, ()), SegmentLimit(state.time_ms, offer.segments))
+            state.past_segment_limits[offer.number] = limits[-RETAINED_SEGMENT_LIMIT_COUNT:]
 
 
 def _record_history(state: CoordinatorState, previous: Account | None, account: Account) -> Account:

@@ -24,26 +24,31 @@ class PublicationPolicy:
     def __init__(self) -> None:
         self._published: list[SegmentModel] = []
         self._change_count = -1
-        self._token_count = PUBLICATION_BURST
+        self.bucket_full_s = 0.0
+        """When the token bucket is full again."""
 
     def accept_models(self, models: list[SegmentModel], change_count: int) -> bool:
         """Return whether `models` replace the last accepted ones. They do after each change by the operator."""
-        if self._published and change_count == self._change_count:
-            old, new = self._published[0], models[0]
-            elapsed_s = new.prior.time_s - old.prior.time_s
-            token_count = min(self._token_count + MAX_PUBLICATIONS_PER_DAY * elapsed_s / DAY_S, PUBLICATION_BURST)
-            change = max(map(measure_change, self._published, models))
-            share = max(MIN_INTERVAL_SHARE, 1 / max(change, 1 / MAX_INTERVAL_SHARE))
-            is_due = elapsed_s >= share * min(old.download_interval_s, new.download_interval_s) and token_count >= 1
-            if not (is_due or math.isinf(change)):
+        if change_count == self._change_count:
+            now_s, token_s = models[0].prior.time_s, DAY_S / MAX_PUBLICATIONS_PER_DAY
+            bucket_full_s, max_full_s = max(self.bucket_full_s, now_s) + token_s, now_s + PUBLICATION_BURST * token_s
+            if not self._is_due(models, has_token=bucket_full_s <= max_full_s):
                 return False
-            self._token_count = max(token_count - 1, 0.0)
+            self.bucket_full_s = min(bucket_full_s, max_full_s)
         self._published, self._change_count = models, change_count
         return True
 
-    def forget_models(self) -> None:
-        """Accept the next models, because the last accepted ones were not published."""
-        self._published = []
+    def resume_from_log(self, change_count: int, bucket_full_s: float) -> None:
+        """Call it if the published models are not the last accepted ones. The next ones then need only a token."""
+        self._published, self._change_count, self.bucket_full_s = [], change_count, bucket_full_s
+
+    def _is_due(self, models: list[SegmentModel], *, has_token: bool) -> bool:
+        if not self._published:
+            return has_token
+        old, new, change = self._published[0], models[0], max(map(measure_change, self._published, models))
+        share = max(MIN_INTERVAL_SHARE, 1 / max(change, 1 / MAX_INTERVAL_SHARE))
+        interval_s = share * min(old.download_interval_s, new.download_interval_s)
+        return math.isinf(change) or (has_token and new.prior.time_s - old.prior.time_s >= interval_s)
 
 
 def measure_change(old: SegmentModel, new: SegmentModel) -> float:

@@ -111,14 +111,16 @@ class Coordinator:
         elif request.hold is None or not self.held_downloads.hold_download(request, respond):
             self._answer_request(request, respond)
         else:
-            self._record_catalogue_tag(request)
+            self._record_store_report(request)
 
-    def _record_catalogue_tag(self, request: StoreRequest) -> None:
+    def _record_store_report(self, request: StoreRequest) -> None:
         """A reply can be lost, so only the store's next request confirms the catalogue in it."""
         state, known = self._machine.state, request.known
         if known is not None and (account := authenticate_store(state, request.store_id, request.token_hash)):
             tag = state.get_store_catalogue(account, request.is_outdated).tag
             self._clock_reporter.catalogue_tags[account.store_id] = tag if known.catalogue_tag == tag else b""
+            if request.is_budget_exhausted is not None:
+                self._clock_reporter.exhaustion_flags[account.store_id] = request.is_budget_exhausted
 
     def _answer_request(self, request: StoreRequest, respond: Respond) -> None:
         state, store_id, version = self._machine.state, request.store_id, request.client_version
@@ -126,7 +128,7 @@ class Coordinator:
         if response is None:  # The state had been stale when the request arrived.
             self.group_commit.enqueue(request.command, functools.partial(self._finish_request, request, respond))
             return
-        self._record_catalogue_tag(request)
+        self._record_store_report(request)
         is_new_version = version is not None and version != state.get_client_version(store_id)
         # Also after a refusal, which is what a store that needs an upgrade gets.
         if version and is_new_version and authenticate_store(state, store_id, request.token_hash):

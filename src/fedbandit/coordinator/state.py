@@ -18,7 +18,7 @@ from fedbandit.coordinator.estimate_history import EstimateHistory
 from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.coordinator.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
-from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, TotalsRow, ViewVersion, compute_checksum, compute_tag
@@ -99,6 +99,8 @@ class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of the first view, or 0 if that was before log format 4."""
     catalogue_tag: bytes | None = None
     """Of the catalogue that the store has confirmed. Empty while a reply with another one is unconfirmed."""
+    is_budget_exhausted: bool = False
+    """According to the store's last download."""
 
 
 class PendingIncrement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -162,6 +164,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     catalogue: Catalogue = Catalogue()
     catalogue_revision: int = 0
+    past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
+    """By offer number, oldest first."""
     holdout_offer_ids: tuple[str, ...] = ()
     """What the stores of the holdout serve. Empty for every offer."""
     offer_numbers: dict[str, int] = {}
@@ -186,6 +190,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     offer_summaries: dict[int, OfferSummary] = {}
     """By offer number."""
     estimator_error: str = ""
+    publication_bucket_full_s: float = 0.0
     history: EstimateHistory = EstimateHistory()
     leader_name: str = ""
     """The replica that last reported that it leads."""
@@ -199,7 +204,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     accounts: dict[str, Account] = {}
     contacts: dict[str, Contact] = {}
     keeps_store_history: bool = False
-    """Whether first contacts, enrolments and moves are recorded. An earlier log replays without them."""
+    """Whether first contacts, enrolments, moves and past limits are recorded. An earlier log replays without them."""
     segments: dict[str, Segment] = {}
     flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
     row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
@@ -308,6 +313,15 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     def get_catalogue_tag(self, store_id: str) -> bytes | None:
         contact = self.contacts.get(store_id)
         return None if contact is None else contact.catalogue_tag
+
+    def has_reported_exhaustion(self, store_id: str) -> bool:
+        contact = self.contacts.get(store_id)
+        return contact is not None and contact.is_budget_exhausted
+
+    def compute_left_fraction(self, account: Account) -> float:
+        if self.has_reported_exhaustion(account.store_id):
+            return 0.0
+        return account.compute_left_fraction(self.get_period_index(account))
 
     def get_client_version(self, store_id: str) -> str | None:
         contact = self.contacts.get(store_id)

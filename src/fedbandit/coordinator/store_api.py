@@ -52,6 +52,8 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     held_s: float = 0.0
     defers_estimates: bool = False
     """Whether the reply has a new model only together with a new catalogue."""
+    is_budget_exhausted: bool | None = None
+    """Only a download states it."""
 
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
@@ -65,6 +67,7 @@ def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
         client_version=request.client_version,
         hold=request.hold,
         defers_estimates=defers_estimates,
+        is_budget_exhausted=request.is_budget_exhausted,
     )
 
 

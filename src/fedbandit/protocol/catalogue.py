@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Collection
-from typing import Annotated, Self
+from typing import Annotated, NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -55,6 +55,13 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
         if end_s <= start_s:
             return replace(self, is_paused=True)
         return replace(self, start_s=start_s, end_s=None if end_s == math.inf else end_s)
+
+
+class SegmentLimit(NamedTuple):
+    """The `segments` that an offer had until `end_ms`."""
+
+    end_ms: int
+    segments: tuple[str, ...]
 
 
 class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -80,6 +80,8 @@ class ViewRequest(Message, frozen=True):
     client_version: Version = "0.1.0"
     """That version does not send it."""
     hold: Hold | None = None
+    is_budget_exhausted: bool = False
+    """Whether no customer can contribute. The ledger does not show that for a store with customer keys."""
 
 
 class ViewReply(Message, frozen=True):

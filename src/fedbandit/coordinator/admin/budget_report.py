@@ -28,8 +28,7 @@ class BudgetTally:
         self._renewal_schedules: set[tuple[int, int]] = set()
 
     def add_accounts(self, accounts: Sequence[Account]) -> None:
-        get_period_index = self._state.get_period_index
-        left_fractions = np.array([account.compute_left_fraction(get_period_index(account)) for account in accounts])
+        left_fractions = np.array(list(map(self._state.compute_left_fraction, accounts)))
         limits = np.array([account.period_limit for account in accounts], np.float64)
         self._counts += count_in_ranges(left_fractions, _LIMITS)
         self._limit_sum += float(limits.sum())

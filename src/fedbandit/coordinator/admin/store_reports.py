@@ -42,7 +42,7 @@ def _is_silent(state: CoordinatorState, account: Account) -> bool:
 
 
 def _is_out_of_budget(state: CoordinatorState, account: Account) -> bool:
-    return account.compute_left_fraction(state.get_period_index(account)) < BUDGET_LEFT_LIMITS[SPENT_RANGE]
+    return state.compute_left_fraction(account) < BUDGET_LEFT_LIMITS[SPENT_RANGE]
 
 
 def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecord:

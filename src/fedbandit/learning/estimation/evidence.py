@@ -1,13 +1,13 @@
 """The estimator's inputs: privatized evidence and the public description of the chain."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.view.demand import KeyArray
-from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 
 COHORT_STORE_INDEX = -1
 
@@ -65,6 +65,7 @@ class ChainDescription:
         segment_names: By segment index. Needed only for offers that are limited to some segments.
         connected_spans_s: By store index, the times at which the store began and ceases to count as part of the chain.
             Both are infinite for one that never counts. None if the chain has always had `store_count` stores.
+        past_segment_limits: By offer number, its earlier limits, oldest first.
     """
 
     now_s: float
@@ -76,6 +77,7 @@ class ChainDescription:
     is_aggregated: bool = False
     segment_names: tuple[str, ...] = ()
     connected_spans_s: FloatArray | None = None
+    past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = field(default_factory=dict)
 
     @property
     def store_count(self) -> int:

@@ -108,7 +108,7 @@ def _weigh_assigned_rows(
     offer_draws = lottery.draw_offer_numbers(keys, rows["slot_id"], rows["offer_number"])
     panel_sizes = np.zeros((len(slot_ids), len(chain.segment_store_counts)))
     np.add.at(panel_sizes, (member_slots, rows["segment_index"][member_rows]), member_weight)
-    serving_count = _count_serving_members(panel_sizes, slots[cell_rows], rows["offer_number"][cell_rows], chain)[cells]
+    serving_count = _count_serving_members(panel_sizes, slots[cell_rows], rows[cell_rows], chain)[cells]
     trust = weight
     for _ in range(2):  # Rows that fail the first pass do not make their offer look frequent in the second.
         frequency = np.bincount(cells, trust)[cells] / serving_count
@@ -160,16 +160,19 @@ def _find_honest_range(
 
 
 def _count_serving_members(
-    panel_sizes: FloatArray, slots: IndexArray, offer_numbers: IntArray, chain: ChainDescription
+    panel_sizes: FloatArray, slots: IndexArray, rows: EvidenceTable, chain: ChainDescription
 ) -> FloatArray:
-    """Return, for each slot and offer, the members whose segment serves it. `panel_sizes` is by slot and segment."""
-    counts = panel_sizes.sum(axis=1)[slots]
-    order = np.argsort(offer_numbers)
-    sorted_numbers = offer_numbers[order]
+    """Return, by row, the members whose segment served its offer in its slot. `panel_sizes` is by slot and segment."""
+    counts, order = panel_sizes.sum(axis=1)[slots], np.argsort(rows["offer_number"])
+    sorted_numbers, (start_s, end_s) = rows["offer_number"][order], lottery.get_slot_spans_s(rows["slot_id"])
     for offer in chain.catalogue.offers:
-        if offer.segments and any(is_served := list(map(offer.is_in_segment, chain.segment_names))):
-            indexes = order[slice(*np.searchsorted(sorted_numbers, [offer.number, offer.number + 1]))]
-            counts[indexes] = panel_sizes[slots[indexes]] @ is_served
+        since_ms = -np.inf
+        for until_ms, segments in (*chain.past_segment_limits.get(offer.number, ()), (np.inf, offer.segments)):
+            if segments and any(is_served := [name in segments for name in chain.segment_names]):
+                indexes = order[slice(*np.searchsorted(sorted_numbers, [offer.number, offer.number + 1]))]
+                indexes = indexes[(1000 * start_s[indexes] < until_ms) & (1000 * end_s[indexes] > since_ms)]
+                counts[indexes] = np.minimum(counts[indexes], panel_sizes[slots[indexes]] @ is_served)
+            since_ms = until_ms
     return np.asarray(counts + 1e-9)
 
 
