@@ -32,10 +32,10 @@ def add_no_noise(values, cost):
 class InMemoryAggregator:
     """Also stands in for the aggregator's group commit."""
 
-    def __init__(self, sampler=add_no_noise):
-        self.sampler = sampler
+    def __init__(self, sampler=add_no_noise, private_key=PRIVATE_KEY):
+        self.sampler, self.public_key = sampler, private_key.public_key().public_bytes_raw().hex()
         self.replicated = ReplicatedState(
-            AggregatorMachine(Credentials(FORMAT_VERSION, PRIVATE_KEY.private_bytes_raw(), b""))
+            AggregatorMachine(Credentials(FORMAT_VERSION, private_key.private_bytes_raw(), b""))
         )
 
     async def commit(self, command):
@@ -55,7 +55,7 @@ class InMemoryDriver(CohortDriver):
 
     def __init__(self, coordinator, aggregator, sampler=add_no_noise):
         self._coordinator, self._aggregator, self._sampler, self._memo_key = coordinator, aggregator, sampler, MEMO_KEY
-        self._group_commit, self._machine = self, coordinator.machine
+        self._group_commit, self._machine, self._public_key = self, coordinator.machine, aggregator.public_key
         self._failover = Failover(["aggregator"], random.Random(0), clock_scale=1.0)
         self._scanned_version, self._next_scan_s = None, 0.0
         self.request_count = 0

@@ -78,16 +78,41 @@ def test_status_shows_the_members_and_refuses_a_wrong_token(tmp_path):
     assert "does not accept the token in link.toml" in result.stdout + result.stderr
 
 
-def test_init_pins_the_key_in_each_store_and_connect_refuses_another_aggregator(tmp_path):
+def test_init_pins_the_key_in_each_store_and_connect_keeps_the_memo_key(tmp_path):
     link = create_aggregator(tmp_path / "first")
-    create_aggregator(tmp_path / "second")
     (tmp_path / "stores.csv").write_text("store_id,segment\ns1,city\n")
     chain = tmp_path / "chain"
     run_command("init", chain, "--stores", tmp_path / "stores.csv", "--aggregator", tmp_path / "first/link.toml")
     assert load_toml(chain / "stores/s1/store.toml", StoreConfig).privacy.aggregator_key == link.public_key
     before = (chain / "replica-1/replica.toml").read_bytes()
-    for name, expected_code in (("first", 0), ("second", 1)):
-        result = run_command("aggregator", "connect", tmp_path / name / "link.toml", "--config", chain / "admin.toml")
-        assert result.returncode == expected_code
-        assert (chain / "replica-1/replica.toml").read_bytes() == before
-    assert "cannot change to another" in result.stderr
+    result = run_command("aggregator", "connect", tmp_path / "first/link.toml", "--config", chain / "admin.toml")
+    assert result.returncode == 0
+    assert (chain / "replica-1/replica.toml").read_bytes() == before
+
+
+def test_connect_replaces_an_unused_aggregator_and_a_used_one_only_on_request(tmp_path):
+    links = {name: create_aggregator(tmp_path / name) for name in ("unused", "lost", "new")}
+    deployment = create_test_deployment(tmp_path / "chain")
+    client, replica_path = ReplicaClient(deployment), deployment.replica_config_paths[0]
+
+    def connect_chain(name, *options):
+        link_path = tmp_path / name / "link.toml"
+        return run_command("aggregator", "connect", link_path, "--config", deployment.admin_config_path, *options)
+
+    def merge_increment(store_id, name):
+        sealed = seal_increment(store_id, 1, cost=900_000_000, mask=create_mask(links[name].public_key))
+        with LocalCluster(find_replica_configs(tmp_path / name), AGGREGATOR_COMMAND):
+            wait_until(lambda: not isinstance(client.exchange(sealed), Refusal))
+
+    assert connect_chain("unused").returncode == 0
+    with LocalCluster(deployment.replica_config_paths):
+        assert connect_chain("lost").returncode == 0
+    with LocalCluster(deployment.replica_config_paths):
+        merge_increment("store-0", "lost")
+        before, result = replica_path.read_bytes(), connect_chain("new")
+        assert (result.returncode, replica_path.read_bytes()) == (1, before)
+        assert "cannot change to another" in result.stderr
+        assert connect_chain("new", "--replace").returncode == 0
+    with LocalCluster(deployment.replica_config_paths):
+        merge_increment("store-1", "new")
+        assert AdminClient(deployment.admin_config).get_status().merged_count == 2

@@ -14,7 +14,7 @@ from fedbandit.coordinator.state import CoordinatorState
 
 _OFFER_STRIPES = range(1_024)
 _STORE_STRIPES = range(1_024, 2_048)
-_CAMPAIGN_STRIPE, _HOLDOUT_STRIPE, _ADMIN_TOKEN_STRIPE = range(2_048, 2_051)
+_CAMPAIGN_STRIPE, _HOLDOUT_STRIPE, _ADMIN_TOKEN_STRIPE, _AGGREGATOR_STRIPE = range(2_048, 2_052)
 
 
 def has_conflict(state: CoordinatorState, change: Change, base: ChangePosition | None) -> bool:
@@ -57,6 +57,8 @@ def _list_stripes(change: Change) -> Iterable[int]:
             return [_HOLDOUT_STRIPE]
         case changes.SetAdminToken():
             return [_ADMIN_TOKEN_STRIPE]
+        case changes.SetAggregator():
+            return [_AGGREGATOR_STRIPE]
         case _:
             assert_never(change)
 

@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_STORE_COUNT, Count, Digest, Identifier, OfferValue, Seconds
+from fedbandit.protocol.store_config import HexKey
 
 
 class Enrolment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -107,6 +108,15 @@ class ConfirmNewStores(OperatorChange, frozen=True, tag="confirm_new_stores"):
     store_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_STORE_COUNT)]
 
 
+class SetAggregator(OperatorChange, frozen=True, tag="set_aggregator"):
+    """Replaces the aggregator by one that has no batches. Increments masked for the previous one are refused."""
+
+    previous_key: HexKey
+    public_key: HexKey
+    is_forced: bool = False
+    """Required once a store has uploaded a masked increment."""
+
+
 Change = (
     UpsertStores
     | SetStoreToken
@@ -121,6 +131,7 @@ Change = (
     | SetHoldout
     | SetAdminToken
     | ConfirmNewStores
+    | SetAggregator
 )
 
 

@@ -47,6 +47,7 @@ def capture_settings(state: CoordinatorState) -> Settings:
         accounts=list(state.accounts.values()),
         contacted_store_ids=list(state.contacts),
         reporter_names=() if state.recovery is None else state.recovery.reporter_names,
+        aggregator_keys=state.aggregation.aggregator_keys,
     )
 
 
@@ -112,7 +113,9 @@ def _adopt_settings(state: CoordinatorState, recovery: Recovery, settings: Setti
         has_other_holdout |= account.is_holdout != source.is_holdout
         accounts.append(replace(account, **fields))
     holdout_offer_ids = settings.holdout_offer_ids if has_other_holdout else None
-    write_plan(state, Plan(ChangeSummary(), accounts, catalogue, holdout_offer_ids=holdout_offer_ids))
+    write_plan(
+        state, Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, settings.aggregator_keys or None)
+    )
     state.change_outcomes, state.change_receipts = settings.change_outcomes.copy(), settings.change_receipts.copy()
     state.change_count, recovery.change_counts = settings.last_change.number, settings.change_counts
     recovery.store_count = store_count

@@ -34,6 +34,7 @@ class Plan:
     catalogue: Catalogue | None = None
     admin_token_hash: bytes | None = None
     holdout_offer_ids: tuple[str, ...] | None = None
+    aggregator_keys: tuple[str, ...] | None = None
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, limits_empty_segments: bool) -> None:
@@ -98,6 +99,8 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         state.catalogue_revision += 1
     if plan.admin_token_hash is not None:
         state.admin_token_hash = plan.admin_token_hash
+    if plan.aggregator_keys is not None:
+        state.aggregation.set_aggregator_keys(plan.aggregator_keys)
     state.settings_revision += 1
 
 
@@ -173,6 +176,8 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             return Plan(
                 _count_changes([(state.admin_token_hash, change.token_hash)]), admin_token_hash=change.token_hash
             )
+        case changes.SetAggregator():
+            return _plan_aggregator(state, change)
         case _:
             assert_never(change)
 
@@ -275,6 +280,24 @@ def _plan_holdout(state: CoordinatorState, change: changes.SetHoldout) -> Plan:
         if account.is_holdout != (account.store_id in store_ids)
     ]
     return Plan(ChangeSummary(updated_count=len(accounts)), accounts, holdout_offer_ids=change.offer_ids)
+
+
+def _plan_aggregator(state: CoordinatorState, change: changes.SetAggregator) -> Plan:
+    keys = state.aggregation.aggregator_keys or (change.previous_key,)
+    if change.public_key == keys[-1]:
+        return Plan(ChangeSummary(unchanged_count=1))
+    if not state.aggregation.received_count and not state.aggregation.batch_count and len(keys) == 1:
+        keys = ()
+    elif change.public_key in keys:  # Its batches would be merged again.
+        raise InputError(
+            f"the chain has abandoned the aggregator with public_key {change.public_key}; create a new one"
+        )
+    elif not change.is_forced:
+        raise InputError(
+            f"stores have used the aggregator with public_key {keys[-1]}, so the chain cannot change to another "
+            "unless that one is lost; then add --replace"
+        )
+    return Plan(ChangeSummary(updated_count=1), aggregator_keys=(*keys, change.public_key))
 
 
 def _plan_accounts(state: CoordinatorState, accounts: Sequence[Account]) -> Plan:

@@ -32,6 +32,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     accounts: list[Account]
     contacted_store_ids: list[str]
     reporter_names: tuple[str, ...] = ()
+    aggregator_keys: tuple[str, ...] = ()
 
     @property
     def last_change(self) -> ChangePosition:

@@ -135,6 +135,15 @@ class Aggregation(msgspec.Struct):
     """Likewise for the rows that came from a checkpoint, whose digests are unknown."""
     uncounted_resend_count: int = 0
     """The resends that were refused, because the replay had not added them."""
+    aggregator_keys: tuple[str, ...] = ()
+    """The public keys of the abandoned aggregators and, last, of the current one. Empty until one is replaced."""
+
+    def set_aggregator_keys(self, keys: tuple[str, ...]) -> None:
+        """Another aggregator numbers its batches from 1."""
+        if keys[-1:] != self.aggregator_keys[-1:]:
+            self.closed_cohorts, self.batch_count, self.last_memo_id = (), 0, b""
+            self.totals, self.row_count_since_checkpoint, self.merged_epoch = None, 0, 0
+        self.aggregator_keys = keys
 
 
 class Recovery(msgspec.Struct):

@@ -16,6 +16,7 @@ from fedbandit.cli.output import json_option, write_json
 from fedbandit.cli.replica_health import exit_if_degraded, print_replicas, wait_option
 from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
 from fedbandit.coordinator.aggregation.connection import write_connection
+from fedbandit.coordinator.changes import SetAggregator
 from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
@@ -76,13 +77,28 @@ def print_status(link_path: Path, timeout_s: float, json_path: Path | None) -> N
 
 @command.command("connect")
 @click.argument("link_path", metavar="LINK.toml", type=click.Path(path_type=Path))
+@click.option("--replace", "is_forced", is_flag=True, help="Abandon an aggregator that stores have used, for good.")
 @session_option
-def connect_chain(link_path: Path, session: AdminSession) -> None:
-    """Connect an existing chain to an aggregator. Stores that are enrolled from now on use distributed privacy."""
+def connect_chain(link_path: Path, is_forced: bool, session: AdminSession) -> None:
+    """Connect an existing chain to an aggregator. Stores that are enrolled from now on use distributed privacy.
+
+    A new aggregator can replace the previous one while the chain is running.
+    """
     link, directory = load_toml(link_path, AggregatorLink), DeploymentDirectory(session.config_path)
     with lock_directory(directory.path):
-        write_connection(directory.read_replica_configs(), link)
+        configs = directory.read_replica_configs()
+        previous_keys = {config.aggregator.link.public_key for config in configs.values() if config.aggregator}
+        previous_key = min(previous_keys - {link.public_key}, default=None)
+        if previous_key is not None:
+            session.apply_change(SetAggregator(previous_key, link.public_key, is_forced))
+        write_connection(configs, link)
         privacy = load_toml(session.config_path, AdminConfig).privacy
         directory.update_admin_config(privacy=replace(privacy, aggregator_key=link.public_key))
+    if previous_key is not None:
+        click.echo(
+            "First run `fedbandit stores set-privacy distributed` for the masking stores, and deliver their files."
+        )
+        click.echo("Then copy each replica.toml to its host, restart the replicas one at a time, and create a backup.")
+        return
     click.echo("Copy each replica.toml to its host, and restart the replicas one at a time.")
     click.echo("Then switch the stores that are already enrolled with `fedbandit stores set-privacy distributed`.")

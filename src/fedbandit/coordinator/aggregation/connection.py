@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from fedbandit.protocol.aggregation import AggregatorConnection, AggregatorLink
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.server.config import ReplicaConfig
 
@@ -18,11 +17,6 @@ def write_connection(replica_config_paths: Iterable[Path], link: AggregatorLink)
     """Write `link` to each replica.toml. A repeat keeps the memo key, without which stored batches do not open."""
     configs = {path: load_toml(path, ReplicaConfig) for path in replica_config_paths}
     existing = next((config.aggregator for config in configs.values() if config.aggregator), None)
-    if existing and existing.link.public_key != link.public_key:
-        raise ConfigurationError(
-            f"the chain is connected to the aggregator with public_key {existing.link.public_key}, "
-            "and cannot change to another"
-        )
     connection = AggregatorConnection(existing.memo_key if existing else secrets.token_hex(32), link)
     for path, config in configs.items():
         write_atomically(path, msgspec.toml.encode(replace(config, aggregator=connection)))

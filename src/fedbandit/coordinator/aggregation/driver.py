@@ -46,7 +46,7 @@ class CohortDriver:
     def __init__(self, group_commit: GroupCommit[CoordinatorMachine], connection: AggregatorConnection) -> None:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
-        self._memo_key = connection.memo_key
+        self._memo_key, self._public_key = connection.memo_key, connection.link.public_key
         self._sampler: Sampler | None = None
         self._transport = HttpsTransport(connection.link)
         self._failover = Failover(connection.link.replica_urls, random.Random(), clock_scale=1.0)
@@ -72,6 +72,8 @@ class CohortDriver:
     async def _run_step(self) -> bool:
         """Take the next step, and return whether there was one."""
         state = self._machine.state
+        if (keys := state.aggregation.aggregator_keys) and keys[-1] != self._public_key:
+            raise ProtocolError(f"the chain's aggregator has public_key {keys[-1]}; restart with the new replica.toml")
         batch_number, start_s = state.aggregation.batch_count + 1, time.monotonic()
         commands: Sequence[MergeCohorts | DropIncrements | FinishReplay]
         if state.is_replaying_batches:
@@ -81,6 +83,8 @@ class CohortDriver:
         else:
             return await self._close_cohorts(batch_number)
         duration_s = time.monotonic() - start_s
+        if self._machine.state.aggregation.aggregator_keys != keys:  # The reply is from the previous aggregator.
+            return True
         await asyncio.gather(*map(self._group_commit.commit, commands))  # In one round, and in order.
         merged_number = self._machine.state.aggregation.batch_count
         if isinstance(commands[-1], MergeCohorts) and merged_number < commands[-1].batch_number:

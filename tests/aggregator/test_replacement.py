@@ -1,0 +1,65 @@
+"""A chain changes to another aggregator after the loss of the first one's log, or of `memo_key`."""
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from fedbandit.coordinator.changes import SetAggregator
+from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.privacy.masking import create_mask
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.refusals import RefusalCode
+from tests.aggregator.harness import PUBLIC_KEY, InMemoryAggregator, InMemoryDriver, close_batch
+from tests.aggregator.test_cohorts import TEA, get_totals, upload_masked
+from tests.aggregator.test_restores import create_parties, merge_increments, set_checkpoint_interval
+
+NEW_PRIVATE_KEY = X25519PrivateKey.generate()
+NEW_KEY = NEW_PRIVATE_KEY.public_key().public_bytes_raw().hex()
+
+
+def merge_with_new_aggregator(coordinator, sequences):
+    aggregator, sealed = InMemoryAggregator(private_key=NEW_PRIVATE_KEY), []
+    coordinator.apply_change(SetAggregator(PUBLIC_KEY, NEW_KEY, is_forced=True))
+    for sequence in sequences:
+        sealed.append(upload_masked(coordinator, "a", sequence, mask=create_mask(NEW_KEY)))
+        InMemoryDriver(coordinator, aggregator).run_steps()
+    return aggregator, sealed
+
+
+def test_merges_continue_and_increments_for_the_previous_aggregator_are_refused():
+    coordinator, previous = create_parties()
+    merge_increments(coordinator, previous, [1, 2])
+    pending = upload_masked(coordinator, "b")
+    coordinator.advance_time()
+    close_batch(coordinator.state, coordinator.apply)
+    merge_with_new_aggregator(coordinator, [3])
+    assert coordinator.upload(pending).code is RefusalCode.MALFORMED
+    assert coordinator.state.merged_count == get_totals(coordinator)[TEA][0] == 3
+
+
+def test_batches_of_an_abandoned_aggregator_are_never_merged_again():
+    coordinator, previous = create_parties()
+    merge_increments(coordinator, previous, [1])
+    assert "--replace" in coordinator.apply_change(SetAggregator(PUBLIC_KEY, NEW_KEY))
+    merge_with_new_aggregator(coordinator, [])
+    assert "abandoned" in coordinator.apply_change(SetAggregator(NEW_KEY, PUBLIC_KEY, is_forced=True))
+    with pytest.raises(ProtocolError, match=r"restart with the new replica\.toml"):
+        merge_increments(coordinator, previous, [2])
+    assert get_totals(coordinator)[TEA][0] == 1
+
+
+@pytest.mark.parametrize("checkpoint_interval", [1, 1_000])
+def test_earlier_backup_replays_the_new_aggregator_and_refuses_what_the_lost_one_held(checkpoint_interval):
+    coordinator, previous = create_parties()
+    with set_checkpoint_interval(checkpoint_interval):
+        merge_increments(coordinator, previous, [1, 2])
+        backup = coordinator.create_backup()
+        (lost,) = merge_increments(coordinator, previous, [1], "b")
+        aggregator, sealed = merge_with_new_aggregator(coordinator, range(3, 9))
+    settings = capture_settings(coordinator.state)
+    coordinator.restore_backup(backup)
+    coordinator.apply(ReportSettings("replica", 1, settings))
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert len(coordinator.resend(*sealed).acknowledgements) == 6
+    assert coordinator.resend(lost).code is RefusalCode.CONFLICT
+    assert coordinator.state.merged_count == get_totals(coordinator)[TEA][0] == 8
