@@ -23,6 +23,8 @@ from tests.faults.fault import Fault, Requirement, System, define_fault, enter_a
 OPERATOR_FAULTS: list[Fault] = []
 ADDED_OFFER_COUNT = 4
 STATE_TIMEOUT_S = 120.0
+RECOVERY_OPTIONS = recovery.RecoveryOptions(is_host_confirmed=True)
+"""A replica's address can be in a network namespace of its own."""
 BACKUP_CHOICE_COUNT = 2
 """A restore uses one of this many newest backups. The older one may be of an earlier epoch."""
 
@@ -91,9 +93,8 @@ def restore_old_backup(system, random_source):
     yield f"of {tuple(version)} on {replica}"
     with enter_all(each.stop() for each in system.cluster.replicas):
         _delete_archives(system)
-        _record_epoch(
-            system, version, recovery.restore_backup(replica.config, path, open_session(system).changes).epoch
-        )
+        recovered = recovery.restore_backup(replica.config, path, open_session(system).changes, RECOVERY_OPTIONS)
+        _record_epoch(system, version, recovered.epoch)
 
 
 @define_recovery_fault(Requirement.PEERS)
@@ -107,5 +108,5 @@ def force_start_from_lagging_replica(system, random_source):
                 replica.wipe_disk()
             _delete_archives(system)
             position = asyncio.run(read_log_offline(survivor.config.replication))[-1].position
-            epoch = recovery.force_start(survivor.config, open_session(system).changes).epoch
+            epoch = recovery.force_start(survivor.config, open_session(system).changes, RECOVERY_OPTIONS).epoch
             _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)
