@@ -265,3 +265,27 @@ def test_decision_log_has_an_offline_decision_once(coordinator, agent, open_term
         "decision",
         "outcome",
     ]
+
+
+def test_reports_are_delivered_while_every_reply_closes_the_connection(store, agent, open_terminal):
+    decision_id = store.client.select_offer().decision_id
+    agent.on_request = lambda handler: setattr(handler, "close_connection", True)
+    with open_terminal() as terminal:
+        terminal.record_outcome(decision_id, True)
+        wait_until(lambda: not terminal.get_status().queued_report_count)
+        wait_until(lambda: "Connection: close" in terminal.get_status().last_error)
+    assert store.client.record_outcome(decision_id, True) == "duplicate"
+
+
+def test_hung_blocklist_withholds_every_offer(agent, open_terminal, monkeypatch):
+    monkeypatch.setattr("fedbandit.client.agent.terminal.DISK_STALL_TIMEOUT_S", 0.1)
+    may_return = threading.Event()
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        agent.is_down = True
+        try:
+            monkeypatch.setattr("fedbandit.client.agent.terminal.Blocklist.reload_file", lambda _: may_return.wait())
+            wait_until(lambda: terminal.select_offer().offer_id is None)
+        finally:
+            may_return.set()
+        wait_until(lambda: terminal.select_offer().offer_id)

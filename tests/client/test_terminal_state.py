@@ -211,3 +211,20 @@ def test_close_saves_from_any_line_of_record_outcome(tmp_path, closed_url):
         assert b"0123456789abcdef-7" in content and (b"0123456789abcdef-8" in content or not is_accepted)
         if next(line_indexes) <= index:
             break
+
+
+def test_transient_read_error_at_the_start_loses_nothing(tmp_path, monkeypatch):
+    def fail_once(file):
+        monkeypatch.undo()
+        error = sqlite3.OperationalError("disk I/O error")
+        error.sqlite_errorcode = sqlite3.SQLITE_IOERR_READ
+        raise error
+
+    file = TerminalStateFile(tmp_path / "state")
+    file.queue.add_report(api.Report("report", True))
+    file.save_state(EMPTY_RANKING)
+    file.close()
+    monkeypatch.setattr(TerminalStateFile, "_load_state", fail_once)
+    file = TerminalStateFile(tmp_path / "state")
+    assert (file.error, len(file.queue)) == (None, 1)
+    file.close()

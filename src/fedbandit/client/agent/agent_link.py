@@ -79,8 +79,7 @@ class AgentLink:
             if start_s >= self._next_refresh_s:
                 self._next_refresh_s = start_s + REFRESH_INTERVAL_S
                 self._queue.confirm_deliveries(self._refresh_ranking(self._get_connection(timeout_s)).save_progress)
-                self._channel.renew_connection(timeout_s)
-                self.error = None
+                self._renew_channel(timeout_s)
             if may_send_reports and self._queue and self._connection is not None:
                 self._send_batch(self._get_connection(timeout_s))
         except Exception as error:  # Whatever the cause, the connections' state is unknown.
@@ -112,6 +111,14 @@ class AgentLink:
             self._connection.close()
             self._connection = None
         self._channel.close_connection()
+
+    def _renew_channel(self, timeout_s: float) -> None:
+        """Reports need no lasting connection, so they continue without one for decisions."""
+        try:
+            self._channel.renew_connection(timeout_s)
+            self.error = None
+        except AgentError as error:
+            self.error = str(error)
 
     def _send_batch(self, connection: HTTPConnection) -> None:
         start_s, (reports, end_number) = read_uptime_s(), self._queue.get_batch(self._batch_report_count)

@@ -243,9 +243,10 @@ class TerminalClient:
         dated_ranking = self._link.dated_ranking
         ranking, (age_s, is_lower_bound) = dated_ranking.ranking, dated_ranking.measure_age()
         view_age_s = None if ranking.view_age_s is None else ranking.view_age_s + age_s
+        offers = ranking.offers if self._blocklist_task.error is None else []  # An unread list may name any offer.
         offer_ids = (
             offer.offer_id
-            for offer in ranking.offers
+            for offer in offers
             if (offer.ends_in_s is None or (age_s < offer.ends_in_s and not is_lower_bound))
             and offer.offer_id not in self._blocked_ids
             and (eligible_offer_ids is None or offer.offer_id in eligible_offer_ids)

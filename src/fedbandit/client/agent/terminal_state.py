@@ -1,6 +1,8 @@
 """What a terminal keeps across a restart: the agent's last ranking, and the reports that the agent may lack."""
 
 import sqlite3
+import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -13,6 +15,7 @@ from fedbandit.protocol.errors import ConfigurationError, ProtocolError
 
 RANKING_SAVE_INTERVAL_S = 60.0
 """For a ranking whose only change is in its durations."""
+LOAD_RETRY_DELAYS_S = (0.05, 0.25)
 
 _WRITE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR_WRITE)
 _SCHEMA = """
@@ -66,8 +69,8 @@ class TerminalStateFile:
         except (OSError, sqlite3.Error) as error:
             raise ConfigurationError(f"cannot open state_path {path}: {error}") from error
         try:
-            self._load_state()
-        except (sqlite3.Error, ProtocolError, TypeError, UnicodeDecodeError) as error:
+            self._load_state_with_retries()
+        except (OSError, sqlite3.Error, ProtocolError, TypeError, UnicodeDecodeError) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 self._connection.close()
                 raise ConfigurationError(f"state_path {path} is in use by another TerminalClient") from error
@@ -123,6 +126,16 @@ class TerminalStateFile:
             self._path.touch(mode=0o600)
         self._inode = self._path.stat().st_ino
         return sqlite3.connect(self._path, timeout=0, check_same_thread=False)
+
+    def _load_state_with_retries(self) -> None:
+        """SQLite reports some I/O errors as damage, so each `sqlite3.Error` is retried."""
+        for delay_s in LOAD_RETRY_DELAYS_S:
+            with suppress(sqlite3.Error):
+                return self._load_state()
+            self._connection.close()
+            time.sleep(delay_s)
+            self._connection = self._open_connection()
+        self._load_state()
 
     def _load_state(self) -> None:
         self._connection.executescript(_SCHEMA)
