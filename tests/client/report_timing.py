@@ -52,7 +52,10 @@ TIMINGS = {
 
 @dataclass(frozen=True)
 class Case:
-    """Arrays and `timings` are by offer. On `outage_days`, every rate is multiplied by `outage_factor`."""
+    """Arrays and `timings` are by offer. On `outage_days`, every rate is multiplied by `outage_factor`.
+
+    `hourly_factors` multiply every rate too, and repeat.
+    """
 
     seed: int
     values: np.ndarray
@@ -63,6 +66,7 @@ class Case:
     outage_days: range = range(0)
     outage_factor: float = 0.0
     view_rates: np.ndarray | None = None
+    hourly_factors: tuple = (1.0,)
 
     def create_catalogue(self):
         fields = enumerate(zip(self.values.tolist(), self.timings, strict=True))
@@ -84,6 +88,7 @@ class Case:
         for start_s in np.arange(0, DAY_COUNT * DAY_S, MAX_STEP_S).tolist():
             day, is_open = int(start_s // DAY_S), (start_s / HOUR_S - 7) % 24 < self.open_hour_count
             rates = self.rates * (self.outage_factor if day in self.outage_days else 1.0)
+            rates = rates * self.hourly_factors[int(start_s // HOUR_S) % len(self.hourly_factors)]
             count = rng.poisson(is_open * checkouts_per_s * MAX_STEP_S)
             times_s = np.sort(rng.uniform(start_s, start_s + MAX_STEP_S, count)).tolist()
             while len(times_s) > (size := min(8 + checkout_count // 20, MAX_STEP_CHECKOUT_COUNT)):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedbandit.protocol.clock import DAY_S
-from tests.client.report_timing import TIMINGS, Case, Timing, run_store
+from tests.client.report_timing import TIMINGS, Case, Timing, draw_case, run_baseline, run_store
 
 VALUES, RATES = np.array([1.0, 3, 1, 1, 1, 1]), np.array([0.08, 0.01, 0.03, 0.035, 0.04, 0.045])
 SCENARIOS = {
@@ -25,3 +25,28 @@ SCENARIOS = {
 def test_store_serves_its_best_offer_in_the_last_week(tmp_path, name, seed):
     case = replace(Case(seed, VALUES, RATES, [TIMINGS["immediate"]] * 6), **SCENARIOS[name])
     assert run_store(case, tmp_path)[-7:].mean() > 0.93 * RATES[0] * case.checkouts_per_day
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (1, 2))])
+def test_weekends_with_higher_rates_do_not_erase_the_evidence_of_weekdays(tmp_path, seed):
+    rates, factors = np.append(np.linspace(0.02, 0.05, 59), 0.09), (0.5,) * 120 + (2.5,) * 48
+    case = Case(seed, np.ones(60), rates, [TIMINGS["immediate"]] * 60, hourly_factors=factors)
+    assert run_store(case, tmp_path)[-14:].mean() > 0.93 * rates.max() * np.mean(factors) * case.checkouts_per_day
+
+
+COUNTEREXAMPLE_SEEDS = [50010, 50031, 50068]
+"""Cases with weekly reports that have failed."""
+LATE_OUTAGE = pytest.mark.xfail(raises=AssertionError, reason="recovery from an outage takes three delays of reports")
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        0,
+        *(pytest.param(seed, marks=pytest.mark.slow) for seed in [*range(1, 8), *COUNTEREXAMPLE_SEEDS]),
+        pytest.param(50259, marks=[pytest.mark.slow, LATE_OUTAGE]),
+    ],
+)
+def test_store_earns_as_much_as_a_learner_that_counts_only_closed_windows(tmp_path, seed):
+    case = draw_case(seed)
+    assert run_store(case, tmp_path)[-7:].sum() >= 0.9 * run_baseline(case)[-7:].sum()

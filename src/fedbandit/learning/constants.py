@@ -58,7 +58,9 @@ class StoreConstants(NamedTuple):
     delay_memory_s: float = 1.5 * 86_400.0  # Plus five mean delays, the time constant of a report's weight.
     batch_odds: float = 0.005  # That an open bucket's reported share is far from the mean for its age.
     batch_bucket_count: float = 3.0  # The buckets that wait for the same batch, and so have the same error.
-    outage_ratio: float = 0.55  # Below this share of the store's later rates, a bucket loses weight.
+    low_level_ratio: float = 0.55  # Below this share of the store's later rates, a bucket's rates are scaled up.
+    low_level_redemption_count: float = 30.0  # The redemptions in a bucket that tell a low level from an outage.
+    outage_ratio: float = 0.15  # Below this share, a bucket loses weight.
     outage_selection_gain: float = 2.5  # The largest rise in revenue that is put down to a better choice of offers.
     outage_prior_count: float = 1.5  # The redemptions that pull that share towards 1.
     peak_memory_s: float = 60 * 86_400.0  # The time constant with which a fallen offer's return becomes less likely.

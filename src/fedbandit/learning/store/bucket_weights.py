@@ -1,6 +1,7 @@
 """How far each bucket counts, given that reports can arrive in batches or be lost for a time.
 
 A weight scales a bucket's redemptions and its exposure alike, so it never changes the rate that the bucket shows.
+Whatever the delays, that rate is at least the redemptions over all decisions.
 
 Every function here uses only the numpy subset that `simulation.simd` compiles, and branches on no outcome.
 """
@@ -29,6 +30,7 @@ def weigh_open_buckets(
 
     If reports arrive in batches, a bucket with the mean reported share m has all of them or none, and the share has the
     relative variance (1 - m) / m. A bucket gets that variance as far as it contradicts the offer's older evidence.
+    If the estimate is then below the bucket's rate without further reports, its remaining weight counts at that rate.
     """
     redeemed, exposure = 0.0 * table[layout.RATE], 0.0 * table[layout.RATE]
     for bucket in range(layout.BUCKET_COUNT):
@@ -46,10 +48,13 @@ def weigh_open_buckets(
         redeemed, exposure = table[layout.REDEEMED + bucket], count * share * observable_share
         rate = (older_redeemed + redeemed) / (older_exposure + exposure)
         deviance = compute_deviance(redeemed, rate * exposure) + compute_deviance(older_redeemed, rate * older_exposure)
-        odds = constants.batch_odds * np.exp(np.minimum(0.5 * deviance, 30.0))
+        batch_probability = compute_misfit_probability(deviance, constants)
         size = np.maximum(redeemed, exposure * older_redeemed / older_exposure)
-        weight = 1.0 / (1.0 + constants.batch_bucket_count * odds / (1.0 + odds) * size * (1.0 - share) / share)
-        redeemed, exposure = weight * redeemed, weight * exposure
+        weight = 1.0 / (1.0 + constants.batch_bucket_count * batch_probability * size * (1.0 - share) / share)
+        rate = (older_redeemed + weight * redeemed) / (older_exposure + weight * exposure)
+        deviance = np.maximum(compute_deviance(redeemed, np.minimum(rate * count, redeemed)), 0.0)
+        bound_weight = (1.0 - weight) * compute_misfit_probability(deviance, constants) * np.minimum(deviance, 1.0)
+        redeemed, exposure = (weight + bound_weight) * redeemed, weight * exposure + bound_weight * count
         # A long tail of delays must not keep old decisions pending, because those suspend every test of a rise.
         pending += (count - exposure) * np.minimum(np.maximum(4.0 * (0.9 - share * observable_share), 0.0), 1.0)
         scratch[layout.SCRATCH_REDEEMED + bucket], scratch[layout.SCRATCH_EXPOSURE + bucket] = redeemed, exposure
@@ -57,20 +62,28 @@ def weigh_open_buckets(
     table[layout.PENDING] = np.maximum(pending, 0.0)
 
 
+def compute_misfit_probability(deviance: FloatArray, constants: StoreConstants) -> FloatArray:
+    odds = constants.batch_odds * np.exp(np.minimum(0.5 * deviance, 30.0))
+    probability: FloatArray = odds / (1.0 + odds)
+    return probability
+
+
 def discount_outages(
     table: FloatArray, values: FloatArray, scratch: FloatArray, merged_bucket: int, constants: StoreConstants
 ) -> None:
-    """Lower the weight of each bucket in which the whole store had far fewer redemptions than it has had since.
+    """Lower the exposure of each bucket in which the whole store had far fewer redemptions than it has had since.
 
-    Such a bucket does not show that an offer is worse than today's leader. The rate must have risen both per checkout,
-    which excludes the return of one offer, and within offers, which excludes a better choice of offers.
+    Such a bucket does not show that an offer is worse than today's leader, but it still ranks its own offers. Only an
+    offer with almost no redemptions in it also loses weight. The rate must have risen both per checkout, which excludes
+    the return of one offer, and within offers, which excludes a better choice of offers.
     """
     later_redeemed, later_exposure = 0.0 * table[layout.RATE], 0.0 * table[layout.RATE]
-    size, next_weight, min_stratified_ratio = constants.outage_prior_count, 1.0, 1.0
+    size, next_weight, next_level, min_stratified_ratio = constants.outage_prior_count, later_redeemed + 1.0, 1.0, 1.0
     for bucket in range(layout.BUCKET_COUNT - 1, -1, -1):
         redeemed, exposure = scratch[layout.SCRATCH_REDEEMED + bucket], scratch[layout.SCRATCH_EXPOSURE + bucket]
+        later_revenue = (later_redeemed * values).sum() / (later_exposure.sum() + _TINY)
         # The bucket's redemptions, if it had earned as much per decision as the later ones.
-        expected = (exposure / values).sum() * (later_redeemed * values).sum() / (later_exposure.sum() + _TINY)
+        expected = (exposure / values).sum() * later_revenue
         scale = later_redeemed.sum() / (expected + later_redeemed.sum() + _TINY)
         crude_ratio = (scale * redeemed.sum() + size) / (scale * expected + size)
         # The rate ratio of Mantel and Haenszel, with one stratum per offer.
@@ -82,14 +95,24 @@ def discount_outages(
         min_stratified_ratio = min(
             min_stratified_ratio, max(crude_ratio, stratified_ratio), constants.outage_selection_gain * crude_ratio
         )
-        weight = max(min(max(crude_ratio, min_stratified_ratio) / constants.outage_ratio, 1.0) ** 6, 1e-5)
+        ratio = max(crude_ratio, min_stratified_ratio)
+        level = max(min(ratio / constants.low_level_ratio, 1.0), 1e-3)
+        # The bucket may contain an outage in which only some offers were served.
+        own_ratio = (redeemed + size) / (ratio * exposure / values * later_revenue + size)
+        count_share = np.maximum(redeemed / size, redeemed.sum() / constants.low_level_redemption_count)
+        own_share = np.minimum(own_ratio / constants.outage_ratio, count_share)
+        share = np.minimum(np.maximum(own_share, level), ratio / constants.outage_ratio)
+        weight = np.maximum(np.minimum(share, 1.0) ** 6, 1e-5)
         scratch[layout.SCRATCH_REDEEMED + bucket] = weight * redeemed
-        scratch[layout.SCRATCH_EXPOSURE + bucket] = weight * exposure
+        scratch[layout.SCRATCH_EXPOSURE + bucket] = weight * level * exposure
         # Open decisions count as not redeemed here, so that no estimate of a delay can discount a closed bucket.
         later_redeemed = later_redeemed + weight * table[layout.REDEEMED + bucket]
-        later_exposure = later_exposure + weight * scratch[layout.SCRATCH_COUNT + bucket]
+        later_exposure = later_exposure + weight * level * scratch[layout.SCRATCH_COUNT + bucket]
         if bucket == merged_bucket:  # After the merge, the two buckets can only have one weight.
-            for row in (layout.EXPOSURE, layout.REDEEMED, layout.WEIGHT):
-                table[row + bucket] = table[row + bucket] * min(weight / next_weight, 1.0)
-                table[row + bucket + 1] = table[row + bucket + 1] * min(next_weight / weight, 1.0)
-        next_weight = weight
+            for row in (layout.EXPOSURE, layout.REDEEMED, layout.WEIGHT, layout.LATE_WEIGHT):
+                table[row + bucket] = table[row + bucket] * np.minimum(weight / next_weight, 1.0)
+                table[row + bucket + 1] = table[row + bucket + 1] * np.minimum(next_weight / weight, 1.0)
+            row = layout.EXPOSURE
+            table[row + bucket] = table[row + bucket] * min(level / next_level, 1.0)
+            table[row + bucket + 1] = table[row + bucket + 1] * min(next_level / level, 1.0)
+        next_weight, next_level = weight, level

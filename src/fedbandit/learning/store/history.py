@@ -17,6 +17,9 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 _LAST = layout.BUCKET_COUNT - 1
 _TINY = 1e-9
+_OPEN_BUCKET_SHARE = 0.06  # A merged pair is up to about ten times its scale, so open buckets span half of a window.
+_MIN_OPEN_SHARE = 1e-3
+_FULL_RETENTION_OPEN_SHARE = 0.05
 _MAX_EXPOSURE = 1e12  # No sequence of views can make it overflow.
 
 
@@ -53,12 +56,18 @@ def close_bucket(table: FloatArray, store: FloatArray, prior: FloatArray, scalar
     table[layout.NEW_REDEEMED] = 0.0
 
 
-def choose_merged_bucket(store: FloatArray, now_s: float) -> int:
-    """Return the bucket that should absorb the next one: that of the pair which is shortest for its age."""
+def choose_merged_bucket(store: FloatArray, window_s: float, now_s: float) -> int:
+    """Return the bucket that should absorb the next one: that of the pair which is shortest for its age.
+
+    A pair with open decisions must also be short for `window_s`. Otherwise the oldest bucket would always contain open
+    decisions, and all evidence would depend on the estimate of their delays.
+    """
     best_bucket, best_ratio = 0, 1e300
     for bucket in range(_LAST - 1):
         end_s = store[layout.BUCKET_START_S + bucket + 2]
-        ratio = (end_s - store[layout.BUCKET_START_S + bucket]) / max(now_s - end_s, 1.0)
+        age_s = max(now_s - end_s, 1.0)
+        scale_s = min(age_s, _OPEN_BUCKET_SHARE * window_s) if age_s < window_s else age_s
+        ratio = (end_s - store[layout.BUCKET_START_S + bucket]) / scale_s
         if ratio < best_ratio:
             best_bucket, best_ratio = bucket, ratio
     return best_bucket
@@ -69,6 +78,7 @@ def merge_buckets(
     store: FloatArray,
     prior: FloatArray,
     scalars: FloatArray,
+    scratch: FloatArray,
     bucket: int,
     retention: FloatArray,
     shift: float,
@@ -96,7 +106,17 @@ def merge_buckets(
         * np.exp(shift * (1.0 - new_share))
     )
     exposure = retention * old_exposure + new_exposure
-    unweighted = old_exposure / table[layout.WEIGHT + old] + new_exposure / table[layout.WEIGHT + new]
+    old_unweighted, new_unweighted = (
+        old_exposure / table[layout.WEIGHT + old],
+        new_exposure / table[layout.WEIGHT + new],
+    )
+    unweighted = old_unweighted + new_unweighted
+    # Late redemptions belong mostly to the newer bucket. At the mean weight, they would not match their exposure.
+    old_open = old_unweighted * (1.0 - scratch[layout.SCRATCH_SHARE + old] + _MIN_OPEN_SHARE**2)
+    new_open = new_unweighted * (1.0 - scratch[layout.SCRATCH_SHARE + new] + _MIN_OPEN_SHARE) + _TINY
+    table[layout.LATE_WEIGHT + old] = (
+        retention * table[layout.LATE_WEIGHT + old] * old_open + table[layout.LATE_WEIGHT + new] * new_open
+    ) / (old_open + new_open)
     old_offset_s = table[layout.OFFSET_S + old]
     new_offset_s = table[layout.OFFSET_S + new] + (
         store[layout.BUCKET_START_S + new] - store[layout.BUCKET_START_S + old]
@@ -107,7 +127,7 @@ def merge_buckets(
     table[layout.EXPOSURE + old] = np.minimum(exposure, _MAX_EXPOSURE)
     store[layout.BUCKET_TIME_S + old], store[layout.BUCKET_CHECKOUT_COUNT + old] = time_s, old_count + new_count
     for later in range(new, _LAST):
-        for row in (layout.EXPOSURE, layout.REDEEMED, layout.WEIGHT, layout.OFFSET_S):
+        for row in (layout.EXPOSURE, layout.REDEEMED, layout.WEIGHT, layout.LATE_WEIGHT, layout.OFFSET_S):
             table[row + later] = table[row + later + 1]
         for entry in (layout.BUCKET_START_S, layout.BUCKET_TIME_S, layout.BUCKET_CHECKOUT_COUNT):
             store[entry + later] = store[entry + later + 1]
@@ -220,6 +240,9 @@ def filter_buckets(
         variance = variance * inverse_dispersion
         if bucket == merged_bucket:
             retention = 1.0 / (1.0 + variance * 0.5 * (bucket_redeemed + pooled_rate * bucket_exposure))
+            # A late redemption gets one weight for the merged bucket, so an open bucket keeps its weight.
+            open_share = 1.0 - scratch[layout.SCRATCH_SHARE + bucket]
+            retention = np.maximum(retention, np.minimum(open_share / _FULL_RETENTION_OPEN_SHARE, 1.0))
             merged_shift = shift
         discount = 1.0 / (1.0 + variance * 0.5 * (redeemed + pooled_rate * exposure))
         redeemed, exposure = discount * redeemed, discount * exposure * np.exp(-shift)
@@ -229,6 +252,6 @@ def filter_buckets(
         drift_information + (DAY_S / constants.excess_drift_per_day) ** 2
     )
     if merged_bucket >= 0:
-        merge_buckets(table, store, prior, scalars, merged_bucket, retention, merged_shift)
+        merge_buckets(table, store, prior, scalars, scratch, merged_bucket, retention, merged_shift)
         store[layout.BUCKET_START_S + _LAST] = now_s
     return redeemed, exposure

@@ -70,7 +70,7 @@ def refresh_posterior(
     merged_bucket = -1
     if store[layout.NEW_CHECKOUT_COUNT] > 0.0:
         close_bucket(table, store, prior, scalars, now_s)
-        merged_bucket = choose_merged_bucket(store, now_s)
+        merged_bucket = choose_merged_bucket(store, table[layout.MAX_WINDOW_S].max(), now_s)
     else:
         table[layout.EXPOSURE + layout.BUCKET_COUNT - 1] = table[layout.REDEEMED + layout.BUCKET_COUNT - 1] = 0.0
     elapsed_s = max(now_s - store[layout.REFRESH_TIME_S], 0.0)
@@ -159,6 +159,9 @@ def set_return_hazard(
     ):  # The chain will see the end of a fall that it has seen.
         path_peak = np.maximum(path_peak, prior[layout.PRIOR_PATH + epoch])
     peak_rate = table[layout.PEAK_RATE] / path_peak
+    # As far as the present leader is below its own peak, the store's level has fallen, and not one offer.
+    is_leader = rate * values >= (rate * values).max()
+    peak_rate = peak_rate / max((is_leader * peak_rate / rate).max(), 1.0)
     lost_rate = np.maximum(lost_rate, np.minimum(3.0 * peak_rate - 4.0 * rate, peak_rate))
     standing = np.minimum(lost_rate * values / (rate * values).max(), 1.0)
     # An offer that was ever redeemed here is not one of the zeros.

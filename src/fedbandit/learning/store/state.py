@@ -42,7 +42,9 @@ OFFSET_S = WEIGHT + BUCKET_COUNT  # The decisions' mean time since the start of 
 REPORT_COUNT = OFFSET_S + BUCKET_COUNT  # One row per bin of `view.delay`: redemptions, exponentially weighted.
 WINDOW_CLASS = REPORT_COUNT + delay.BIN_COUNT  # Numbered from 0.
 PEAK_RATE = WINDOW_CLASS + 1  # The highest rate that the evidence has shown.
-OFFER_ROW_COUNT = PEAK_RATE + 1
+MAX_WINDOW_S = PEAK_RATE + 1  # Of all offers, so that offers which are refreshed apart merge the same buckets.
+LATE_WEIGHT = MAX_WINDOW_S + 1  # One row per bucket: the mean weight of the redemptions that are still to be reported.
+OFFER_ROW_COUNT = LATE_WEIGHT + BUCKET_COUNT
 
 # Rows of a refresh's scratch space. The first four have one row per bucket each.
 SCRATCH_SHARE = 0  # The mean share of redemptions that is reported at the bucket's age.
@@ -96,13 +98,14 @@ def create_offer_table(offer_count: int) -> FloatArray:
     """Return the offer table of a store without evidence."""
     table = np.zeros((OFFER_ROW_COUNT, offer_count))
     table[RATE] = constants.DEFAULT_RATE
-    table[WEIGHT : WEIGHT + BUCKET_COUNT] = 1.0
+    table[WEIGHT : WEIGHT + BUCKET_COUNT] = table[LATE_WEIGHT : LATE_WEIGHT + BUCKET_COUNT] = 1.0
     return table
 
 
 def set_windows(tables: FloatArray, columns: IntArray, windows_s: FloatArray) -> None:
     """Set the outcome windows of `columns`, which are refreshed together, in one offer table or in an array of them."""
     tables[..., WINDOW_S, columns] = windows_s
+    tables[..., MAX_WINDOW_S, :] = tables[..., WINDOW_S, :].max(axis=-1, keepdims=True)
     tables[..., WINDOW_CLASS, columns] = np.unique(delay.get_window_classes(windows_s), return_inverse=True)[1]
 
 
@@ -151,7 +154,7 @@ def add_redemptions(
     """Count each redemption in the bucket of its decision. `tables` and `vectors` are by store."""
     buckets = _find_buckets(vectors[stores, :BUCKET_TIME_S], decision_s)
     rows = np.where(buckets == BUCKET_COUNT - 1, NEW_REDEEMED, REDEEMED + buckets)
-    np.add.at(tables, (stores, rows, columns), tables[stores, WEIGHT + buckets, columns])
+    np.add.at(tables, (stores, rows, columns), tables[stores, LATE_WEIGHT + buckets, columns])
 
 
 def remove_decision(table: FloatArray, vector: FloatArray, column: int, decision_s: float) -> None:
