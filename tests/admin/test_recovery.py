@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import sqlite3
 from types import SimpleNamespace
 from unittest import mock
 
@@ -192,6 +193,16 @@ def test_status_copies_changes_of_the_api_for_a_restore(tmp_path):
         chain.admin.submit_change(SetStoreToken("003", None))
         chain.run_command("status")
         restore_after_loss(chain, backup_path, ["data", "settings.*"])
+        assert chain.admin.get_store("003").token_hash is None
+
+
+def test_restore_repeats_the_recorded_commands_if_the_operators_copy_is_damaged(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        chain.run_command("stores", "revoke-token", "003")
+        with contextlib.closing(sqlite3.connect(chain.directory / "changes.sqlite")) as connection, connection:
+            connection.execute("UPDATE settings SET content = substr(content, 1, 50)")
+        assert "fails its checksum" in restore_after_loss(chain, backup_path, ["data", "settings.*"])
         assert chain.admin.get_store("003").token_hash is None
 
 

@@ -239,6 +239,38 @@ def test_restores_change_no_total_evidence_ledger_offer_or_token(tmp_path, seed)
     run_history(tmp_path, seed)
 
 
+@pytest.mark.parametrize("seed", range(30))
+def test_copy_that_arrives_after_new_changes_of_other_ids_loses_nothing(tmp_path, seed):
+    history = History(tmp_path, seed)
+    restored, source = history.restored, history.source
+    history.submit_change("store", changes.UpsertStores((changes.Enrolment("x", "city", hash_token("x"), 1_000),)))
+    history.submit_change("offers", changes.UpsertOffers((Offer("x"), Offer("y"))))
+    backup, copies = restored.create_backup(), []
+    for _ in range(2):
+        for _ in range(source.randrange(1, 15)):
+            history.call_api()
+        copies.append(capture_settings(restored.state))
+    restored.restore_backup(backup)
+    new_changes = [
+        changes.SetStoreToken("x", None),
+        changes.UpdateOffers(("x",), is_paused=True),
+        changes.RetireOffers(("y",)),
+        changes.SetCampaign(START_S, START_S + 1),
+        changes.SetHoldout(("x",)),
+        changes.SetAdminToken(hash_token("new")),
+    ]
+    for index, change in enumerate(source.sample(new_changes, source.randint(1, 3))):
+        history.submit_change(f"new-{index}", change)
+    outdated = capture_settings(restored.state)
+    for settings in source.sample(copies, 2):
+        restored.apply(ReportSettings("replica-3", 3, settings))
+    assert describe_state(restored.state) == describe_state(history.reference.state)
+
+    state, copies = decode_state(backup), [outdated, *copies, capture_settings(restored.state)]
+    restore_state(state, RestoreSources(settings=source.sample(copies, 4)), restored.time_s)
+    assert describe_state(state) == describe_state(history.reference.state)
+
+
 def test_recorded_change_is_repeated_for_the_offers_that_are_known(tmp_path):
     history = History(tmp_path, 0)
     history.submit_change("unrecorded", changes.UpsertOffers((Offer("soap"),)))

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from fedbandit.coordinator.changes import SetStoreToken, UpdateOffers
+from fedbandit.coordinator.changes import SetExcluded, SetStoreToken
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.epochs import capture_settings
 from tests.aggregator.harness import InMemoryDriver
@@ -17,13 +17,13 @@ from tests.coordinator.harness import InMemoryCoordinator
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 
 
-def test_revocation_survives_if_its_copy_arrives_after_a_new_change():
+def test_revocation_survives_if_its_copy_arrives_after_a_new_change_of_the_same_store():
     coordinator = InMemoryCoordinator()
     backup = coordinator.create_backup()
     coordinator.apply_change(SetStoreToken("a", None))
     settings = capture_settings(coordinator.state)
     coordinator.restore_backup(backup)
-    coordinator.apply_change(UpdateOffers(("tea",), is_paused=True))
+    coordinator.apply_change(SetExcluded("a", is_excluded=True))
     coordinator.apply(ReportSettings("replica-3", 3, settings))
     assert coordinator.state.accounts["a"].token_hash is None
 

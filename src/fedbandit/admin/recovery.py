@@ -23,6 +23,7 @@ from fedbandit.coordinator.settings import Settings
 from fedbandit.coordinator.settings_mirror import read_settings_file, write_settings_file
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.errors import FedbanditError, InputError, ProtocolError
+from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
 from fedbandit.replication.log import Snapshot
@@ -152,9 +153,13 @@ def _start_epoch(
                 reporter = (config.name, len(config.replication.members))
     except (FedbanditError, OSError) as error:
         warnings.append(f"this replica's copy of the settings is not used: {error}")
+    try:
+        copies = [*changes.list_settings(cluster_id), *copies]
+    except DamagedDataError as error:
+        warnings.append(f"only the recorded commands are used, not the copy of the settings: {error}")
     identity = _get_data_directory(config).read_identity(cluster_id)
     sources = RestoreSources(
-        settings=[*changes.list_settings(cluster_id), *copies],
+        settings=copies,
         records=changes.list_changes(),
         known_epoch=max(options.min_epoch - 1, 0 if identity is None else identity.epoch),
         reporter=reporter,

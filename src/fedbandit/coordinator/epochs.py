@@ -1,13 +1,15 @@
 """Begins an epoch, and merges into it the copies of the settings that have survived the earlier ones.
 
 Invariants:
-- The settings are those of the copy with the latest change, in whichever order the copies are merged.
+- The settings are those of the copy with the latest change, in whichever order the copies are merged. One that
+  arrives after changes of the current epoch is adopted for the offers, stores and settings that those did not name.
 - An account has `recovery` unless it is known to have lost no grant, so a store without its own state spends nothing.
 """
 
 from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account, AccountRecovery
+from fedbandit.coordinator.change_conflicts import keep_current_changes
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.operator_commands import Plan, write_plan
@@ -70,7 +72,12 @@ def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settin
     accounts = [*state.accounts.values(), *settings.accounts]
     sole_tokens = {(each.store_id, each.token_hash) for each in accounts if each.previous_token_hash is None}
     if settings.last_change >= last_change:
-        _adopt_settings(state, recovery, settings)
+        _write_settings(state, settings)
+        state.change_outcomes, state.change_receipts = settings.change_outcomes.copy(), settings.change_receipts.copy()
+        state.change_count, recovery.change_counts = settings.last_change.number, settings.change_counts
+        recovery.store_count = len(state.accounts)
+    elif last_change.epoch == state.version.epoch and settings.last_change > max(recovery.change_counts.items()):
+        _adopt_late_settings(state, recovery, settings)
     for account in list(state.accounts.values()):
         if account.previous_token_hash is not None and (account.store_id, account.token_hash) in sole_tokens:
             state.accounts[account.store_id] = replace(account, previous_token_hash=None)
@@ -97,7 +104,17 @@ def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> N
         state.settings_revision += 1
 
 
-def _adopt_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
+def _adopt_late_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
+    merged = keep_current_changes(state, capture_settings(state), settings)
+    _write_settings(state, merged)
+    if settings.admin_token_epoch >= recovery.admin_token_epoch:
+        state.admin_token_hash = merged.admin_token_hash
+    # The result counts as a change of this epoch, so that it supersedes the copies of both.
+    state.change_count = max(state.change_count, settings.last_change.number) + 1
+    recovery.change_counts = settings.change_counts
+
+
+def _write_settings(state: CoordinatorState, settings: Settings) -> None:
     for name in settings.segment_names:
         state.ensure_segment(name)
     for offer_id in settings.offer_ids:
@@ -116,9 +133,6 @@ def _adopt_settings(state: CoordinatorState, recovery: Recovery, settings: Setti
     write_plan(
         state, Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, settings.aggregator_keys or None)
     )
-    state.change_outcomes, state.change_receipts = settings.change_outcomes.copy(), settings.change_receipts.copy()
-    state.change_count, recovery.change_counts = settings.last_change.number, settings.change_counts
-    recovery.store_count = store_count
 
 
 def _merge_ledgers(state: CoordinatorState, settings: Settings) -> None:

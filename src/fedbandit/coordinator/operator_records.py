@@ -165,6 +165,7 @@ class ChangeRecords(_RecordFile):
             connection.execute("INSERT OR IGNORE INTO settings VALUES (?, ?, ?, ?, ?)", [*key, content])
 
     def list_settings(self, cluster_id: str) -> list[Settings]:
+        """Raises `DamagedDataError` if a copy fails its checksum."""
         with self._open_transaction() as connection:
             rows = connection.execute("SELECT content FROM settings ORDER BY epoch")
             return [decode_settings(content, cluster_id, str(self.path)) for (content,) in rows]
