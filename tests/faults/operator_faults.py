@@ -23,8 +23,6 @@ from tests.faults.fault import Fault, Requirement, System, define_fault, enter_a
 OPERATOR_FAULTS: list[Fault] = []
 ADDED_OFFER_COUNT = 4
 STATE_TIMEOUT_S = 120.0
-RECOVERY_OPTIONS = recovery.RecoveryOptions(is_host_confirmed=True)
-"""A replica's address can be in a network namespace of its own."""
 BACKUP_CHOICE_COUNT = 2
 """A restore uses one of this many newest backups. The older one may be of an earlier epoch."""
 
@@ -78,6 +76,12 @@ def _delete_archives(system: System) -> None:
             shutil.rmtree(directory)
 
 
+def _build_options(system: System) -> recovery.RecoveryOptions:
+    """Every replica is stopped, but its address can be in another network namespace, or behind a partition."""
+    names = [replica.config.name for replica in system.cluster.replicas]
+    return recovery.RecoveryOptions(stopped_names=names, is_host_confirmed=True)
+
+
 def _record_epoch(system: System, source_version: ViewVersion, epoch: int) -> None:
     system.writer.write(events.BackupRestored(time.time(), source_version, epoch))
     system.epochs.append(epoch)
@@ -93,7 +97,7 @@ def restore_old_backup(system, random_source):
     yield f"of {tuple(version)} on {replica}"
     with enter_all(each.stop() for each in system.cluster.replicas):
         _delete_archives(system)
-        recovered = recovery.restore_backup(replica.config, path, open_session(system).changes, RECOVERY_OPTIONS)
+        recovered = recovery.restore_backup(replica.config, path, open_session(system).changes, _build_options(system))
         _record_epoch(system, version, recovered.epoch)
 
 
@@ -108,5 +112,5 @@ def force_start_from_lagging_replica(system, random_source):
                 replica.wipe_disk()
             _delete_archives(system)
             position = asyncio.run(read_log_offline(survivor.config.replication))[-1].position
-            epoch = recovery.force_start(survivor.config, open_session(system).changes, RECOVERY_OPTIONS).epoch
+            epoch = recovery.force_start(survivor.config, open_session(system).changes, _build_options(system)).epoch
             _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)
