@@ -212,3 +212,36 @@ def test_store_that_lowers_its_level_is_clipped_at_that_level():
     predictions = Predictions(expected, expected, np.full(12, 0.004), np.zeros(12))
     _, limited = limit_patterns(indexes, indexes, np.ones(12), sums, predictions, 0.08)
     assert 15 < limited[-1] < 21
+
+
+def test_runs_that_are_too_long_for_their_offer_lose_weight(honest_table):
+    """The panel's longest runs are three times those of the other offers."""
+    table = honest_table.copy()
+    is_faulty = table["store_index"] < 2 * STORE_COUNT // 100
+    is_long = is_faulty | (table["offer_number"] < 5)
+    for name in ("decision_count", "noised_count", "noised_sum"):
+        table[name][is_long] *= 3
+    rows = estimate_models(table, CHAIN, None).fit.prepared.rows
+    is_faulty = rows.stores < 2 * STORE_COUNT // 100
+    assert rows.trust[is_faulty & (rows.offers >= 5)].mean() < 0.35
+    assert rows.trust[~is_faulty].sum() > 0.85 * len(table)
+
+
+def measure_shift_without_slots(honest_table, fault):
+    """Return the largest change of a log rate by 1% of the stores, in a chain whose stores all run release 0.1.0."""
+    tables = [draw_faulty_evidence(fault, STORE_COUNT // 100), honest_table.copy()]
+    for table in tables:
+        table["slot_id"], table["wait_s"] = 0, lottery.MAX_WAIT_S
+    actual, expected = (estimate_models(each, CHAIN, None).models[0] for each in (np.concatenate(tables), tables[1]))
+    return np.abs(np.log(actual.prior.mean_rate / expected.prior.mean_rate)).max()
+
+
+@pytest.mark.parametrize("offers", ["all", "trailing"])
+def test_stores_without_slots_gain_no_weight_from_quiet_hours_or_long_runs(honest_table, offers):
+    fault = Fault("zero", offers, "zero", decisions="longest-run", times="random")
+    assert measure_shift_without_slots(honest_table, fault) < 0.06
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="without a lottery, faulty stores can pick one offer")
+def test_stores_without_slots_barely_move_the_offer_that_they_pick(honest_table):
+    assert measure_shift_without_slots(honest_table, Fault("zero", "best", "maximum")) < 0.06

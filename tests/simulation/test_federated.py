@@ -58,3 +58,20 @@ def test_downloads_can_be_held_to_one_in_ten_minutes():
 
 def test_secure_aggregation_beats_local_only():
     assert simulate(privacy="distributed").regret.mean() < 0.7 * simulate("local-only").regret.mean()
+
+
+def generate_distinct_store_types(seed):
+    """Return 100 stores of four types, whose rates for ten offers are unrelated and reach 90%."""
+    workload, rng = generate_workload("identical-stores", 100, seed), np.random.default_rng(seed)
+    offer_arrays = {name: getattr(workload, name)[:10] for name in vars(workload) if name.startswith("offer_")}
+    rates = workload.redemption_rate[..., :10].copy()
+    rates[:] = rng.uniform(0.05, 0.9, (4, 10))[rng.integers(4, size=100)]
+    offer_arrays["offer_value"] = np.ones(10)
+    return dataclasses.replace(workload, segment=0 * workload.segment, redemption_rate=rates, **offer_arrays)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the model has no term for a few distinct store types")
+def test_no_chain_of_distinct_store_types_does_worse_than_its_stores_alone():
+    for workload in map(generate_distinct_store_types, range(12)):
+        assert simulate(workload=workload).regret.mean() < 1.05 * simulate("local-only", workload).regret.mean()

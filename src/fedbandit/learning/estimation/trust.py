@@ -105,6 +105,7 @@ def _weigh_assigned_rows(
     weight *= member_weight[members]
 
     cells, cell_rows = number_groups(slots, offers)
+    weight *= _limit_run_lengths(cells, rows["decision_count"], weight)
     offer_draws = lottery.draw_offer_numbers(keys, rows["slot_id"], rows["offer_number"])
     panel_sizes = np.zeros((len(slot_ids), len(chain.segment_store_counts)))
     np.add.at(panel_sizes, (member_slots, rows["segment_index"][member_rows]), member_weight)
@@ -139,8 +140,24 @@ def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_counts: Int
     slot_weight = is_proven * np.clip(density / constants.MIN_PANEL_DENSITY - 1, 0.0, 1.0)
     weight = np.empty(len(slots))
     weight[order] = slot_weight[slots] * (rank <= size[slots])
-    faulty_count = np.minimum(faulty_count + 3 * np.sqrt(faulty_count) + 0.5, count_faulty_stores(store_counts))
+    faulty_count = np.minimum(_bound_count(faulty_count), count_faulty_stores(store_counts))
     return weight, np.minimum(faulty_count / size, 0.5)
+
+
+def _bound_count(mean: FloatArray) -> FloatArray:
+    """Return a count that a Poisson variable rarely exceeds."""
+    return np.asarray(mean + 3 * np.sqrt(mean) + 0.5)
+
+
+def _limit_run_lengths(cells: IndexArray, lengths: FloatArray, votes: FloatArray) -> FloatArray:
+    """Return weights for runs that are longer than the others in their cell, which holds the runs of one offer.
+
+    A panel's range is that of its longest runs, and admits a multiple of the short runs of its best offers.
+    """
+    sizes = np.bincount(cells, votes) + 1e-9
+    faulty_share = np.minimum(_bound_count(constants.FAULTY_ROW_SHARE * sizes) / sizes, 0.5)
+    _, upper = _find_honest_range(cells, lengths, votes, faulty_share)
+    return np.asarray(np.minimum(constants.PANEL_RANGE_SLACK * upper / lengths, 1.0) ** 2)
 
 
 def _find_honest_range(
@@ -181,12 +198,24 @@ def count_faulty_stores(store_counts: IntArray | int) -> IntArray:
 
 
 def _weigh_unassigned_rows(rows: EvidenceTable, offers: IndexArray, store_counts: IntArray) -> FloatArray:
-    """Stores of an earlier release know no lottery. Their rows count as far as many stores send them on one day."""
+    """Stores of an earlier release know no lottery. Their rows count as far as many stores send them on one day.
+
+    No store counts more than that day's median store, and no hour more than another, which a store can choose.
+    """
     days, hours = np.divmod(((rows["time_s"] - rows["time_s"].min()) // HOUR_S).astype(np.intp), 24)
-    _, members = number_groups(days, rows["store_index"])
-    store_share = np.clip((np.bincount(days[members])[days] - count_faulty_stores(store_counts)) / store_counts, 0, 1)
+    members, member_rows = number_groups(days, rows["store_index"])
+    store_share = np.clip(
+        (np.bincount(days[member_rows])[days] - count_faulty_stores(store_counts)) / store_counts, 0, 1
+    )
     runs, _ = number_groups(days, rows["store_index"], offers)
     weight = 1 / np.bincount(runs)[runs]
-    cells, _ = number_groups(days, hours, offers)
-    limit = constants.UNASSIGNED_ROW_COUNT * store_share
+    run_counts, member_days = np.bincount(members, weight).astype(float), number_groups(days[member_rows])[0]
+    _, median = _find_honest_range(
+        member_days, run_counts, np.ones(len(run_counts)), np.full(member_days.max() + 1, 0.5)
+    )
+    weight *= np.minimum(median / run_counts, 1.0)[members]
+    cells, _ = number_groups(days, offers)
+    weight *= _limit_run_lengths(cells, rows["decision_count"], weight)
+    hour_counts = np.bincount(days[number_groups(days, hours)[1]])[days]
+    limit = constants.UNASSIGNED_ROW_COUNT * hour_counts * store_share
     return np.asarray(weight * np.minimum(limit / np.bincount(cells, weight)[cells], 1.0))
