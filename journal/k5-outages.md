@@ -8,7 +8,9 @@
 
 **Test.** The outage scenarios of `test_store_serves_its_best_offer_in_the_last_week`.
 
-**Cost.** It is included in k2-k4-report-timing.md. The fix is partial: 3 of 100 random months, each with an outage and reports that take a night or longer, earned 79-89% of a closed-window UCB in the last week, against 28 of 60 under 90% before. Those runs used the learner without the client, and the constants were chosen on them. An expected failure shows one. After a launch at a fifth of the usual rates, about one store in seven still loses over 20% a week later.
+**Cost.** It is included in k2-k4-report-timing.md.
 
-Still open: with reports that take days, recovery takes about three such delays. One random case then earns 68% of the
-baseline in the last week, and is an expected failure in `tests/client/test_report_timing.py`.
+**Still open.** Each has an expected failure in `tests/client/test_report_timing.py`.
+
+- With reports that take days, recovery takes about three such delays. One random case then earns 68% of a closed-window UCB in the last week.
+- After a launch at a fifth of the usual rates, 3 of 45 stores still lose over 40% a week later. The best offer was served only while rates were low, and its bucket was merged before the rise could be measured. Not tried: retesting every former leader, which would cost regret in every store.
