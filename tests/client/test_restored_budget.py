@@ -1,5 +1,6 @@
 """A store's budget after a restore of the coordinator."""
 
+import random
 import shutil
 
 import pytest
@@ -10,6 +11,7 @@ from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import STORE_ID, Coordinator, ManualClock, SnapshotClient, Store
 from tests.client.test_budget import RENEWING_CONFIG, spend_budget
+from tests.client.test_customer_filter import list_sums, release_round
 
 RENEWAL_MS = 28 * 86_400_000
 
@@ -125,3 +127,39 @@ def test_lifetime_epsilon_of_a_wiped_store_includes_the_earlier_periods(tmp_path
         spend_budget(store)
     status = Store(coordinator, tmp_path / "new", config=RENEWING_CONFIG).status
     assert (status.epsilon_spent, status.lifetime_epsilon) == (1, store.status.lifetime_epsilon) == (1, 3)
+
+
+@pytest.mark.parametrize("seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 60))])
+def test_no_loss_of_state_on_either_side_exceeds_a_regular_customers_budget(tmp_path, seed):
+    """The regular's budget pays for 5 increments. A restore recovers the current settings, or none."""
+    source, coordinator = random.Random(seed), Coordinator(ManualClock())
+    stores, backups, directories = [Store(coordinator, tmp_path / "first")], [coordinator.create_backup()], []
+    steps = source.choices(
+        ["upload", "backup", "restore", "copy", "roll back", "wipe", "damage"], [9, 2, 3, 2, 1, 1, 1], k=25
+    )
+    for index, step in enumerate(["upload", *steps]):
+        store, directory = stores[-1], tmp_path / str(index)
+        if step == "upload":
+            release_round(store)
+        elif step == "backup":
+            backups.append(coordinator.create_backup())
+        elif step == "restore":
+            settings = capture_settings(coordinator.machine.state)
+            coordinator.restore_backup(source.choice(backups))
+            if source.random() < 0.5 and settings.has_all_contacts("replica"):
+                coordinator.apply_command(ReportSettings("replica", 1, settings))
+        elif step == "copy":
+            directories.append(shutil.copytree(store.directory, directory))
+        else:
+            store.crash_client()
+            if step == "damage":
+                shutil.copytree(store.directory, directory, ignore=shutil.ignore_patterns("store.sqlite3*"))
+            elif step == "roll back" and directories:
+                shutil.copytree(source.choice(directories), directory)
+            stores.append(Store(coordinator, directory, seed=index))
+    sent_bytes = {
+        sealed: total
+        for store in stores
+        for sealed, total in zip(dict.fromkeys(store.link.list_sent_bytes()), list_sums(store), strict=True)
+    }
+    assert 1 <= sum(sent_bytes.values()) <= 5
