@@ -4,6 +4,7 @@ import math
 import signal
 import threading
 
+import pytest
 from click.testing import CliRunner
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -19,7 +20,7 @@ from fedbandit.client.agent.terminal_registry import (
     SILENCE_TIMEOUT_S,
     TerminalRegistry,
 )
-from tests.client.harness import ManualClock, create_config
+from tests.client.harness import ManualClock, Store, create_config
 from tests.waiting import wait_until
 
 
@@ -103,4 +104,30 @@ def test_restarted_agent_uploads_the_redemptions_that_a_terminal_queued(store, t
             terminal.record_outcome(decision.decision_id, True)
     store.clock.advance_time(3_600)
     run_agent(deliver_reports)
+    assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(4, 4)]]
+
+
+@pytest.mark.parametrize(
+    "silence_s",
+    [
+        MAX_HOLD_S / 2,
+        pytest.param(
+            2 * MAX_HOLD_S,
+            marks=pytest.mark.xfail(raises=AssertionError, reason="a long silence counts as a terminal that is off"),
+        ),
+    ],
+)
+def test_increment_has_the_redemptions_of_a_terminal_that_was_cut_off(coordinator, tmp_path, silence_s):
+    registry = TerminalRegistry(tmp_path, coordinator.clock.get_monotonic_s)
+    store = Store(coordinator, tmp_path / "state", get_report_lag_real_s=registry.get_report_lag_s)
+    with store.client:
+        registry.record_contact("terminal")
+        decisions = [store.client.select_offer() for _ in range(4)]
+        for _ in range(10):
+            store.skip_time(silence_s / 10)
+        registry.record_contact("terminal")
+        for decision in decisions:
+            store.client.record_outcome(decision.decision_id, True)
+        registry.remove_terminal("terminal")
+        store.skip_time(2 * CATCH_UP_DURATION_S)
     assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(4, 4)]]
