@@ -9,6 +9,7 @@ from fedbandit.coordinator.changes import ConfirmNewStores, SetBudgets
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.messages import UPLOAD_PATH
 from tests.client.harness import STORE_ID, Coordinator, ManualClock, SnapshotClient, Store
 from tests.client.test_budget import RENEWING_CONFIG, spend_budget
 from tests.client.test_customer_filter import list_sums, release_round
@@ -27,6 +28,20 @@ def test_lower_period_index_does_not_renew_the_budget(tmp_path):
     store.run_for(130)
     store.skip_time(29 * DAY_S)
     assert store.status.epsilon_spent == 1
+
+
+def test_granted_increment_is_merged_under_a_lower_limit_if_its_store_has_not_seen_the_restore(store, coordinator):
+    store.release_increment()
+    backup = coordinator.create_backup()
+    store.link.lost_reply_paths = {UPLOAD_PATH}
+    store.release_increment()
+    store.crash_client()
+    coordinator.restore_backup(backup)
+    coordinator.apply_change(SetBudgets((STORE_ID,), max_increment_count=1))
+    store.link.lost_reply_paths = set()
+    store.start_client()
+    store.run_for(130)
+    assert (coordinator.account.merged_count, store.status.acknowledged_sequence) == (2, 2)
 
 
 @pytest.mark.parametrize("is_renewed", [False, True])

@@ -143,14 +143,13 @@ class Uploader:
             return ResendRequest(store_id, self._list_next_resends(), known)
         if release is self._granted:
             return UploadRequest(store_id, release.sealed_bytes, known)
-        granted_epoch = release.granted_epoch if release.granted_epoch < self.epoch else 0
         return ReserveRequest(
             store_id,
             release.sequence,
             release.digest,
             release.cost,
             release.period_index,
-            granted_epoch,
+            release.granted_epoch,  # The coordinator may be in an epoch that this store has not seen yet.
             release.has_keyless,
         )
 

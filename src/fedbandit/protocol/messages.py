@@ -101,7 +101,7 @@ class ReserveRequest(Message, frozen=True):
     period_index: Count = 0
     """The budget period that the store charged."""
     granted_epoch: Count = 0
-    """When an increment is sent again in a new epoch: the epoch of its first grant. Otherwise 0."""
+    """The epoch of the increment's first grant, or 0 if it has had none."""
     has_keyless: bool = True
     """Whether the increment holds a keyless decision."""
 
