@@ -69,7 +69,7 @@ class PanelLearner(FederatedLearner):
         self._noised_vectors = np.tile(layout.create_store_vector(0.0), (store_count, 1))
 
     def _update_models(self, step) -> None:
-        weigh_rows = fit._weigh_rows
+        weigh_rows = fit.weigh_rows
 
         def weigh_repeated_rows(table_rows, *arguments):
             weighted = weigh_rows(table_rows, *arguments)
@@ -78,7 +78,7 @@ class PanelLearner(FederatedLearner):
 
         with (
             mock.patch.object(rows, "compute_trust", compute_panel_trust),
-            mock.patch.object(fit, "_weigh_rows", weigh_repeated_rows),
+            mock.patch.object(fit, "weigh_rows", weigh_repeated_rows),
         ):
             super()._update_models(step)
 

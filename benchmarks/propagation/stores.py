@@ -101,10 +101,14 @@ class WatchLoad:
             if failure_s is not None:
                 record.outages.append((failure_s, now_s))
                 failure_s = None
+            if hold and known == previous and schedule.is_heartbeat(hold.timeout_s, sent_s):
+                schedule.record_unchanged_view(hold, sent_s)
+                continue
             schedule.record_view(len(body) + len(reply_body), now_s)
             if hold and known == previous:
                 schedule.record_unchanged_view(hold, sent_s)
-            schedule.schedule_download(sent_s + reply.held_s, draw_interval_s(self.interval_s, random_source))
+            interval_s = draw_interval_s(self.interval_s, random_source)
+            schedule.schedule_download(sent_s + reply.held_s, interval_s, is_model_early=True)
 
 
 def draw_interval_s(interval_s: float, random_source: random.Random) -> float:

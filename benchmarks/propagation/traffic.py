@@ -71,11 +71,16 @@ def compute_daily_bytes(sizes: ExchangeBytes, publication_interval_s: float, *, 
         if hold := schedule.build_hold(sent_s):
             now_s = min(sent_s + hold.timeout_s, max(sent_s + hold.estimates_delay_s, publication_s))
             byte_count += 2 * PACKET_HEADER_BYTES * int((now_s - sent_s) // KEEP_ALIVE_IDLE_S)
+            is_model_sent = max(sent_s + hold.estimates_delay_s, publication_s) <= now_s
+            if schedule.is_heartbeat(hold.timeout_s, sent_s) and not is_model_sent:
+                byte_count += sizes.download
+                schedule.record_unchanged_view(hold, sent_s)
+                continue
         else:
             byte_count += sizes.connection
         model_bytes = sizes.model if publication_s <= now_s else 0
         publication_s = (math.floor(now_s / publication_interval_s) + 1) * publication_interval_s
         byte_count += sizes.download + model_bytes
         schedule.record_view(sizes.download + model_bytes - EXCHANGE_OVERHEAD_BYTES, now_s)
-        schedule.schedule_download(now_s, draw_interval_s(STEADY_INTERVAL_S, random_source))
+        schedule.schedule_download(now_s, draw_interval_s(STEADY_INTERVAL_S, random_source), is_model_early=True)
     return byte_count / DAY_COUNT
