@@ -1,7 +1,6 @@
 """Chain-wide rankings, certainty, gain and history, against closed forms."""
 
 import asyncio
-import functools
 import math
 
 import numpy as np
@@ -22,8 +21,15 @@ from tests.coordinator.harness import START_S, InMemoryCoordinator
 RATES = {"city": [0.10, 0.09, 0.01], "rural": [0.04, 0.16, 0.01]}
 """Of tea, coffee and cocoa. Two stores are in the city, and one is rural."""
 LOG_SD = 0.1
-approx_logged = functools.partial(pytest.approx, rel=2e-3)
-"""The resolution of a logged rate."""
+
+
+def round_rate(rate):
+    """The log holds a rate's logarithm as a float16."""
+    return math.exp(np.float16(math.log(rate)))
+
+
+def compute_chain_mean(city_rate, rural_rate):
+    return (2 * round_rate(city_rate) + round_rate(rural_rate)) / 3
 
 
 def publish_rates(coordinator, evidence_offer_count):
@@ -52,13 +58,14 @@ def test_chain_weighs_the_segments_that_serve_an_offer_by_their_stores(coordinat
     rankings, by_name = build_rankings(coordinator)
     estimates = list_estimates(coordinator.state, rankings, by_name[CHAIN])
     assert [(item.rank, item.offer_id, item.rate) for item in estimates] == [
-        (1, "coffee", approx_logged(0.34 / 3)),
-        (2, "tea", approx_logged(0.08)),
+        (1, "coffee", pytest.approx(compute_chain_mean(0.09, 0.16))),
+        (2, "tea", pytest.approx(compute_chain_mean(0.10, 0.04))),
         (None, "cocoa", None),
     ]
-    assert estimates[1].rate_upper == approx_logged(0.08 * math.exp(1.96 * LOG_SD))
+    factor = math.exp(1.96 * LOG_SD)
+    assert estimates[1].rate_upper == pytest.approx(compute_chain_mean(0.10 * factor, 0.04 * factor))
     coordinator.apply_change(UpsertOffers((Offer("tea", segments=("rural",)),)))
-    assert build_rankings(coordinator)[1][CHAIN].rate[0] == approx_logged(0.04)
+    assert build_rankings(coordinator)[1][CHAIN].rate[0] == pytest.approx(round_rate(0.04))
 
 
 def test_probability_of_being_best(coordinator):
@@ -70,7 +77,8 @@ def test_probability_of_being_best(coordinator):
 def test_gain_and_leaders_need_evidence(coordinator):
     rankings, by_name = build_rankings(coordinator)
     gain = rankings.estimate_gain(by_name)
-    assert gain[:2] == approx_logged((0.36 / 3, 0.61 / 9))
+    uniform_value = np.mean([compute_chain_mean(*rates) for rates in zip(*RATES.values(), strict=True)])
+    assert gain[:2] == pytest.approx((compute_chain_mean(0.10, 0.16), uniform_value))
     assert gain.ratio_lower < gain.leading_value / gain.uniform_value * math.exp(-1.96 * LOG_SD)
     assert [ranking.has_own_evidence for ranking in by_name.values()] == [True, True, False]
     publish_rates(coordinator, 0)
@@ -101,7 +109,7 @@ def test_offer_of_one_segment_counts_chain_wide_by_its_share_of_the_stores(coord
     coordinator.apply_change(UpsertOffers((Offer("coffee", segments=("rural",)),)))
     rankings, by_name = build_rankings(coordinator)
     first, second, _ = list_estimates(coordinator.state, rankings, by_name[CHAIN])
-    assert (first.offer_id, second.expected_value) == ("tea", approx_logged(0.16 / 3))
+    assert (first.offer_id, second.expected_value) == ("tea", pytest.approx(round_rate(0.16) / 3))
 
 
 @pytest.mark.parametrize("fields", [{"is_paused": True}, {"end_s": 1.0}])

@@ -29,8 +29,8 @@ class RarePlanner(FixedPlanner):
         return INTERVAL_S
 
 
-def create_store(directory, client_class=StoreClient, **config_fields):
-    options = {"create_planner": RarePlanner, "link_class": HoldingLink, "client_class": client_class}
+def create_store(directory, client_class=StoreClient, seed=0, **config_fields):
+    options = {"create_planner": RarePlanner, "link_class": HoldingLink, "client_class": client_class, "seed": seed}
     store = Store(Coordinator(ManualClock()), directory, config=create_config(**config_fields), **options)
     store.run_for(5)
     return store
@@ -139,12 +139,22 @@ def test_full_replica_is_polled(store):
     assert len(store.link.exchanges) <= HOUR_S / download_schedule.MAX_HOLD_LIMIT_REAL_S + 2 * (HOUR_S / INTERVAL_S + 1)
 
 
-def test_silent_link_loss_is_reported_and_survived(store):
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize(
+    ("outage_s", "recovery_s"),
+    [(download_schedule.MAX_HOLD_LIMIT_REAL_S + HOLD_GRACE_REAL_S, 10), (INTERVAL_S, INTERVAL_S / 16)],
+    ids=["one lost hold", "ten minutes"],
+)
+def test_silent_link_loss_is_reported_and_survived(tmp_path, outage_s, recovery_s, seed):
+    """The backoff is random, up to 4 s or a sixteenth of the outage."""
+    store = create_store(tmp_path, seed=seed)
     store.link.is_down = True
-    store.run_for(INTERVAL_S + HOLD_GRACE_REAL_S)
-    assert store.status.last_error and store.status.view_age_s > INTERVAL_S
+    store.run_for(outage_s)
+    assert store.status.last_error and store.status.view_age_s > outage_s
     store.link.is_down = False
-    store.run_for(10)
+    store.run_for(recovery_s)
+    assert store.status.last_error is None
+    store.run_for(1)  # The next hold starts.
     pause_bread(store)
     store.run_for(1)
     assert not is_bread_active(store) and store.status.last_error is None

@@ -59,11 +59,11 @@ def test_hold_outlasts_an_upload_and_ends_with_a_new_catalogue(deployment):
     assert reply.view.version > upload.view.version and reply.ledger.merged_sequence == 1
 
 
-@pytest.mark.parametrize("hold", [Hold(2, 2), Hold(MAX_HOLD_S, 2)])
+@pytest.mark.parametrize("hold", [Hold(2, MAX_HOLD_S), Hold(2, 2), Hold(MAX_HOLD_S, 2)])
 def test_hold_ends_at_its_timeout_or_when_estimates_are_due(deployment, hold):
     with hold_download(ReplicaClient(deployment), "store-1", hold) as connection:
         reply = read_reply(connection)
-    assert reply.view.catalogue is None and reply.view.estimates is not None
+    assert reply.view.catalogue is None and (reply.view.estimates is None) == (hold.estimates_delay_s == MAX_HOLD_S)
     assert reply.held_s > 1.9
 
 

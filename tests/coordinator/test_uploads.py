@@ -175,6 +175,16 @@ def test_resend_of_a_closed_period_is_not_charged_to_the_current_one():
     assert coordinator.download("a").ledger.period_cost == BUDGET
 
 
+def test_false_resends_of_a_closed_period_obey_the_budget_beyond_the_allowance():
+    coordinator = InMemoryCoordinator(renewal_ms=DAY_S * 1000)
+    coordinator.advance_time(DAY_S)
+    coordinator.restore_backup(coordinator.create_backup())
+    coordinator.exchange(seal_increment("a", 1, cost=BUDGET), period_index=1)
+    grant, refusal = (coordinator.reserve(seal_increment("a", number, cost=2), granted_epoch=1) for number in (2, 3))
+    assert isinstance(grant, Grant)  # No upload interval was lost, so the allowance is 1.
+    assert refusal.code == RefusalCode.BUDGET_EXHAUSTED
+
+
 @pytest.mark.parametrize(("is_restored", "expected_count"), [(False, 1), (True, 4)])
 def test_false_resends_gain_only_the_intervals_that_were_lost(coordinator, is_restored, expected_count):
     backup = coordinator.create_backup()
@@ -251,7 +261,9 @@ def test_change_of_renewal_continues_the_current_period():
         coordinator.apply_change(SetBudgets(("a",), renewal_ms=int(renewal_days * DAY_S * 1000)))
         ledger = coordinator.download("a").ledger
         assert (ledger.period_index, ledger.period_cost) == (10, BUDGET)
-    coordinator.advance_time(7 * DAY_S)
+    coordinator.advance_time(7 * DAY_S - 1)
+    assert coordinator.reserve(seal_increment("a", 2, cost=BUDGET), period_index=11).code == RefusalCode.TOO_EARLY
+    coordinator.advance_time(1)
     assert coordinator.exchange(seal_increment("a", 2, cost=BUDGET), period_index=11).ledger.period_index == 11
 
 

@@ -70,16 +70,17 @@ def test_leadership_stays_when_all_disks_are_slow_and_noisy():
 
 @pytest.mark.slow
 @needs_strace
-@pytest.mark.xfail(raises=AssertionError, reason="etcd sends heartbeats from the loop that waits for fsync")
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="etcd sends heartbeats from the loop that waits for fsync")
 def test_fsync_above_the_raft_timer_on_every_replica_causes_no_election(create_cluster):
     cluster = create_cluster(3)
     leader = cluster.wait_for_leader()
-    status = cluster.call(leader, "get_status")
+    expected, end_s = cluster.call(leader, "get_status"), time.monotonic() + 60
     with delay_fsync(cluster, cluster.members, 5_000):
-        for _ in range(12):
+        while time.monotonic() < end_s:  # strace attaches in the background, so the first appends are fast.
             with suppress(LogUnavailableError):
                 cluster.call(leader, "append", "record")
-            assert cluster.call(leader, "get_status") == status
+            if (status := cluster.call(leader, "get_status")) != expected:
+                pytest.fail(f"the leader's status changed to {status}")  # A timeout in set-up is an AssertionError.
 
 
 @needs_strace
