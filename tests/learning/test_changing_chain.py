@@ -111,3 +111,45 @@ def test_memory_does_not_grow_with_the_square_of_the_catalogue(rng):
         tracemalloc.stop()
     assert estimate.models[0].prior.mean_rate[:10] == pytest.approx(0.05, rel=0.25)
     assert peak_bytes < 8 * 3000**2
+
+
+RESTOCKED_RATES = np.array([0.18, 0.2, 0.12, 0.1])
+
+
+def draw_rounds(chain, stocked_shares, rng, decision_count):
+    """Return one table for every second hour. In each, that share of the stores has the first offer."""
+    tables = []
+    for hour, share in enumerate(stocked_shares):
+        is_eligible = (rng.random(chain.store_count) < share)[:, None] | (np.arange(4) > 0)
+        table = draw_evidence(chain, RESTOCKED_RATES * is_eligible, START_S + hour * 2 * HOUR_S, rng, decision_count)
+        table["noised_count"] -= decision_count * ~is_eligible.ravel()
+        tables.append(table)
+    return tables
+
+
+@pytest.mark.parametrize("decision_count", [30, 300])
+@pytest.mark.parametrize(
+    "stocked_shares",
+    [(1, 0, 0, 1), (1, 1, 0, 0), (0, 0, 0, 1), (1, 0.5, 0.5, 1), (0.2, 0.2, 1, 1), (1, 1, 0.3, 0.3), (0.5,) * 4],
+    ids=str,
+)
+def test_changes_of_eligibility_do_not_move_a_rate(rng, stocked_shares, decision_count):
+    chain, warm = describe_chain(150, 4, START_S), None
+    tables = draw_rounds(chain, stocked_shares, rng, decision_count)
+    for count in range(1, len(tables) + 1):
+        chain, table = replace(chain, now_s=START_S + (2 * count - 1) * HOUR_S), np.concatenate(tables[:count])
+        for _ in range(3):
+            warm = estimate_models(table, chain, warm and warm.fit)
+    for estimate in (warm, estimate_models(table, chain, None)):
+        assert estimate.models[0].prior.mean_rate == pytest.approx(RESTOCKED_RATES, rel=0.12)
+
+
+def test_offer_that_was_never_eligible_is_measured_again_but_not_at_once(rng):
+    def get_run_length_ratio(now_s):
+        probes = estimate_models(table, replace(chain, now_s=now_s), None).request.demands[0]
+        return probes.run_length[0] / probes.run_length[1:].max()
+
+    chain = describe_chain(300, 4, START_S)
+    table = np.concatenate(draw_rounds(chain, (0, 0, 0), rng, 100))
+    assert get_run_length_ratio(START_S + 4 * HOUR_S + 60) > 10
+    assert get_run_length_ratio(START_S + 12 * HOUR_S) < 3

@@ -245,3 +245,11 @@ def test_stores_without_slots_gain_no_weight_from_quiet_hours_or_long_runs(hones
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="without a lottery, faulty stores can pick one offer")
 def test_stores_without_slots_barely_move_the_offer_that_they_pick(honest_table):
     assert measure_shift_without_slots(honest_table, Fault("zero", "best", "maximum")) < 0.06
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a small niche cannot be told from faulty stores")
+def test_false_niche_is_no_tail(honest_table, honest_estimate):
+    """Every store tests a published niche, which raises the regret of nearly identical stores by more than 15%."""
+    table = np.concatenate([draw_faulty_evidence(Fault(sums="niche"), STORE_COUNT // 100), honest_table])
+    actual, expected = (each.models[0].prior for each in (estimate_models(table, CHAIN, None), honest_estimate))
+    assert actual.outlier_probability.max() < 3 * expected.outlier_probability.max()

@@ -16,6 +16,7 @@ from fedbandit.learning.demand.value import (
     summarize_revenue,
 )
 from fedbandit.learning.estimation import reporting
+from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import Rows
@@ -84,6 +85,7 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=segment_counts), 1.0)
     age_bins = delay.get_delay_bins(np.maximum(supply.wait_s, 1 / rate / supply.checkouts_per_s))
     eligible_shares = np.average(fit.eligibility.shares, axis=0, weights=segment_counts)
+    eligible_shares = _allow_for_new_stock(eligible_shares, rows, now_s)
     seen_share = eligible_shares * fit.reported_shares[np.arange(len(rate)), age_bins]
     # A poor offer's run need only be long enough to show a rise.
     test_rate = np.sqrt(rate * np.maximum(rate, summary.best_revenue.mean() / offers.values))
@@ -125,6 +127,18 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
         )
     supplied = need.deficit * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LAUNCH_PANEL_SIZE)
     return Request((probes, survey), download_interval_s, supplied / (1 + supplied), response_s)
+
+
+def _allow_for_new_stock(shares: FloatArray, rows: Rows, now_s: float) -> FloatArray:
+    """An offer that was never eligible promises no information, so it would never be measured again.
+
+    Its expected share grows with the age of its newest row, and is 1 at the age of its first row, or after a day.
+    """
+    first_s, last_s = np.full(len(shares), now_s - 1), np.full(len(shares), -np.inf)
+    np.minimum.at(first_s, rows.offers, rows.times_s)
+    np.maximum.at(last_s, rows.offers, rows.times_s)
+    probability = np.minimum((now_s - last_s) / np.minimum(now_s - first_s, DAY_S), 1.0)
+    return np.where(shares < MIN_RESOLVED_SHARE, np.maximum(shares, probability), shares)
 
 
 def _describe_supply(fit: Fit, rows: Rows, chain: ChainDescription) -> _Supply:

@@ -6,23 +6,29 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.estimation.availability import MIN_SHARE, Availability
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX
 from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.estimation.smoother import compute_log_evidence
-from fedbandit.learning.estimation.trust import number_groups
 from fedbandit.learning.view.delay import normalize_log_weights
 
 _SEGMENT_VARIANCES, _SEGMENT_LOG_PRIOR = np.array([0.0, 0.01, 0.25])[:, None, None], np.log([0.98, 0.01, 0.01])
 _CONCENTRATIONS = np.linspace(0.0, 1.0, 5)
+_MAX_PEAK_CHANGE = 0.1
 _MAX_CONCENTRATED_SHARE = 0.9
 """Above this share, the few stores without an eligible customer are left to the structure's zeros."""
 
 
 class Eligibility(NamedTuple):
     shares: FloatArray
-    """By segment and offer, the mean over the stores."""
+    """By segment and offer, the mean over the stores while the offer is most available."""
     concentration: FloatArray
     """By offer: 0 if every store has its segment's share, and 1 if each has the share 0 or 1."""
+    peak_shares: FloatArray
+    """Those of the `Availability` under which it was fitted."""
+
+    def is_outdated(self, availability: Availability) -> bool:
+        return bool(np.abs(np.log(availability.peak_shares / self.peak_shares)).max() > _MAX_PEAK_CHANGE)
 
 
 def compute_count_misfit(rows: Rows, eligibility: Eligibility) -> FloatArray:
@@ -33,42 +39,43 @@ def compute_count_misfit(rows: Rows, eligibility: Eligibility) -> FloatArray:
 
 
 def predict_row_shares(rows: Rows, eligibility: Eligibility) -> tuple[FloatArray, FloatArray]:
-    """Return each row's expected eligible share, given its store's counts, and its variance over the mean squared."""
+    """Return each row's expected eligible share, given its own count, and its variance over the mean squared.
+
+    A store's other rows are not used, because it can be out of stock in one and not in the next.
+    """
     shares, relative_variance = eligibility.shares[rows.segments, rows.offers], np.zeros(len(rows.offers))
-    indexes, cells, members = _group_cells(rows, shares)
-    concentration = eligibility.concentration[rows.offers[members]]
-    store_share, log_joint = _compute_log_joint(rows, indexes, cells, shares[members], concentration)
+    indexes = _find_uncertain_rows(rows, shares)
+    concentration = eligibility.concentration[rows.offers[indexes]]
+    store_share, log_joint = _compute_log_joint(rows, indexes, shares[indexes], concentration)
     probability = np.maximum(normalize_log_weights(log_joint.T)[:, 1], 1e-3)
-    shares[indexes], relative_variance[indexes] = (probability * store_share)[cells], 1 / probability[cells] - 1
+    shares[indexes], relative_variance[indexes] = probability * store_share, 1 / probability - 1
     return shares, relative_variance
 
 
-def fit_eligibility(rows: Rows, trust: FloatArray, segment_count: int, offer_count: int) -> Eligibility:
+def fit_eligibility(rows: Rows, trust: FloatArray, availability: Availability, segment_count: int) -> Eligibility:
+    rows, offer_count = availability.scale_rows(rows), len(availability.peak_shares)
     shares = _fit_segment_shares(rows, trust, segment_count, offer_count)
     row_shares = shares[rows.segments, rows.offers]
-    indexes, cells, members = _group_cells(rows, row_shares)
-    _, log_joint = _compute_log_joint(rows, indexes, cells, row_shares[members], _CONCENTRATIONS[:, None])
+    indexes = _find_uncertain_rows(rows, row_shares)
+    _, log_joint = _compute_log_joint(rows, indexes, row_shares[indexes], _CONCENTRATIONS[:, None])
     log_evidence = [
-        sum_by_index(rows.offers[members], trust[members] * each, offer_count) for each in np.logaddexp(*log_joint)
+        sum_by_index(rows.offers[indexes], trust[indexes] * each, offer_count) for each in np.logaddexp(*log_joint)
     ]
-    return Eligibility(shares, normalize_log_weights(np.transpose(log_evidence)) @ _CONCENTRATIONS)
+    concentration = normalize_log_weights(np.transpose(log_evidence)) @ _CONCENTRATIONS
+    return Eligibility(shares, concentration, availability.peak_shares)
 
 
-def _group_cells(rows: Rows, shares: FloatArray) -> tuple[IndexArray, IndexArray, IndexArray]:
-    """Return the rows whose store may have no eligible customer, their cells by store and offer, and a row of each."""
-    indexes = np.flatnonzero((shares < _MAX_CONCENTRATED_SHARE) & (rows.stores != COHORT_STORE_INDEX))
-    cells, members = number_groups(rows.stores[indexes], rows.offers[indexes])
-    return indexes, cells, indexes[members]
+def _find_uncertain_rows(rows: Rows, shares: FloatArray) -> IndexArray:
+    """Return the rows whose store may have had no eligible customer."""
+    return np.flatnonzero((shares < _MAX_CONCENTRATED_SHARE) & (rows.stores != COHORT_STORE_INDEX))
 
 
 def _compute_log_joint(
-    rows: Rows, indexes: IndexArray, cells: IndexArray, shares: FloatArray, concentration: FloatArray
+    rows: Rows, indexes: IndexArray, shares: FloatArray, concentration: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
-    """Return, by cell, the share of a store that has eligible customers, and the log joint probabilities of the cell's
+    """Return, by row, the share of a store that has eligible customers, and the log joint probabilities of the row's
     count with the share 0 and with that share. The likelihood is Laplace's, like the noise."""
-    counts, decisions, noise_variance = (
-        sum_by_index(cells, each[indexes], len(shares)) for each in (rows.counts, rows.decisions, rows.count_variance)
-    )
+    counts, decisions, noise_variance = rows.counts[indexes], rows.decisions[indexes], rows.count_variance[indexes]
     store_share = shares + concentration * (1 - shares)
     means = np.array([0 * store_share, store_share]) * decisions
     scale = np.sqrt((noise_variance + means * (1 - store_share) + constants.STORE_VARIANCE * means**2) / 2)
@@ -91,7 +98,7 @@ def _fit_segment_shares(rows: Rows, trust: FloatArray, segment_count: int, offer
     posterior = normalize_log_weights(log_evidence.T + _SEGMENT_LOG_PRIOR).T
     means = _fit_offer_shares(*(posterior * totals).sum(axis=1))
     effects = (posterior[:, None] * retention * _SEGMENT_VARIANCES).sum(axis=0) * (score - precision * means)
-    return np.asarray(np.clip(means + effects, 0.01, 1.05))
+    return np.asarray(np.clip(means + effects, MIN_SHARE, 1.05))
 
 
 def _fit_offer_shares(precision: FloatArray, score: FloatArray) -> FloatArray:

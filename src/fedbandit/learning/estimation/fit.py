@@ -14,6 +14,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, find_largest, sum_by_index
 from fedbandit.learning.estimation import cycles as cycle_fit
 from fedbandit.learning.estimation import eligibility, reporting
+from fedbandit.learning.estimation.availability import NO_AVAILABILITY, Availability, fit_availability
 from fedbandit.learning.estimation.cycles import Cycles
 from fedbandit.learning.estimation.eligibility import Eligibility
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription
@@ -52,6 +53,8 @@ class Fit:
     refit_row_count: int = 0
     prepared: PreparedTable | None = None
     slot_exponents: tuple[int, ...] = (0, 0)
+    availability: Availability = NO_AVAILABILITY
+    """Of the rows of the last fit."""
 
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
@@ -59,14 +62,16 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     if not len(rows.trust):
         return fit
     epoch_start_s = choose_epoch_starts_s(rows.times_s.min(), chain.now_s)
-    fit = replace(fit, paths=move_to_epochs(fit.paths, epoch_start_s, chain.now_s))
+    availability, segment_count = fit_availability(rows, len(offers.numbers)), len(chain.segment_store_counts)
+    fit = replace(fit, paths=move_to_epochs(fit.paths, epoch_start_s, chain.now_s), availability=availability)
     row_count, epochs = int(rows.trust.sum()), fit.paths.find_epochs(rows.times_s)
     growth = abs(row_count - fit.refit_row_count) / (fit.refit_row_count + 1)
     is_refit_due = growth > constants.REFIT_GROWTH or (
         growth > 0 and chain.now_s - fit.refit_time_s > constants.REFIT_INTERVAL_S
     )
-    if growth > 2:  # Or the first refit of the structure would take stores without eligible customers for zeros.
-        fit = replace(fit, eligibility=eligibility.fit_eligibility(rows, rows.trust, *fit.eligibility.shares.shape))
+    # Without this, a refit of the structure would take stores without eligible customers for zeros.
+    if growth > 2 or fit.eligibility.is_outdated(availability):
+        fit = replace(fit, eligibility=eligibility.fit_eligibility(rows, rows.trust, availability, segment_count))
     for refits_slow_parts in COLD_PASSES if growth > 2 else (is_refit_due,):
         weighted = weigh_rows(rows, epochs, fit, chain.store_count)
         if refits_slow_parts:
@@ -96,7 +101,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         create_paths(offers.prior, segment_count, now_s),
         create_structure(count),
         cycle_fit.create_cycles(count),
-        Eligibility(np.ones((segment_count, count)), np.zeros(count)),
+        Eligibility(np.ones((segment_count, count)), np.zeros(count), np.ones(count)),
         shares,
     )
     if previous is None:
@@ -137,6 +142,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         Eligibility(
             carry_over(previous.eligibility.shares, float(previous.eligibility.shares.mean())),
             carry_over(previous.eligibility.concentration, 0.0),
+            carry_over(previous.eligibility.peak_shares, 1.0),
         ),
         carry_over(previous.reported_shares.T, shares.T).T,
         refit_row_count=previous.refit_row_count,
@@ -168,7 +174,11 @@ def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> We
     paths, structure, offers = fit.paths, fit.structure, rows.offers
     log_rate = paths.log_rate[epochs, rows.segments, offers]
     cycle_factor = np.exp(fit.cycles.get_log_factors(rows.times_s, offers))
-    eligible_shares, eligibility_variance = eligibility.predict_row_shares(rows, fit.eligibility)
+    rows = rows._replace(trust=rows.trust * fit.availability.weights)
+    scaled_rows = fit.availability.scale_rows(rows)
+    eligible_shares, eligibility_variance = eligibility.predict_row_shares(scaled_rows, fit.eligibility)
+    eligible_shares *= fit.availability.ratios
+    eligibility_variance += fit.availability.relative_variance
     rate = np.exp(log_rate) * cycle_factor * eligible_shares * fit.reported_shares[offers, rows.age_bins]
     expected, dispersion = rate * rows.decisions + 1e-9, np.maximum(1 - rate, constants.STORE.min_dispersion)
     spread = (structure.spread + structure.zero_probability / (1 - structure.zero_probability))[
@@ -177,7 +187,7 @@ def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> We
     sampling_variance = dispersion * expected + rows.sum_variance + eligibility_variance * expected**2
     error_variance = (paths.offer_variance + structure.level_variance + paths.level_variance)[offers]
     variance = sampling_variance + (spread + error_variance) * expected**2
-    count_misfit = eligibility.compute_count_misfit(rows, fit.eligibility)
+    count_misfit = eligibility.compute_count_misfit(scaled_rows, fit.eligibility)
     trust = limit_misfit(rows.stores, rows.trust, (rows.sums - expected) ** 2 / variance + count_misfit)
     predictions = Predictions(
         expected,
@@ -238,7 +248,7 @@ def _fit_means(rows: Rows, epochs: IndexArray, weighted: WeightedRows, fit: Fit,
 def _refit_slow_parts(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Fit:
     return replace(
         fit,
-        eligibility=eligibility.fit_eligibility(rows, weighted.trust, *fit.eligibility.shares.shape),
+        eligibility=eligibility.fit_eligibility(rows, weighted.trust, fit.availability, len(fit.eligibility.shares)),
         reported_shares=_refit_delays(rows, weighted, fit),
         cycles=_refit_cycles(rows, weighted, fit, now_s),
         structure=_refit_structure(rows, weighted, fit),

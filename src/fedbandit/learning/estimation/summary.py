@@ -12,6 +12,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from fedbandit.learning.estimation import reporting
+from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE
 from fedbandit.learning.estimation.fit import Fit, WeightedRows, fit_delays, weigh_rows
 from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.view import delay
@@ -44,7 +45,10 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     factor = np.exp(INTERVAL_SD * np.sqrt(variance + fit.paths.level_variance))
     cells = rows.segments * rate.shape[1] + rows.offers
     trust, times_s = sum_by_index(cells, rows.trust, *rate.shape), np.full(rate.shape[1], -np.inf)
-    np.maximum.at(times_s, rows.offers, rows.times_s)
+    if len(cells):  # A row from a stock-out does not make the rate more recent.
+        np.maximum.at(
+            times_s, rows.offers, np.where(fit.availability.ratios > MIN_RESOLVED_SHARE, rows.times_s, -np.inf)
+        )
     times_s[trust.sum(axis=0) < MIN_EVIDENCE_TRUST] = -np.inf
     summary = RateSummary(
         fit.offers.numbers, times_s, trust >= MIN_EVIDENCE_TRUST, rate, np.sqrt(variance), rate / factor, rate * factor

@@ -1,0 +1,101 @@
+"""How an offer's eligible share changes over time, as in a stock-out. `eligibility` fits the share at its peak.
+
+Each offer's chain-wide share is a hidden Markov chain over its rows in the order of time. It is fitted to the counts,
+and to the sums only as their lower bound, so it does not depend on the rates or on an earlier fit.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.estimation.rows import Rows
+
+MIN_SHARE = 0.01
+MAX_BIN_COUNT = 128
+"""An offer's consecutive rows form at most this many bins."""
+_SHARE_STEP = 0.05
+MIN_RESOLVED_SHARE = 2 * _SHARE_STEP
+"""A lower share cannot be told from 0."""
+_SHARES = np.arange(0, 1 + _SHARE_STEP / 2, _SHARE_STEP)[:, None]
+_SHARE_PRIOR = 0.3 / len(_SHARES) + 0.2 * (_SHARES == 0) + 0.5 * (_SHARES.max() == _SHARES)
+_CHANGE_PROBABILITY = 1e-3
+"""From one bin to the next."""
+_MAX_ROW_LOG_RATIO = 3.0
+"""One store may lack the offer, be alone in having it, or be faulty, so a change needs several rows."""
+
+
+class Availability(NamedTuple):
+    ratios: FloatArray
+    """By row, the offer's share at that time over its peak."""
+    weights: FloatArray
+    """By row. The error of a low ratio is common to its rows, so more of them do not show the rate better."""
+    peak_shares: FloatArray
+    """By offer."""
+
+    @property
+    def relative_variance(self) -> FloatArray:
+        """By row. Below the peak, it is unknown which stores lack the offer."""
+        return (1 - self.ratios) ** 2 / self.ratios
+
+    def scale_rows(self, rows: Rows) -> Rows:
+        """Return rows whose counts have the peak's share of their decisions."""
+        decisions = self.ratios * rows.decisions
+        count_variance = rows.count_variance + self.relative_variance * decisions**2
+        return rows._replace(decisions=decisions, count_variance=count_variance)
+
+
+NO_AVAILABILITY = Availability(*np.zeros((3, 0)))
+
+
+def fit_availability(rows: Rows, offer_count: int) -> Availability:
+    measured, offers, sizes = np.unique(rows.offers, return_inverse=True, return_counts=True)
+    ranks = np.empty(len(offers), np.intp)
+    ranks[np.lexsort((rows.times_s, offers))] = np.arange(len(offers)) - np.repeat(sizes.cumsum() - sizes, sizes)
+    bin_counts = np.minimum(sizes, MAX_BIN_COUNT)
+    bins = ranks * bin_counts[offers] // sizes[offers]
+    shape = int(bin_counts.max()), len(measured)
+    path = np.maximum(_smooth_shares(_compute_likelihood(rows, bins * len(measured) + offers, shape)), MIN_SHARE)
+    peak_shares = np.ones(offer_count)
+    peak_shares[measured] = path.max(axis=0, where=np.arange(len(path))[:, None] < bin_counts, initial=0.0)
+    ratios = np.where(peak_shares[measured] < MIN_RESOLVED_SHARE, 1.0, path / peak_shares[measured])
+    padded = np.pad(ratios, ((1, 1), (0, 0)), "edge")  # A change can lie anywhere in the bins next to it.
+    weights = np.minimum.reduce([padded[:-2], ratios, padded[2:]]) ** 2
+    return Availability(ratios[bins, offers], weights[bins, offers], peak_shares)
+
+
+def _compute_likelihood(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:
+    """The axes are bin, share and offer."""
+    weight = rows.trust / (rows.count_variance / rows.decisions**2 + constants.STORE_VARIANCE)
+    trust, precision, squared_weight, counts, sums, sum_variance = (
+        sum_by_index(cells, each, *shape)[:, None] + 1e-12
+        for each in (
+            rows.trust,
+            weight,
+            weight**2 / rows.trust,
+            weight * rows.counts / rows.decisions,
+            weight * rows.sums / rows.decisions,
+            weight**2 * rows.sum_variance / rows.decisions**2,
+        )
+    )
+    variance = 1 / precision + _SHARES * (1 - _SHARES) * squared_weight / precision**2 + _SHARE_STEP**2
+    deviance = (counts / precision - _SHARES) ** 2 / variance
+    deviance += np.maximum((sums - _SHARES * precision) / np.sqrt(sum_variance) - constants.RESIDUAL_LIMIT, 0.0) ** 2
+    log_ratio = (deviance - deviance.min(axis=1, keepdims=True)) / 2
+    return np.asarray(np.exp(-np.minimum(log_ratio, _MAX_ROW_LOG_RATIO * trust)) + 1e-100)
+
+
+def _smooth_shares(likelihood: FloatArray) -> FloatArray:
+    """Return the posterior mean by bin and offer, by the forward-backward algorithm."""
+    filtered, predicted = np.empty_like(likelihood), _SHARE_PRIOR
+    for index, each in enumerate(likelihood):
+        filtered[index] = predicted * each / (predicted * each).sum(axis=0)
+        predicted = filtered[index] + _CHANGE_PROBABILITY * (_SHARE_PRIOR - filtered[index])
+    means, later = np.empty_like(likelihood[:, 0]), np.ones_like(likelihood[0])
+    for index in reversed(range(len(likelihood))):
+        posterior = filtered[index] * later
+        means[index] = (_SHARES * posterior).sum(axis=0) / posterior.sum(axis=0)
+        later *= likelihood[index]
+        later = (1 - _CHANGE_PROBABILITY) * later / (_SHARE_PRIOR * later).sum(axis=0) + _CHANGE_PROBABILITY
+    return means
