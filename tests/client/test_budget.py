@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.client.traffic import RECENT_CHECKOUT_COUNT
+from fedbandit.client.traffic import RECENT_CHECKOUT_COUNT, Traffic
 from fedbandit.coordinator.changes import SetBudgets
 from fedbandit.learning.store.planner import Seal, StorePlanner
 from fedbandit.protocol.clock import DAY_S
@@ -113,3 +113,9 @@ def test_store_that_has_stopped_passing_keys_is_exhausted(store):
     assert store.status.is_budget_exhausted
     store.serve_customers(1, customer_key="card")
     assert not store.status.is_budget_exhausted
+
+
+def test_keys_of_a_state_from_release_0_2_count_as_recent():
+    released_fields = [5_000, 0, 0.0, 0.0, 0.0, 0, 3_000, 0]
+    assert decode_message(encode_message(released_fields), Traffic).has_recent_keys
+    assert not decode_message(encode_message([*released_fields, 3_000]), Traffic).has_recent_keys

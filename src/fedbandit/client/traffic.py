@@ -20,7 +20,12 @@ class Traffic(msgspec.Struct, array_like=True):
     updated_count: int = 0
     keyed_checkout_count: int = 0
     keyless_shared_decision_count: int = 0
-    last_keyed_checkout_number: int = 0
+    last_keyed_checkout_number: int = -1
+    """The state of release 0.2.0 lacks it, and counts its last checkout as keyed if any was."""
+
+    def __post_init__(self) -> None:
+        if self.last_keyed_checkout_number < 0:
+            self.last_keyed_checkout_number = self.checkout_count
 
     @property
     def has_recent_keys(self) -> bool:
