@@ -115,6 +115,26 @@ def test_exceeded_budget_fails():
 
 
 @pytest.mark.parametrize(
+    ("second_keys", "is_violation"), [([3, 4], False), ([2, 3], True), ([3, 3], True), ([3], True)]
+)
+def test_each_customer_key_pays_within_the_budget(second_keys, is_violation):
+    """Each increment costs the whole budget, and holds two decisions with keys."""
+    increments = [
+        Increment(3, "a", sequence, bytes(16), 10, 20, 0, 1, 5, ("tea",), (2,), pack_values([(0, 0)]))
+        for sequence in (1, 2)
+    ]
+    history = StoreHistory("a", sealed=list(map(encode_message, increments)), key_hashes={1: [1, 2], 2: second_keys})
+    evidence = dataclasses.replace(build_evidence(), stores=[audit.StoreEvidence(history, build_store("a", 5).ledger)])
+    assert any(audit.check_budgets(evidence)) == is_violation
+
+
+def test_stalled_checkout_fails():
+    evidence = build_evidence()
+    evidence.stores[0].history.decisions.max_stall_s = 1.5
+    assert find_failed_checks(evidence) == {DECISIONS}
+
+
+@pytest.mark.parametrize(
     ("changes", "expected"),
     [
         ({"merged_count": 2}, MERGED_ONCE),

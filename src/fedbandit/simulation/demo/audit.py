@@ -136,7 +136,13 @@ def check_budgets(evidence: Evidence) -> Iterator[str]:
         store_id, ledger = store.history.store_id, store.ledger
         increments = store.sealed_increments.values()
         keyless_cost = sum(increment.cost for increment in increments if increment.keyless_count)
-        if (cost := max([keyless_cost, *(increment.cost for increment in increments)])) > evidence.budget_limit:
+        key_costs: Counter[int] = Counter()
+        for increment in increments:
+            key_hashes = set(store.history.key_hashes.get(increment.sequence, ()))
+            key_costs.update(dict.fromkeys(key_hashes, increment.cost))
+            if len(key_hashes) != (count := sum(increment.decision_counts) - increment.keyless_count):
+                yield f"{store_id}: increment {increment.sequence} has {count} decisions of {len(key_hashes)} keys"
+        if (cost := max([keyless_cost, *key_costs.values()])) > evidence.budget_limit:
             yield f"{store_id}: one account was charged {cost} nanoepsilon; the budget is {evidence.budget_limit}"
         granted_sequences = {ledger.granted_sequence, *(item.sequence for item in store.merged_increments.values())}
         granted_cost = sum(item.cost for item in store.sealed_increments.values() if item.sequence in granted_sequences)
@@ -150,6 +156,8 @@ def check_decisions(store: StoreEvidence) -> Iterator[str]:
         yield f"only {summary.decision_count} of {summary.checkout_count} checkouts got an offer"
     if summary.blocking_request_count:
         yield f"made {summary.blocking_request_count} requests on the thread that serves checkouts"
+    if summary.max_stall_s:
+        yield f"a checkout stalled for {summary.max_stall_s:.1f} s, apart from waiting for a core"
     if summary.understated_age_count:
         yield f"{summary.understated_age_count} offline decisions reported a view age below the outage's duration"
 

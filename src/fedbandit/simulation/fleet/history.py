@@ -40,6 +40,8 @@ class DecisionSummary(msgspec.Struct, array_like=True):
     best_value: float = 0.0
     regret_by_bucket: list[float] = msgspec.field(default_factory=lambda: [0.0] * REGRET_BUCKET_COUNT)
     """Regret in equal parts of the campaign."""
+    max_stall_s: float = 0.0
+    """Of a call on the decision path, by `StallMeter`. 0 if none exceeded its limit."""
 
 
 class StoreHistory(msgspec.Struct, array_like=True):
@@ -51,3 +53,5 @@ class StoreHistory(msgspec.Struct, array_like=True):
     views: list[ViewRecord] = []
     upload_intervals: list[tuple[float, float]] = []
     """From each increment's first request to a replica until its final answer, since the start of the campaign."""
+    key_hashes: dict[int, list[int]] = {}
+    """By sequence number, the customer keys whose decisions each increment holds. They are simulated customers."""

@@ -5,6 +5,7 @@ import math
 import os
 import random
 import time
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,9 @@ import numpy as np
 from fedbandit.client.audit import read_releases
 from fedbandit.client.store_client import StoreClient
 from fedbandit.client.transport import Transport
+from fedbandit.client.uploader import Uploader
 from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.simulation.customers import StoreCustomers, draw_redemption_delay_s
 from fedbandit.simulation.fleet.checkouts import (
@@ -27,11 +30,27 @@ from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, StoreHistory
 from fedbandit.simulation.fleet.link import SimulatedLink
 from fedbandit.simulation.fleet.messages import Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
+from fedbandit.simulation.fleet.stall_meter import StallMeter
 
 MAINTENANCE_INTERVAL_S = 0.9
 MAX_SLEEP_S = 1.0
 DRAIN_TIMEOUT_S = 60.0
 AGE_TOLERANCE_S = 1e-3
+STALL_SAMPLE_INTERVAL_S = 5.0
+
+
+def _create_client_class(history: StoreHistory) -> type[StoreClient]:
+    """The sealed bytes do not show whose decisions they hold, so the audit needs the keys from the seal."""
+
+    class RecordingUploader(Uploader):
+        def seal_increment(self, increment: Increment, key_hashes: Collection[int | None], campaign_s: float) -> None:
+            history.key_hashes[increment.sequence] = [each for each in key_hashes if each is not None]
+            super().seal_increment(increment, key_hashes, campaign_s)
+
+    class RecordingClient(StoreClient):
+        uploader_class = RecordingUploader
+
+    return RecordingClient
 
 
 class SimulatedStore:
@@ -61,10 +80,12 @@ class SimulatedStore:
         self._view_version = ViewVersion(0, 0)
         self._outage_end_s = self._link.get_outage_end_s(-math.inf)
         self._next_maintenance_s = 0.0
+        self._stall_meter = StallMeter(self._record_stall, STALL_SAMPLE_INTERVAL_S)
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
         clock = StoreClock(self._clock.scale, self._clock.origin_s, start_s=self._start.start_s, cursor=self._cursor)
-        with StoreClient(self._config, state_directory, clock=clock, transport=self._link) as self._client:
+        client_class = _create_client_class(self._recorder.history)
+        with client_class(self._config, state_directory, clock=clock, transport=self._link) as self._client:
             for period in generate_periods(self._plan, self._start):
                 self._serve_period(period)
             end_s = self._start.start_s + self._start.duration_s
@@ -90,7 +111,7 @@ class SimulatedStore:
         summary = self._summary
         summary.checkout_count += 1
         customer = self._customers.draw_customer(time_s - self._start.start_s)
-        decision = self._client.select_offer(customer_key=customer.key)
+        decision = self._stall_meter.run_call(self._client.select_offer, customer_key=customer.key)
         if decision.decision_id is None or decision.offer_id is None:
             return 0.0
         summary.decision_count += 1
@@ -108,7 +129,7 @@ class SimulatedStore:
 
     def _report_outcome(self, decision_id: str, is_redeemed: bool, time_s: float) -> None:
         if not self._plan.redemption_delay_s:
-            self._client.record_outcome(decision_id, redeemed=is_redeemed)
+            self._stall_meter.run_call(self._client.record_outcome, decision_id, redeemed=is_redeemed)
         elif is_redeemed:
             delay_s = draw_redemption_delay_s(self._plan.redemption_delay_s, self._random_source)
             heapq.heappush(self._delayed_redemptions, (time_s + delay_s, decision_id))
@@ -118,7 +139,7 @@ class SimulatedStore:
         while self._delayed_redemptions and self._delayed_redemptions[0][0] <= time_s:
             report_time_s, decision_id = heapq.heappop(self._delayed_redemptions)
             self._wait_until(report_time_s)
-            self._client.record_outcome(decision_id, redeemed=True)
+            self._stall_meter.run_call(self._client.record_outcome, decision_id, redeemed=True)
         self._wait_until(time_s)
 
     def _wait_until(self, time_s: float) -> None:
@@ -139,12 +160,15 @@ class SimulatedStore:
             if self._cursor.wake_event.wait(min(max(sleep_s, self._min_sleep_s), MAX_SLEEP_S)):
                 self._cursor.wake_event.clear()
 
+    def _record_stall(self, stall_s: float) -> None:
+        self._summary.max_stall_s = max(self._summary.max_stall_s, stall_s)
+
     def _exit_if_orphaned(self) -> None:
         if os.getppid() != self._parent_pid:
             os._exit(1)
 
     def _publish_counters(self) -> None:
-        status = self._client.get_status()
+        status = self._stall_meter.run_call(self._client.get_status)
         counters = self._counters
         counters["decision_count"] = self._summary.decision_count
         counters["acknowledged_count"] = len(self._recorder.acknowledged_sequences)
