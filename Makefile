@@ -3,7 +3,7 @@ BIN := .venv/bin
 PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist worksteal
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: install install-benchmarks demo test test-slow test-newest-python lint model-check lock
+.PHONY: install install-benchmarks demo test test-slow test-newest-python test-upgrade lint model-check lock
 
 install: .venv/installed
 	@$(BIN)/python tools/install_etcd.py
@@ -35,6 +35,15 @@ test-newest-python: .venv/newest/installed
 	.venv/newest/bin/python -m pip install --quiet --constraint requirements.lock --editable . \
 		hypothesis pytest pytest-timeout pytest-xdist scipy
 	touch $@
+
+# From 0.1.0 and 0.2.0, under load. Needs their commits in this clone.
+test-upgrade: install
+	set -e; for commit in ce64bd3 fb9d3b9; do \
+		mkdir -p .venv/release-$$commit; git archive $$commit | tar -x -C .venv/release-$$commit; \
+		for mode in local distributed; do \
+			$(BIN)/python -m tests.faults.upgrade .venv/release-$$commit --stores 11 --duration 10 --privacy $$mode; \
+		done; \
+	done
 
 lint: install
 	$(BIN)/ruff check .

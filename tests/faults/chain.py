@@ -49,7 +49,7 @@ RENEWAL_PERIOD_S = 4_000.0
 
 
 def create_catalogue(start_s: float) -> Catalogue:
-    offers = (Offer(f"offer-{index:02}", value=1 + index / 10, outcome_window_s=0) for index in range(OFFER_COUNT))
+    offers = (Offer(f"offer-{index:02}", value=1 + index / 10, outcome_window_s=0.0) for index in range(OFFER_COUNT))
     return Catalogue(tuple(offers), campaign_start_s=start_s)
 
 

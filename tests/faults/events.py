@@ -98,6 +98,19 @@ class CallRaised(_Event):
     error: str
 
 
+class CallStalled(_Event):
+    """A call on the decision path took this long, apart from waiting for a core."""
+
+    caller_name: str
+    stall_s: float
+
+
+class ProgressMissed(_Event):
+    """During a fault, the replicas did not reach a state that the fault allows."""
+
+    description: str
+
+
 class RunStarted(_Event):
     clock_scale: float
     clock_origin_s: float
@@ -116,9 +129,37 @@ class StoreEnrolled(_Event):
 
 
 class StateCopied(_Event):
-    """A state directory of this store was wiped, restored from a backup, cloned or upgraded: it has lost charges."""
+    """The state directory `lineage` begins: after a wipe, from a backup or as a clone."""
 
     store_id: str
+    lineage: str
+    source_lineage: str
+    """Empty if the directory starts without increments."""
+    copied_s: float
+    is_snapshot: bool = False
+    """Whether the store cannot tell the copy from its source."""
+
+
+class StateDiscarded(_Event):
+    """The state directory `lineage` is deleted, or never runs again."""
+
+    lineage: str
+
+
+class StoreUpgraded(_Event):
+    """From 0.1, whose state has no keys, so that its earlier charges count against every account."""
+
+    store_id: str
+
+
+class BudgetChanged(_Event):
+    """Like `OfferChanged`, for the coordinator's limit of one store."""
+
+    start_s: float
+    store_id: str
+    value: float
+    """The new epsilon."""
+    is_confirmed: bool
 
 
 class StoreClockJumped(_Event):
@@ -241,9 +282,14 @@ Event = (
     | DecisionsIssued
     | OutcomeReported
     | CallRaised
+    | CallStalled
+    | ProgressMissed
     | RunStarted
     | StoreEnrolled
     | StateCopied
+    | StateDiscarded
+    | StoreUpgraded
+    | BudgetChanged
     | StoreClockJumped
     | StoreDiskFailed
     | BackupRestored

@@ -4,7 +4,7 @@ import contextlib
 import enum
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 class Requirement(enum.Enum):
     AGGREGATOR = "--privacy distributed"
     RESTORES = "--restores"
-    INTACT_LEDGER = "a run without --restores, since P3 needs either the store's disk or the ledger"
+    STATE_LOSS = "replicas on this machine, since a load that is run again reuses its lineages"
     REPLICAS = "control of the replica processes"
     PEERS = "at least 3 replicas"
     NAMESPACES = "user namespaces or root, with unshare and ip"
@@ -42,6 +42,8 @@ class System:
     aggregator: Cluster | None = None
     aggregator_probes: BatchProbes | None = None
     agent_store: "AgentStore | None" = None
+    active_faults: "list[Fault]" = field(default_factory=list)
+    """Those that the current round has injected so far."""
 
 
 @dataclass(frozen=True)

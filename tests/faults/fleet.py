@@ -4,13 +4,14 @@ import contextlib
 import multiprocessing
 import shutil
 import threading
+import time
 import uuid
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from fedbandit.protocol.store_config import StoreConfig
-from tests.faults import store_process
+from tests.faults import events, store_process
 from tests.faults.controls import create_controls
 from tests.faults.store_process import Load, StoreAssignment
 
@@ -27,6 +28,7 @@ class Store:
     stop_count: int = 0
     """How many faults keep the process from being restarted."""
     backup_directories: list[Path] = field(default_factory=list)
+    is_copied: bool = False
 
     @property
     def store_id(self) -> str:
@@ -52,6 +54,7 @@ class Fleet:
             for i, config in enumerate(configs)
         ]
         self._clones: list[Store] = []
+        self._copy_sources: dict[Path, tuple[str, float]] = {}
         self._lock = threading.Lock()
         self._is_closed = threading.Event()
         self._restarter = threading.Thread(target=self._restart_stores, daemon=True)
@@ -82,30 +85,40 @@ class Fleet:
         yield
         store.stop_count -= 1
 
-    def replace_state(self, store: Store, source_directory: Path | None) -> None:
+    def replace_state(self, store: Store, source_directory: Path | None, writer: events.EventWriter) -> None:
         """Wipe the state directory of a stopped store, and copy `source_directory` to it if given."""
         shutil.rmtree(store.assignment.state_directory, ignore_errors=True)
         if source_directory:
             shutil.copytree(source_directory, store.assignment.state_directory)
-        store.assignment = replace(store.assignment, lineage=uuid.uuid4().hex)
+        writer.write(events.StateDiscarded(time.time(), store.assignment.lineage))
+        store.assignment = replace(store.assignment, lineage=self._start_lineage(store, source_directory, writer))
 
     def copy_state(self, store: Store) -> Path:
         """Return a copy of the state directory as a crash would leave it."""
         directory = store.assignment.state_directory.with_name(f"{store.index}-{uuid.uuid4().hex}")
         with self.stop_store(store):
             store.assignment.state_directory.mkdir(exist_ok=True)
+            self._copy_sources[directory] = (store.assignment.lineage, time.time())
             return shutil.copytree(store.assignment.state_directory, directory)
 
     @contextlib.contextmanager
-    def run_clone(self, store: Store) -> Iterator[None]:
+    def run_clone(self, store: Store, writer: events.EventWriter) -> Iterator[None]:
         changes = {"state_directory": self.copy_state(store), "slot_index": store.index + len(self.stores)}
-        clone = Store(replace(store.assignment, lineage=uuid.uuid4().hex, is_clone=True, **changes))
+        lineage = self._start_lineage(store, changes["state_directory"], writer)
+        clone = Store(replace(store.assignment, lineage=lineage, is_clone=True, **changes))
         with self._lock:
             self._clones.append(clone)
         yield
         with self.stop_store(clone), self._lock:
             self._clones.remove(clone)
+        writer.write(events.StateDiscarded(time.time(), lineage))
         shutil.rmtree(clone.assignment.state_directory)
+
+    def _start_lineage(self, store: Store, source_directory: Path | None, writer: events.EventWriter) -> str:
+        lineage, store.is_copied = uuid.uuid4().hex, True
+        origin = self._copy_sources[source_directory] if source_directory else ("", 0.0)
+        writer.write(events.StateCopied(time.time(), store.store_id, lineage, *origin))
+        return lineage
 
     def _restart_stores(self) -> None:
         while not self._is_closed.wait(RESTART_INTERVAL_S):

@@ -1,14 +1,18 @@
 """A recorded history, decoded and indexed for the checkers. It uses only the wire format of the product."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 
+import msgspec
+
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.messages import (
+    OUTDATED_PATH_PREFIX,
     RESEND_PATH,
     RESERVE_PATH,
     UPLOAD_PATH,
@@ -26,6 +30,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion
 from tests.faults import events
 
+PATH_PREFIX = "/v3/"
 MESSAGE_TYPES = {
     VIEW_PATH: (ViewRequest, ViewReply),
     RESERVE_PATH: (ReserveRequest, Grant),
@@ -44,6 +49,8 @@ class Exchange:
     returned: events.CallReturned | None = None
     bare_status: int | None = None
     """The status of a response without a body. Like a timeout, it decides nothing."""
+    is_outdated: bool = False
+    """Whether release 0.1.0 sent the request."""
 
     @property
     def store_id(self) -> str:
@@ -115,15 +122,19 @@ class History:
                     process = ProcessRecord(event)
                     self.processes.append(process)
                 case events.RequestSent():
-                    request = decode_message(event.body, MESSAGE_TYPES[event.path][0])
-                    exchanges[event.exchange_id] = Exchange(process.header, event, request)
+                    sent = msgspec.structs.replace(event, path=event.path.replace(OUTDATED_PATH_PREFIX, PATH_PREFIX))
+                    request = decode_message(event.body, MESSAGE_TYPES[sent.path][0])
+                    exchanges[event.exchange_id] = Exchange(process.header, sent, request, is_outdated=sent != event)
                     process.exchanges.append(exchanges[event.exchange_id])
                 case events.ReplyReceived(body=b""):
                     exchanges[event.exchange_id].bare_status = event.status
                 case events.ReplyReceived():
                     exchange = exchanges[event.exchange_id]
                     reply_type = MESSAGE_TYPES[exchange.sent.path][1] if event.status == 200 else Refusal
-                    exchange.reply, exchange.received_s = decode_message(event.body, reply_type), event.time_s
+                    exchange.reply, exchange.received_s = (
+                        self._decode_reply(exchange, event.body, reply_type),
+                        event.time_s,
+                    )
                 case events.CallReturned():
                     exchanges[event.exchange_id].returned = event
                 case events.DecisionMade():
@@ -136,6 +147,9 @@ class History:
                     process.errors.append(event)
                 case _:
                     self.add_harness_event(event)
+
+    def _decode_reply(self, exchange: Exchange, body: bytes, reply_type: type):
+        return decode_message(body, reply_type)
 
     def add_harness_event(self, event: events.Event) -> None:
         self._harness_events[type(event)].append(event)
@@ -182,14 +196,32 @@ class History:
         """The successive processes of each state directory."""
         return group_by((process for process in self.processes if process.header.lineage), lambda p: p.header.lineage)
 
-    @cached_property
-    def copied_store_ids(self) -> set[str]:
-        """The stores that were wiped, restored or cloned at least once."""
-        return {event.store_id for event in self.get_events(events.StateCopied)}
+    def has_clock_jumped(self, store_id: str, time_s: float) -> bool:
+        return self._first_clock_jump_times_s.get(store_id, math.inf) <= time_s
+
+    def list_possible_epsilons(self, store_id: str, start_s: float, end_s: float) -> list[float]:
+        """Return the limits that the coordinator can have had for the store between the two times."""
+        initial_epsilon = self.stores[store_id].coordinator_epsilon
+        return list_possible_values(self._budget_changes.get(store_id, []), start_s, end_s, initial_epsilon)
 
     @cached_property
-    def clock_fault_store_ids(self) -> set[str]:
-        return {event.store_id for event in self.get_events(events.StoreClockJumped)}
+    def _first_clock_jump_times_s(self) -> dict[str, float]:
+        return {event.store_id: event.time_s for event in reversed(self.get_events(events.StoreClockJumped))}
+
+    @cached_property
+    def _budget_changes(self) -> dict[str, list[events.BudgetChanged]]:
+        return group_by(self.get_events(events.BudgetChanged), lambda change: change.store_id)
+
+
+def list_possible_values(changes: list, start_s: float, end_s: float, initial_value: float | None) -> list:
+    """Return the last value that was confirmed before `start_s`, and those of concurrent or unconfirmed changes."""
+    confirmed_value, open_values = initial_value, []
+    for change in changes:
+        if change.is_confirmed and change.time_s < start_s:
+            confirmed_value = change.value
+        elif change.start_s < end_s:
+            open_values.append(change.value)
+    return [confirmed_value, *open_values]
 
 
 def _split_resend(exchange: Exchange) -> Iterator[Exchange]:
@@ -232,6 +264,9 @@ def group_by(items, get_key) -> dict:
     return dict(groups)
 
 
+def list_event_files(*directories: Path) -> list[Path]:
+    return sorted(path for directory in directories for path in directory.rglob(f"*{events.FILE_SUFFIX}"))
+
+
 def load_history(*directories: Path) -> History:
-    paths = sorted(path for directory in directories for path in directory.rglob(f"*{events.FILE_SUFFIX}"))
-    return History(events.read_events(path) for path in paths)
+    return History(events.read_events(path) for path in list_event_files(*directories))

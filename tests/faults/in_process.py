@@ -11,9 +11,12 @@ from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import Database
 from fedbandit.client.transport import TransportError
 from fedbandit.coordinator import genesis, store_api
-from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.changes import SetBudgets
+from fedbandit.coordinator.commands import ApplyChange, Tick
 from fedbandit.coordinator.enrolment import create_enrolment
 from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.operator_commands import apply_change
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
@@ -54,6 +57,9 @@ class Simulation:
         self.catalogue = chain.create_catalogue(START_S)
         self.files = [[events.FileHeader(0, 4, "", "", ""), events.RunStarted(0, 1, 0, UPLOAD_INTERVAL_S), *stores]]
         self.delayed_requests = []
+        self.copy_sources: dict[Path, tuple[str, float]] = {}
+        """The lineage and the time of each copy of a state directory."""
+        self._budget_changes: list[SetBudgets] = []
         self.ids = itertools.count(1)
         enrolments = [
             create_enrolment(
@@ -74,6 +80,7 @@ class Simulation:
             enrolments=enrolments,
         )
         self.machine = CoordinatorMachine(state)
+        self.started_store_ids: set[str] = set()
         self.stores = [SimulatedStore(self, store) for store in stores]
 
     def __enter__(self) -> "Simulation":
@@ -106,6 +113,12 @@ class Simulation:
         recorder, path, body = self.delayed_requests.pop(index)
         recorder.record_reply(recorder.record_request(REPLICA_URL, path, body), *self.answer_request(path, body))
 
+    def change_budget(self, store_id: str, epsilon: float) -> None:
+        start_s, change = self.read_time_s(), SetBudgets((store_id,), period_limit=convert_to_nanoepsilon(epsilon))
+        self._apply_command(ApplyChange(f"change-{next(self.ids)}", hash_token("admin"), change, True))
+        self._budget_changes.append(change)
+        self.record_event(events.BudgetChanged, start_s, store_id, epsilon, True)
+
     def back_up_coordinator(self) -> bytes:
         return genesis.encode_state(self.machine.state)
 
@@ -117,6 +130,8 @@ class Simulation:
         backup_version = state.version
         self.advance_time(1)
         genesis.start_epoch(state, unix_time_s=self.time_s)
+        for change in self._budget_changes:  # As the operator's command repeats the recorded changes.
+            apply_change(state, change)
         self.record_event(events.BackupRestored, backup_version, state.version.epoch)
         self.machine = CoordinatorMachine(state)
 
@@ -149,6 +164,11 @@ class SimulatedStore:
         self._lineage = str(next(simulation.ids))
         self._directory = simulation.directory / self._lineage
         shutil.copytree(source, self._directory) if source else self._directory.mkdir()
+        if enrolment.store_id in simulation.started_store_ids:
+            has_increments = source is not None and (source / "store.sqlite3").exists()
+            origin = simulation.copy_sources[source] if has_increments else ("", 0.0)
+            simulation.record_event(events.StateCopied, enrolment.store_id, self._lineage, *origin, is_snapshot)
+        simulation.started_store_ids.add(enrolment.store_id)
         self._start_process()
 
     def run_steps(self, deliveries, step_s: float = UPLOAD_INTERVAL_S / 2, path: str = "") -> events.DecisionMade:
@@ -169,7 +189,14 @@ class SimulatedStore:
         self._delivery = Delivery.NORMAL
 
     def copy_state(self) -> Path:
-        return shutil.copytree(self._directory, self._simulation.directory / str(next(self._simulation.ids)))
+        directory = shutil.copytree(self._directory, self._simulation.directory / str(next(self._simulation.ids)))
+        self._simulation.copy_sources[directory] = (self._lineage, self._simulation.read_time_s())
+        return directory
+
+    def discard_state(self) -> None:
+        self.stop_process()
+        self._simulation.stores.remove(self)
+        self._simulation.record_event(events.StateDiscarded, self._lineage)
 
     def crash_process(self) -> None:
         self.client._database.close()
@@ -181,6 +208,7 @@ class SimulatedStore:
     def upgrade_state(self) -> None:
         self.stop_process()
         downgrade_records(self._directory)
+        self._simulation.record_event(events.StoreUpgraded, self.enrolment.store_id)
         self._start_process()
 
     def stop_process(self) -> None:

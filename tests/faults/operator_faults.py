@@ -11,17 +11,22 @@ from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.admin.session import AdminSession
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
-from fedbandit.coordinator.changes import Change, RetireOffers, UpsertOffers
+from fedbandit.coordinator.changes import Change, RetireOffers, SetBudgets, UpsertOffers
 from fedbandit.coordinator.deployment import ADMIN_FILE_NAME
 from fedbandit.coordinator.genesis import decode_state
+from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.lifecycle import read_log_offline
 from tests.faults import events
+from tests.faults.chain import has_small_budget
 from tests.faults.fault import Fault, Requirement, System, define_fault, enter_all
 
 OPERATOR_FAULTS: list[Fault] = []
 ADDED_OFFER_COUNT = 4
+BUDGET_TARGET_COUNT = 3
+RAISED_EPSILONS = (2.0, 4.0, 8.0)
+LOWERED_EPSILONS = (0.5, 0.75, 1.5, 3.0)
 STATE_TIMEOUT_S = 120.0
 BACKUP_CHOICE_COUNT = 2
 """A restore uses one of this many newest backups. The older one may be of an earlier epoch."""
@@ -44,14 +49,35 @@ def record_state(system: System, is_required: bool = True) -> None:
         system.writer.write(events.StateRead(time.time(), decode_backup(client.send_request(BACKUP_PATH), path)[1]))
 
 
-def change_offer(system: System, change: Change, offer_id: str, value: float | None) -> bool:
+def _apply_change(system: System, change: Change, event_type: type, *fields) -> bool:
     """Apply `change` as the command line does, so that a restore repeats it. Return whether it was confirmed."""
     start_s, is_confirmed = time.time(), False
     with contextlib.suppress(UnavailableError):
         open_session(system).apply_change(change)
         is_confirmed = True
-    system.writer.write(events.OfferChanged(time.time(), start_s, offer_id, value, is_confirmed))
+    system.writer.write(event_type(time.time(), start_s, *fields, is_confirmed))
     return is_confirmed
+
+
+def change_offer(system: System, change: Change, offer_id: str, value: float | None) -> bool:
+    return _apply_change(system, change, events.OfferChanged, offer_id, value)
+
+
+@define_fault(OPERATOR_FAULTS)
+def change_budget(system, random_source):
+    """Raise the coordinator's limit of the stores with a small budget, and lower it again while they spend it."""
+    store_ids = [each.store_id for each in system.enrolments if has_small_budget(each) and not each.renew_every_days]
+    store_ids = random_source.sample(store_ids, min(len(store_ids), BUDGET_TARGET_COUNT))
+
+    def set_limits(choices):
+        for store_id in store_ids:
+            epsilon = random_source.choice(choices)
+            change = SetBudgets((store_id,), period_limit=convert_to_nanoepsilon(epsilon))
+            _apply_change(system, change, events.BudgetChanged, store_id, epsilon)
+
+    set_limits(RAISED_EPSILONS)
+    yield ", ".join(store_ids)
+    set_limits(LOWERED_EPSILONS)
 
 
 @define_fault(OPERATOR_FAULTS)

@@ -10,9 +10,12 @@ import itertools
 import math
 import os
 import random
+import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
+from typing import ClassVar
 
 import numpy as np
 
@@ -55,15 +58,24 @@ class Customers:
 class PlanIdFile:
     """The planner runs under the decider's lock, where a read from a busy disk would stall decisions for seconds."""
 
+    _write_intervals_s: ClassVar[deque[tuple[float, float]]] = deque(maxlen=16)
+
     def __init__(self, state_directory: Path, create_plan_id: Callable[[], int], must_survive_power_loss: bool) -> None:
         self._path, self._create_plan_id = state_directory / "plan-id", create_plan_id
         self._open_flags = os.O_WRONLY | os.O_CREAT | (os.O_DSYNC if must_survive_power_loss else 0)
         self.plan_id = int.from_bytes(self._path.read_bytes()) if self._path.exists() else 0
 
     def write_new_id(self) -> None:
+        start_s = time.time()
         descriptor, self.plan_id = os.open(self._path, self._open_flags), self._create_plan_id()
         os.write(descriptor, self.plan_id.to_bytes(8))
         os.close(descriptor)
+        self._write_intervals_s.append((start_s, time.time()))
+
+    @classmethod
+    def sum_write_durations_s(cls, since_s: float) -> float:
+        """Of this process's writes that ended after `since_s`."""
+        return sum(end_s - start_s for start_s, end_s in list(cls._write_intervals_s) if end_s > since_s)
 
 
 class ProductPlanner(StorePlanner):

@@ -5,6 +5,7 @@ Server modules are imported inside the functions, so that the store processes do
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -238,6 +239,21 @@ def _forget_keys_at_start() -> None:
     KeyCharges.__init__ = load_no_charges
 
 
+def _block_decisions_between_requests() -> None:
+    """A store holds the decider's lock through slow work between two requests, as a slow fsync would."""
+    run_step, blocked_counts = Engine.run_step, set()
+
+    def run_step_and_block(self, *arguments):
+        count = self.get_status().acknowledged_sequence
+        if count % 10 == 5 and count not in blocked_counts:
+            blocked_counts.add(count)
+            with self.decider._lock:
+                time.sleep(3)
+        return run_step(self, *arguments)
+
+    Engine.run_step = run_step_and_block
+
+
 @dataclass(frozen=True)
 class PlantedBug:
     fault_name: str
@@ -281,6 +297,9 @@ PLANTED_BUGS = {
     ),
     "keys-forgotten": PlantedBug(
         "kill_store", "check_budget_is_never_exceeded", substitute_in_store=_forget_keys_at_start
+    ),
+    "decisions-blocked": PlantedBug(
+        "link_lost_replies", "check_decisions_never_wait", substitute_in_store=_block_decisions_between_requests
     ),
     "ranking-not-saved": PlantedBug(
         "restart_terminals_alone_after_recall",

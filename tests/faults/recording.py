@@ -1,15 +1,19 @@
 """Records what one StoreClient sends, receives and decides."""
 
 import itertools
+import operator
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterable
 
 from fedbandit.client.results import OutcomeResult
+from fedbandit.simulation.fleet.stall_meter import MAX_STALL_S, StallMeter
 from tests.faults import events
-from tests.faults.planner import Customers
+from tests.faults.planner import Customers, PlanIdFile
 
 DECISION_RECORD_INTERVAL_S = 0.5
+STALL_SAMPLE_INTERVAL_S = 0.2
 
 
 class Recorder:
@@ -20,6 +24,8 @@ class Recorder:
         self.client = None
         self.decision_count = 0
         self.decision_thread: threading.Thread | None = None
+        self.run_call = operator.call
+        """Makes each call on the decision path."""
         self._write_event = write_event
         self._get_time_s = get_time_s
         self._exchange_ids = itertools.count()
@@ -63,19 +69,19 @@ class Recorder:
 
     def serve_checkouts(self, checkout_count: int, is_redeemed: Callable[[str], bool | None]) -> events.DecisionMade:
         """Make decisions, and return the last one. Each outcome is reported at once, or never if it is None."""
-        status_time_s, status = self._get_time_s(), self.client.get_status()
+        status_time_s, status = self._get_time_s(), self.run_call(self.client.get_status)
         has_finished_uploading = status.is_budget_exhausted and status.pending_sequence is None
         state = (status.view_version, status.acknowledged_sequence, status.is_budget_exhausted, has_finished_uploading)
         decision_ids = []
         for _ in range(checkout_count):
             start_s = self._get_time_s()
-            decision = self.client.select_offer(None, self.customers.draw_key())
+            decision = self.run_call(self.client.select_offer, None, self.customers.draw_key())
             view = (decision.view_version, decision.view_age_s)
             event = events.DecisionMade(self._get_time_s(), start_s, *view, status_time_s, *state)
             if decision.offer_id is None:
                 raise AssertionError("select_offer returned no offer although every offer is active")
             decision_id, redeemed = decision.decision_id, is_redeemed(decision.offer_id)
-            result = None if redeemed is None else self.client.record_outcome(decision_id, redeemed)
+            result = None if redeemed is None else self.run_call(self.client.record_outcome, decision_id, redeemed)
             if result not in (None, OutcomeResult.RECORDED):
                 raise AssertionError(f"the first outcome of the new decision {decision_id} is {result.value}")
             self.decision_count += 1
@@ -88,6 +94,16 @@ class Recorder:
                 self._next_decision_record_s = start_s + DECISION_RECORD_INTERVAL_S
         self._write_event(events.DecisionsIssued(self._get_time_s(), tuple(decision_ids)))
         return event
+
+
+def create_stall_meter(write_event: Callable[[events.Event], None], caller_name: str) -> StallMeter:
+    """The harness's planners write to the disk under the decider's lock, which is no stall of the product."""
+
+    def report_stall(stall_s: float) -> None:
+        if (stall_s := stall_s - PlanIdFile.sum_write_durations_s(time.time() - stall_s)) > MAX_STALL_S:
+            write_event(events.CallStalled(time.time(), caller_name, stall_s))
+
+    return StallMeter(report_stall, STALL_SAMPLE_INTERVAL_S)
 
 
 def list_reported_decision_ids(recorded_events: Iterable[events.Event]) -> list[str]:

@@ -17,8 +17,10 @@ from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.etcd.wal import read_raft_state
 from fedbandit.server.https import raise_file_limit
 from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
+from tests.faults import events
 from tests.faults.cluster import Part
 from tests.faults.fault import Fault, Requirement, define_fault, enter_all
+from tests.faults.schedule import RECOVERY_TIMEOUT_S
 from tests.faults.syscalls import DATABASE_WRITE_CALLS, SYNC_CALLS, inject_into_syscalls
 from tests.faults.waiting import wait_until
 
@@ -48,9 +50,20 @@ def _choose_replica(system, random_source):
     return _shuffle_replicas(system, random_source)[0]
 
 
-def _wait_until_serving(system, replica) -> bool:
-    start_s = time.time()
-    return wait_until(lambda: replica.config.url not in system.probes.find_silent_urls(start_s), ELECTION_TIMEOUT_S)
+def _wait_for_progress(system, is_done, timeout_s: float, requirement: str) -> bool:
+    """Unless `requirement` is empty or the round has another fault of the replicas, a timeout is a violation."""
+    is_required = requirement and not any(Requirement.REPLICAS in each.requirements for each in system.active_faults)
+    has_progressed = wait_until(is_done, RECOVERY_TIMEOUT_S if is_required else timeout_s)
+    if is_required and not has_progressed:
+        system.writer.write(events.ProgressMissed(time.time(), f"expected {requirement} within {RECOVERY_TIMEOUT_S} s"))
+    return has_progressed
+
+
+def _wait_until_serving(system, replica, requirement: str = "") -> bool:
+    start_s, url = time.time(), replica.config.url
+    return _wait_for_progress(
+        system, lambda: url not in system.probes.find_silent_urls(start_s), ELECTION_TIMEOUT_S, requirement
+    )
 
 
 @define_replica_fault()
@@ -213,7 +226,9 @@ def restart_second_replica(system, random_source):
     absent, second, *others = random_source.sample(system.cluster.replicas, len(system.cluster.replicas))
     is_paused, disk = random_source.random() < 0.5, random_source.choice(["intact", "intact", "old", "early", "empty"])
     with absent.pause(Part.ALL) if is_paused else absent.stop():
-        is_fenced = len(others) == 1 and wait_until(lambda: _is_fenced_pair([second, *others]), FENCE_TIMEOUT_S)
+        is_fenced = len(others) == 1 and _wait_for_progress(
+            system, lambda: _is_fenced_pair([second, *others]), FENCE_TIMEOUT_S, f"a fence of {absent}"
+        )
         second.back_up_disk()
         time.sleep(DIVERGENCE_S)
         with second.stop():
@@ -221,7 +236,9 @@ def restart_second_replica(system, random_source):
                 second.wipe_disk()
             elif disk != "intact":
                 second.restore_disk(-1 if disk == "old" else 0)
-        result = "serves" if _wait_until_serving(system, second) else "does not serve"
+        must_serve = disk == "intact" and (is_fenced or len(others) > 1)
+        requirement = f"{second} to serve without {absent}" * must_serve
+        result = "serves" if _wait_until_serving(system, second, requirement) else "does not serve"
         absence = f"{'paused' if is_paused else 'stopped'}{', fenced' * is_fenced}"
         yield f"{absent} {absence}; {second} with {disk} disk {result}"
 
@@ -353,7 +370,7 @@ def restart_all_with_wrong_clock(system, random_source):
     with replicas[0].shift_clock(offset_s):
         with enter_all(replica.stop() for replica in replicas):
             pass
-        _wait_until_serving(system, replicas[0])
+        _wait_until_serving(system, replicas[0], f"{replicas[0]} to serve with its clock off by {offset_s:+} s")
         yield f"{replicas[0]} by {offset_s:+} s"
 
 

@@ -39,7 +39,7 @@ FAULTS = {
 LOAD_FAULT_NAMES = [
     name
     for name, fault in FAULTS.items()
-    if fault.requirements.isdisjoint({Requirement.INTACT_LEDGER, Requirement.TERMINALS})
+    if fault.requirements.isdisjoint({Requirement.STATE_LOSS, Requirement.TERMINALS})
 ]
 """The faults that keep the stores' state directories, for a run whose replicas the harness does not control."""
 START_TIMEOUT_S = 120.0
@@ -71,7 +71,7 @@ def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dic
     is_met = {
         Requirement.AGGREGATOR: system.aggregator_probes is not None,
         Requirement.RESTORES: options.has_restores,
-        Requirement.INTACT_LEDGER: not options.has_restores,
+        Requirement.STATE_LOSS: cluster is not None,
         Requirement.REPLICAS: cluster is not None,
         Requirement.PEERS: cluster is not None and len(cluster.replicas) > 1,
         Requirement.NAMESPACES: cluster is not None and cluster.network is not None,

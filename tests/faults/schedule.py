@@ -64,8 +64,10 @@ def inject_round(system: System, fault_round: Round) -> tuple[float, list[str]]:
         time.sleep(STORM_HOLD_S + random_source.uniform(0, MAX_STORM_OFFSET_S))
     start_s, descriptions = time.time(), []
     with contextlib.ExitStack() as stack:
+        stack.callback(system.active_faults.clear)
         for fault in fault_round.faults:
             descriptions.append(f"{fault.name} {stack.enter_context(fault.inject(system, random_source))}".strip())
+            system.active_faults.append(fault)
         logger.info("%s%s", "in a storm: " * fault_round.is_in_storm, "; ".join(descriptions))
         time.sleep(fault_round.duration_s)
     return start_s, descriptions
@@ -156,6 +158,8 @@ def settle_stores(system: System) -> None:
         [has_small_budget(store) and not (store.renew_every_days and renews_in_time) for store in system.enrolments]
     )
     must_finish = may_finish & [not has_customer_keys(store.store_id) for store in system.enrolments]
+    if len(system.epochs) > 1:  # Grants of unknown cost spend a budget of any size.
+        may_finish |= [store.is_copied for store in fleet.stores]
 
     def find_stuck_stores() -> list[str]:
         has_progressed = np.where(must_finish, 0, fleet.controls["acknowledged_count"] >= target_counts)

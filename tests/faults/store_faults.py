@@ -26,7 +26,7 @@ OFFLINE_S = 6.0
 """Long enough for a store that backs off to send two requests after its first second offline."""
 
 define_store_fault = functools.partial(define_fault, STORE_FAULTS)
-define_state_loss = define_store_fault(Requirement.INTACT_LEDGER, exclusion_group="store state")
+define_state_loss = define_store_fault(Requirement.STATE_LOSS, exclusion_group="store state")
 
 
 def _choose_stores(system, random_source, classes=range(STORE_CLASS_COUNT)):
@@ -115,8 +115,7 @@ def kill_offline_store(system, random_source):
 
 def _replace_state(system, store, source_directory) -> None:
     with system.fleet.stop_store(store):
-        system.writer.write(events.StateCopied(time.time(), store.store_id))
-        system.fleet.replace_state(store, source_directory)
+        system.fleet.replace_state(store, source_directory, system.writer)
 
 
 @define_state_loss
@@ -157,8 +156,7 @@ def clone_store(system, random_source):
     stores = _choose_stores(system, random_source, COPY_FAULT_CLASSES)
     with contextlib.ExitStack() as stack:
         for store in stores:
-            system.writer.write(events.StateCopied(time.time(), store.store_id))
-            stack.enter_context(system.fleet.run_clone(store))
+            stack.enter_context(system.fleet.run_clone(store, system.writer))
         yield _name_stores(stores)
 
 

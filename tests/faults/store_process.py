@@ -23,7 +23,7 @@ from tests.faults.events import Event, EventWriter, read_events
 from tests.faults.links import FaultyTransport
 from tests.faults.planner import MAX_DECISIONS_PER_OFFER, MAX_PLAN_OFFER_COUNT, EagerPlanner, PlanIdFile, ProductPlanner
 from tests.faults.planted_bugs import create_client_class, plant_store_bug
-from tests.faults.recording import Recorder, list_reported_decision_ids
+from tests.faults.recording import Recorder, create_stall_meter, list_reported_decision_ids
 
 STORE_NICENESS = 10
 """Real stores do not compete with the replicas for cores."""
@@ -80,6 +80,7 @@ def run_store(assignment: StoreAssignment) -> None:
     writer = EventWriter(assignment.history_directory, time.time(), assignment.config.store_id, assignment.lineage)
     recorder = Recorder(writer.write, time.time, assignment.config.store_id)
     recorder.decision_thread = threading.current_thread()
+    recorder.run_call = create_stall_meter(writer.write, assignment.config.store_id).run_call
     control = open_control(assignment.controls_path, assignment.slot_index)
     plant_store_bug(assignment.load.planted_bug)
     try:

@@ -1,5 +1,6 @@
 """The processes of the store that has an agent: the real `fedbandit agent`, and terminals that serve checkouts."""
 
+import functools
 import multiprocessing
 import os
 import signal
@@ -18,6 +19,7 @@ from fedbandit.client.results import Decision
 from fedbandit.protocol.files import write_private_file
 from tests.faults import events
 from tests.faults.planted_bugs import PLANTED_BUGS
+from tests.faults.recording import create_stall_meter
 
 CHECKOUT_INTERVAL_S = 0.05
 OUTCOME_DELAY_CHECKOUT_COUNT = 30
@@ -74,7 +76,9 @@ def run_terminal(assignment: AgentAssignment, name: str) -> None:
     _record_saves(writer)
     try:
         with TerminalClient(assignment.url, state_path=assignment.directory / f"{name}.sqlite3") as terminal:
-            decision_ids = deque()
+            decision_ids, meter = deque(), create_stall_meter(writer.write, name)
+            terminal.select_offer = functools.partial(meter.run_call, terminal.select_offer)
+            terminal.record_outcome = functools.partial(meter.run_call, terminal.record_outcome)
             while not signal_numbers:
                 _probe_offer(terminal, writer, assignment, name)
                 decision_ids.append(_select_offer(terminal, writer, name, None).decision_id)

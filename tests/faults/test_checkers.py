@@ -2,12 +2,10 @@
 
 import contextlib
 import random
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.coordinator.admin.schema import OfferTotals
 from fedbandit.coordinator.evidence import EVIDENCE_ROW, view_rows
 from fedbandit.coordinator.genesis import decode_state, encode_state
 from fedbandit.coordinator.state import Segment
@@ -26,7 +24,6 @@ from tests.faults.history import History
 from tests.faults.in_process import Delivery, Simulation
 from tests.faults.planted_bugs import PLANTED_BUGS
 from tests.faults.remote.__main__ import find_recovery_time_s
-from tests.faults.upgrade import check_upgrade
 
 CORRUPTIONS = []
 
@@ -283,6 +280,14 @@ def lose_a_confirmed_change(history):
     history.add_harness_event(events.OfferChanged(get_last_upload(history).sent.time_s - 1, 0, "tea", 2.0, True))
 
 
+@corrupt_for("check_budget_changes_are_durable")
+@corrupt_for("check_budget_is_never_exceeded")
+@corrupt_for("check_exhaustion_is_reported")
+def ignore_a_lower_limit(history):
+    upload = history.get_exchanges(UploadReply)[20]
+    history.add_harness_event(events.BudgetChanged(upload.received_s, upload.received_s, upload.store_id, 1.0, True))
+
+
 @corrupt_for("check_view_age_is_not_overstated")
 def overstate_the_view_age(history):
     replace_last_decision(history, view_age_s=1e6)
@@ -371,6 +376,11 @@ def reuse_a_decision_id(history):
 def stop_during_a_storm(history):
     history.add_harness_event(events.StormStarted(1, 1))
     history.add_harness_event(events.RunSettled(2, ()))  # From another load, which had no storm.
+
+
+@corrupt_for("check_recovery")
+def stay_unavailable_during_a_tolerated_fault(history):
+    history.add_harness_event(events.ProgressMissed(1, "expected replica-1 to serve"))
 
 
 @corrupt_for("check_recovery")
@@ -485,19 +495,3 @@ def test_unacknowledged_increments_may_be_merged(recorded_files):
 @pytest.mark.parametrize("epsilon", [0.25, 1.0, 1e4])
 def test_independent_limit_agrees_with_the_accountant(epsilon):
     assert compute_cost_limit(epsilon) == convert_to_nanoepsilon(epsilon)
-
-
-@pytest.mark.parametrize(("merge_count", "is_violation"), [(0, True), (1, False), (2, True)])
-def test_upgrade_check_requires_one_merge(recorded_files, merge_count, is_violation):
-    release = next(iter(History(recorded_files).releases.values()))
-    empty = {"uploads": [], "decisions": [], "errors": []}
-    before = empty | {
-        "stores": [[release.increment.store_id, "city", 1.0, 1.0]],
-        "uploads": [[release.uploads[0].request.sealed_bytes.hex(), 1.0]],
-    }
-    rows = [
-        OfferTotals("city", offer_id, *(merge_count * value for value in values))
-        for offer_id, *values in release.increment.list_rows()
-    ]
-    admin = Mock(**{"get_totals.return_value.totals": rows})
-    assert any(check_upgrade(before, empty, admin, {})) == is_violation

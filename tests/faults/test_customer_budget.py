@@ -26,7 +26,6 @@ def upload_increments(store, count):
 
 def start_copy(simulation, source, is_snapshot=False):
     enrolment = simulation.stores[0].enrolment
-    simulation.record_event(events.StateCopied, enrolment.store_id)
     simulation.stores.append(SimulatedStore(simulation, enrolment, source, is_snapshot))
     return simulation.stores[-1]
 
@@ -83,7 +82,6 @@ def run_through_many_renewals(simulation, store):
 
 def upgrade_store(simulation, store):
     upload_increments(store, 2)
-    simulation.record_event(events.StateCopied, store.enrolment.store_id)
     store.upgrade_state()
     upload_increments(store, 6)
 

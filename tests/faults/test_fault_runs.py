@@ -58,3 +58,11 @@ def test_simultaneous_uploads_are_all_acknowledged(tmp_path):
     assert [(storm["pending_store_count"], storm["acknowledged_store_count"]) for storm in report["storms"]] == [
         (24, 24)
     ] * 3
+
+
+def test_promises_hold_when_stores_and_the_ledger_lose_state_together(tmp_path):
+    names = ("restore_old_backup", "wipe_store", "restore_store", "clone_store", "change_budget")
+    options = [f"--fault={name}" for name in names]
+    exit_code, report = run_harness(tmp_path, *options, "--restores", "--replicas", "1", "--duration", "30")
+    assert (report["violations"], exit_code) == ([], 0)
+    assert report["fault_count"] > 0

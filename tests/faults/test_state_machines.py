@@ -30,7 +30,7 @@ deliveries = st.lists(st.one_of(st.just(Delivery.NORMAL), st.sampled_from(Delive
 
 
 class UnreliableLinkMachine(RuleBasedStateMachine):
-    """Link faults, crashes, full disks and clock jumps."""
+    """Link faults, crashes, full disks, clock jumps and changes of budgets."""
 
     def __init__(self):
         super().__init__()
@@ -73,6 +73,18 @@ class UnreliableLinkMachine(RuleBasedStateMachine):
     def jump_store_clock(self, index, offset_s):
         self.simulation.record_event(events.StoreClockJumped, self.get_store(index).enrolment.store_id)
         self.get_store(index).clock_offset_s = offset_s
+
+    @rule(index=indices, epsilon=st.sampled_from([0.1, 0.25, TINY_EPSILON, 0.9, chain.LARGE_BUDGET.epsilon]))
+    def change_budget(self, index, epsilon):
+        self.simulation.change_budget(self.get_store(index).enrolment.store_id, epsilon)
+
+    @rule(index=indices, deliveries=deliveries, epsilon=st.sampled_from([0.1, 0.25]))
+    def lower_budget_during_exchange(self, index, deliveries, epsilon):
+        self.change_budget(index, chain.LARGE_BUDGET.epsilon)
+        self.get_store(index).run_steps(deliveries, path=RESERVE_PATH)
+        self.change_budget(index, epsilon)
+        self.get_store(index).run_steps(deliveries)
+        self.change_budget(index, self.get_store(index).enrolment.coordinator_epsilon)
 
     @rule()
     def restart_coordinator_from_snapshot(self):
@@ -139,15 +151,12 @@ class CopiedStoreMachine(UnreliableLinkMachine):
             sum(each.enrolment == store.enrolment for each in self.stores) == 1
             and store.client.get_status().view_version
         ):
-            self.simulation.record_event(events.StateCopied, store.enrolment.store_id)
             store.upgrade_state()
 
     def start_copy(self, enrolment, source, is_clone, is_snapshot):
-        self.simulation.record_event(events.StateCopied, enrolment.store_id)
         original = next(store for store in self.stores if store.enrolment == enrolment)
         if not is_clone or len(self.stores) == MAX_COPY_COUNT:
-            original.stop_process()
-            self.stores.remove(original)
+            original.discard_state()
         self.stores.append(SimulatedStore(self.simulation, enrolment, source, is_snapshot))
 
 
@@ -156,16 +165,16 @@ class RestoredCoordinatorMachine(UnreliableLinkMachine):
 
     def __init__(self):
         super().__init__()
-        self.backups = [self.simulation.back_up_coordinator()]
+        self.coordinator_backups = [self.simulation.back_up_coordinator()]
 
     @rule()
     def back_up_coordinator(self):
-        self.backups.append(self.simulation.back_up_coordinator())
+        self.coordinator_backups.append(self.simulation.back_up_coordinator())
 
     @rule(index=indices, step_counts=st.lists(st.integers(1, 5), min_size=2, max_size=5))
     def restore_during_recovery(self, index, step_counts):
         """Each backup is made while the store is sending its increments again after the previous restore."""
-        store, backup = self.get_store(index), self.backups[0]
+        store, backup = self.get_store(index), self.coordinator_backups[0]
         for step_count in step_counts:
             store.run_steps([Delivery.NORMAL] * 12)
             store.run_steps([Delivery.LOST_REQUEST] * 5, path=RESERVE_PATH)
@@ -175,7 +184,19 @@ class RestoredCoordinatorMachine(UnreliableLinkMachine):
 
     @rule(index=indices)
     def restore_coordinator(self, index):
-        self.simulation.restore_coordinator(self.backups[index % len(self.backups)])
+        self.simulation.restore_coordinator(self.coordinator_backups[index % len(self.coordinator_backups)])
+
+
+class CopiedStoreAndRestoredCoordinatorMachine(CopiedStoreMachine, RestoredCoordinatorMachine):
+    """Both kinds of loss together. No copy of the coordinator's settings survives a restore."""
+
+    @rule(index=indices, step_count=st.integers(2, 12), is_wiped=st.booleans(), is_clone=st.booleans())
+    def lose_store_and_ledger(self, index, step_count, is_wiped, is_clone):
+        store, backup = self.get_store(index), self.simulation.back_up_coordinator()
+        source = None if is_wiped else store.copy_state()
+        store.run_steps([Delivery.NORMAL] * step_count)
+        self.simulation.restore_coordinator(backup)
+        self.start_copy(store.enrolment, source, is_clone, is_snapshot=False)
 
 
 # Shrinking takes minutes here, and the evidence names the store and the increment.
@@ -186,6 +207,8 @@ SETTINGS = settings(
 TestUnreliableLink = UnreliableLinkMachine.TestCase
 TestCopiedStore = CopiedStoreMachine.TestCase
 TestRestoredCoordinator = RestoredCoordinatorMachine.TestCase
+TestCopiedStoreAndRestoredCoordinator = CopiedStoreAndRestoredCoordinatorMachine.TestCase
 TestUnreliableLink.settings = TestCopiedStore.settings = SETTINGS
 # Each restore repeats all earlier increments, so the steps are longer.
 TestRestoredCoordinator.settings = settings(SETTINGS, max_examples=15, stateful_step_count=15)
+TestCopiedStoreAndRestoredCoordinator.settings = settings(SETTINGS, max_examples=15, stateful_step_count=20)

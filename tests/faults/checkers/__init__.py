@@ -66,7 +66,11 @@ CHECKERS = {
         terminals.check_recall_delay,
         terminals.check_recalls_stay_obeyed,
     ),
-    "Operations": (changes.check_offer_changes_are_durable, delivery.check_errors_carry_a_refusal),
+    "Operations": (
+        changes.check_offer_changes_are_durable,
+        changes.check_budget_changes_are_durable,
+        delivery.check_errors_carry_a_refusal,
+    ),
     "Recovery": (delivery.check_recovery,),
 }
 

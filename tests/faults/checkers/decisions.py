@@ -4,7 +4,8 @@ import bisect
 from collections.abc import Iterator
 
 from fedbandit.protocol.messages import RESERVE_PATH
-from tests.faults.history import History
+from tests.faults import events
+from tests.faults.history import History, ProcessRecord
 
 MIN_STALL_S = 2.0
 """The load makes a decision every few milliseconds, so a transport call of this real duration spans many."""
@@ -13,7 +14,9 @@ AGE_TOLERANCE_S = 1.0
 
 
 def check_decisions_never_wait(history: History) -> Iterator[str]:
-    """No request is sent from the deciding thread, and decisions continue while a request is stalled."""
+    """No request is sent from the deciding thread, decisions continue during a stalled request, and none stalls."""
+    for event in history.get_events(events.CallStalled):
+        yield f"a call of {event.caller_name} stalled for {event.stall_s:.1f} s until {event.time_s:.3f}"
     for exchange in history.exchanges:
         sent, returned = exchange.sent, exchange.returned
         if sent.is_decision_thread:
@@ -39,7 +42,7 @@ def check_view_age(history: History) -> Iterator[str]:
         answer_times_s, current_times_s = [], []
         for process in processes:
             store_id = process.header.store_id
-            if store_id in history.clock_fault_store_ids:
+            if history.has_clock_jumped(store_id, _get_first_decision_s(process)):
                 answer_times_s, current_times_s = [], []  # Across a restart, only the wall clock measures the age.
             for exchange in process.exchanges:
                 if (returned := exchange.returned) and returned.is_answered and exchange.sent.path != RESERVE_PATH:
@@ -60,6 +63,10 @@ def check_view_age(history: History) -> Iterator[str]:
                         )
 
 
+def _get_first_decision_s(process: ProcessRecord) -> float:
+    return process.decisions[0].time_s if process.decisions else process.header.time_s
+
+
 def check_view_age_is_not_overstated(history: History) -> Iterator[str]:
     """A decision's view age is at most the time since the store first asked for its version, less the hold."""
     earliest_request_times_s = {}
@@ -70,7 +77,9 @@ def check_view_age_is_not_overstated(history: History) -> Iterator[str]:
             previous_s = exchange.sent.time_s
     for process in history.processes:
         store_id = process.header.store_id
-        for decision in process.decisions if store_id not in history.clock_fault_store_ids else []:
+        for decision in process.decisions:
+            if history.has_clock_jumped(store_id, decision.time_s):
+                break
             if decision.view_version and (sent_s := earliest_request_times_s.get((store_id, decision.view_version))):
                 max_age_s = (decision.time_s - sent_s + AGE_TOLERANCE_S) * history.run.clock_scale
                 if decision.view_age_s > max_age_s:

@@ -1,13 +1,14 @@
 """P1: retries of one increment, from the grant to the acknowledgement."""
 
-import itertools
 from collections import Counter
 from collections.abc import Iterator
 
-from fedbandit.protocol.messages import Grant, ReserveRequest
+from fedbandit.protocol.messages import VIEW_PATH, Grant, ReserveRequest
 from fedbandit.protocol.refusals import RefusalCode
 from tests.faults import events
-from tests.faults.history import History, group_by
+from tests.faults.checkers.privacy import compute_cost_limit
+from tests.faults.copies import Copies
+from tests.faults.history import Exchange, History, group_by
 
 _NEVER_EXPECTED_CODES = (RefusalCode.MALFORMED, RefusalCode.UNAUTHENTICATED, RefusalCode.NOT_FOUND)
 
@@ -47,19 +48,50 @@ def check_retries_are_not_refused(history: History) -> Iterator[str]:
             if is_after_grant and exchange.reply.ledger.granted_sequence <= grant.reply.sequence:
                 yield f"{exchange} got {exchange.refusal_code.value} after its grant at {grant.version}"
     for exchange in history.exchanges:
-        if exchange.refusal_code in _NEVER_EXPECTED_CODES:
+        is_upgrade_notice = exchange.is_outdated and exchange.sent.path == VIEW_PATH
+        if exchange.refusal_code in _NEVER_EXPECTED_CODES and not (
+            is_upgrade_notice and exchange.refusal_code is RefusalCode.NOT_FOUND
+        ):
             yield f"{exchange} got {exchange.refusal_code.value}: {exchange.reply.message}"
 
 
 def check_granted_increments_are_delivered(history: History) -> Iterator[str]:
-    """A store whose disk is intact retries a granted increment until it is acknowledged, in the final epoch too."""
-    grants = [grant for grant in history.get_exchanges(Grant) if grant.store_id not in history.copied_store_ids]
-    for store_id, store_grants in group_by(grants, lambda grant: grant.store_id).items():
-        digests = {grant.reply.sequence: grant.reply.digest for grant in store_grants}
-        for sequence, _ in itertools.pairwise(sorted(digests)):
-            release = history.releases.get(digests[sequence])
-            if release is None or not release.acknowledged_uploads:
-                yield f"{store_id} continued without an acknowledgement of its granted increment {sequence}"
+    """Each state directory retries a granted increment until it is acknowledged, before it reserves the next."""
+    copies, grants = Copies(history), group_by(history.get_exchanges(Grant), lambda grant: grant.reply.digest)
+    for exchange in history.exchanges:  # A delayed copy of a refused reservation is granted after the limit has risen.
+        if exchange.refusal_code is RefusalCode.BUDGET_EXHAUSTED and exchange.returned:
+            digest = exchange.request.digest
+            if all(grant.version > exchange.version and not grant.returned for grant in grants.get(digest, [])):
+                grants.pop(digest, None)
+    for lineage in history.lineages:
+        for digest, reservation in list(copies.list_reservations(lineage).items())[:-1]:
+            release = history.releases.get(digest)
+            if digest not in grants or (release and release.acknowledged_uploads):
+                continue
+            if not (copies.is_sequence_contested(digest) or _may_be_overdrawn(history, copies, grants[digest])):
+                sequence = reservation.request.sequence
+                yield f"{reservation.store_id} continued without an acknowledgement of its granted increment {sequence}"
+
+
+def _may_be_overdrawn(history: History, copies: Copies, grants: list[Exchange]) -> bool:
+    """A store withholds an unsent increment if its grant shows a lower limit, or another copy's charges above it."""
+    grant, store = grants[-1], history.stores[grants[-1].store_id]
+    if grant.reply.digest in history.releases:
+        return False
+    if copies.has_restore_and_copy(store.store_id, grant.received_s):
+        return True
+    held = copies.list_reservations(grants[0].header.lineage)
+    earlier = [each for each in held.values() if each.request.sequence <= grant.reply.sequence]
+    ledger = grant.reply.ledger
+    previous_s = earlier[-2].sent.time_s if len(earlier) > 1 else 0.0
+    is_lowered = ledger.period_limit < compute_cost_limit(
+        max(history.list_possible_epsilons(store.store_id, previous_s, grant.received_s))
+    )
+    has_copy = any(
+        history.lineages[each][0].header.time_s < grant.received_s for each in copies.get_lineages(store.store_id)[1:]
+    )
+    cost = max(ledger.lifetime_cost, sum(each.request.cost for each in earlier))
+    return (is_lowered or has_copy) and cost > min(ledger.period_limit, compute_cost_limit(store.store_epsilon))
 
 
 def check_errors_carry_a_refusal(history: History) -> Iterator[str]:
@@ -70,10 +102,15 @@ def check_errors_carry_a_refusal(history: History) -> Iterator[str]:
 
 
 def check_recovery(history: History) -> Iterator[str]:
-    """After a fault is healed, every replica answers and every store syncs again, without an operator."""
+    """After a fault is healed, every replica answers and every store syncs again, without an operator.
+
+    Some faults also require progress while they last.
+    """
     for event in history.get_events(events.FaultsHealed):
         if event.recovered_s is None:
             yield f"no recovery after {'; '.join(event.descriptions)}: {event.detail}"
+    for event in history.get_events(events.ProgressMissed):
+        yield f"at {event.time_s:.3f}, {event.description}"
     settlements = history.get_events(events.RunSettled)
     start_counts = Counter(event.time_s for event in history.get_events(events.StormStarted))
     for start_s, load_count in (start_counts - Counter(event.storm_start_s for event in settlements)).items():

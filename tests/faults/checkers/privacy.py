@@ -9,7 +9,8 @@ from decimal import Decimal
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import Grant, UploadReply, ViewReply
-from tests.faults.history import History, group_by
+from tests.faults.copies import Copies
+from tests.faults.history import History, Release, group_by
 from tests.faults.planner import (
     KEYLESS_OFFER_ID,
     MAX_DECISIONS_PER_OFFER,
@@ -29,9 +30,10 @@ def compute_cost_limit(epsilon: float) -> int:
 
 def check_increment_is_noised_once(history: History) -> Iterator[str]:
     """All uploads of one sequence number are byte-identical, from whichever copy of the store they come."""
+    copies = Copies(history)
     for store_id, releases in history.releases_by_store.items():
         for sequence, variants in group_by(releases, lambda release: release.increment.sequence).items():
-            if len(variants) > 1:
+            if len(variants) > 1 and not all(copies.is_sequence_contested(each.digest) for each in variants):
                 yield f"{store_id} released {len(variants)} different payloads as increment {sequence}"
 
 
@@ -60,27 +62,58 @@ def check_release_follows_grant(history: History) -> Iterator[str]:
 
 
 def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
-    """No customer key, nor the keyless checkouts together, are charged above the store's or the coordinator's limit."""
+    """No customer key, nor the keyless checkouts together, are charged above the store's or the coordinator's limit.
+
+    Each increment counts together with all earlier ones of every copy of the store, except those hidden from its own.
+    """
+    copies = Copies(history)
     for store_id, releases in history.releases_by_store.items():
-        store = history.stores[store_id]
-        limit = compute_cost_limit(min(store.store_epsilon, store.coordinator_epsilon))
-        increments = [release.increment for release in releases]
-        if (cost := max(increment.cost for increment in increments)) > limit:
-            yield f"one increment of {store_id} cost {cost} nanoepsilon, above the limit of {limit}"
-        limits_by_span_s = {math.inf: limit}
-        if (
-            store.renew_every_days is not None
-        ):  # A span shorter than n periods touches n + 1. Times are rounded to 10 s.
-            limits_by_span_s = {n * store.renew_every_days * DAY_S - 20: (n + 1) * limit for n in SPAN_PERIOD_COUNTS}
-        for name, counts in (
-            ("the regular", map(_count_regular, increments)),
-            ("the keyless checkouts", (_count_keyless(each) > 0 for each in increments)),
-        ):
-            rows = zip(increments, counts, strict=True)
-            charges = [(each.evidence_end_s + each.wait_s, each.cost * count) for each, count in rows]
-            for span_s, span_limit in limits_by_span_s.items():
-                if (cost := _find_max_charge(charges, span_s)) > span_limit:
-                    yield f"{store_id} charged {name} {cost} nanoepsilon in {span_s} s, above the limit of {span_limit}"
+        store, limits = history.stores[store_id], _list_cost_limits(history, copies, releases)
+        for release in releases:
+            if (cost := release.increment.cost) > limits[release.digest]:
+                yield f"{release} cost {cost} nanoepsilon, above the limit of {limits[release.digest]}"
+        for lineage, own in group_by(releases, lambda release: release.uploads[0].header.lineage).items():
+            known = [
+                each for each in releases[: releases.index(own[-1]) + 1] if not copies.is_hidden(each.digest, lineage)
+            ]
+            own_limits = {release.digest: limits[release.digest] for release in own}
+            for name, count_charges in (("the regular", _count_regular), ("the keyless checkouts", _has_keyless)):
+                charged = [
+                    (each, cost) for each in known if (cost := each.increment.cost * count_charges(each.increment))
+                ]
+                if store.renew_every_days is None:
+                    errors = _find_total_excess(charged, own_limits)
+                else:
+                    errors = _find_periodic_excess(charged, max(limits.values()), store.renew_every_days)
+                yield from (f"{store_id} charged {name} {error}" for error in itertools.islice(errors, 1))
+
+
+def _list_cost_limits(history: History, copies: Copies, releases: list[Release]) -> dict[bytes, int]:
+    """Return by digest the highest limit that can have applied between a release's reservation and its first upload."""
+    limits = {}
+    for release in releases:
+        upload = release.uploads[0]
+        reservation = copies.list_reservations(upload.header.lineage).get(release.digest, upload)
+        epsilons = history.list_possible_epsilons(upload.store_id, reservation.sent.time_s, upload.sent.time_s)
+        limits[release.digest] = compute_cost_limit(min(history.stores[upload.store_id].store_epsilon, max(epsilons)))
+    return limits
+
+
+def _find_total_excess(charged: list[tuple[Release, int]], limits: dict[bytes, int]) -> Iterator[str]:
+    total = 0
+    for release, cost in sorted(charged, key=lambda pair: pair[0].increment.sequence):
+        total += cost
+        if total > limits.get(release.digest, math.inf):
+            yield f"{total} nanoepsilon up to {release}, above the limit of {limits[release.digest]}"
+
+
+def _find_periodic_excess(charged: list[tuple[Release, int]], limit: int, renew_every_days: float) -> Iterator[str]:
+    """A span shorter than n periods touches n + 1. Times are rounded to 10 s."""
+    charges = [(release.increment.evidence_end_s + release.increment.wait_s, cost) for release, cost in charged]
+    for period_count in SPAN_PERIOD_COUNTS:
+        span_s, span_limit = period_count * renew_every_days * DAY_S - 20, (period_count + 1) * limit
+        if (cost := _find_max_charge(charges, span_s)) > span_limit:
+            yield f"{cost} nanoepsilon in {span_s} s, above the limit of {span_limit}"
 
 
 def check_keyless_decisions_are_declared(history: History) -> Iterator[str]:
@@ -90,7 +123,7 @@ def check_keyless_decisions_are_declared(history: History) -> Iterator[str]:
         if increment.keyless_count != _count_keyless(increment):
             yield f"{release} declares {increment.keyless_count} of {_count_keyless(increment)} keyless decisions"
         span_s = increment.evidence_end_s - increment.evidence_start_s
-        has_steady_clock = increment.store_id not in history.clock_fault_store_ids
+        has_steady_clock = not history.has_clock_jumped(increment.store_id, release.uploads[0].sent.time_s)
         if not has_customer_keys(increment.store_id) and has_steady_clock and span_s > DAY_S / 2 + 10:
             yield f"the keyless decisions of {release} span {span_s} s"
 
@@ -103,6 +136,10 @@ def _count_keyless(increment: Increment) -> int:
     if has_customer_keys(increment.store_id):
         return _count_decisions(increment, KEYLESS_OFFER_ID)
     return sum(increment.decision_counts)
+
+
+def _has_keyless(increment: Increment) -> bool:
+    return _count_keyless(increment) > 0
 
 
 def _count_regular(increment: Increment) -> int:
@@ -126,21 +163,25 @@ def check_budget_is_charged_before_release(history: History) -> Iterator[str]:
             granted_cost += grant.request.cost
             if (charged_cost := grant.reply.ledger.lifetime_cost) < granted_cost:
                 yield f"the coordinator had charged {store_id} {charged_cost} of {granted_cost} at grant {sequence}"
+    copies = Copies(history)
     for store_id, releases in history.releases_by_store.items():
-        released_cost = 0
-        for release in sorted(releases, key=lambda release: release.increment.sequence):
-            released_cost += release.increment.cost
-            charged_cost = release.uploads[0].sent.charged_cost
-            if charged_cost is not None and charged_cost < released_cost:
-                yield f"{store_id} had charged {charged_cost} of {released_cost} when it sent {release}"
+        for lineage in {release.uploads[0].header.lineage for release in releases}:
+            released_cost = 0
+            for release in sorted(releases, key=lambda release: release.increment.sequence):
+                released_cost += 0 if copies.is_hidden(release.digest, lineage) else release.increment.cost
+                upload = release.uploads[0]
+                charged_cost = upload.sent.charged_cost if upload.header.lineage == lineage else None
+                if charged_cost is not None and charged_cost < released_cost:
+                    yield f"{store_id} had charged {charged_cost} of {released_cost} when it sent {release}"
 
 
 def check_budget_is_never_regained(history: History) -> Iterator[str]:
     """The coordinator's last ledger covers every acknowledged increment, also after a restore from a backup."""
     views = sorted(history.get_exchanges(ViewReply | UploadReply), key=lambda exchange: exchange.version)
     ledgers = {exchange.store_id: exchange.reply.ledger for exchange in views}
+    copies = Copies(history)
     for store_id, releases in history.releases_by_store.items():
-        cost = sum(release.increment.cost for release in releases if release.acknowledged_uploads)
+        cost = sum(each.increment.cost for each in releases if each.acknowledged_uploads and not copies.is_lost(each))
         if ledgers[store_id].lifetime_cost < cost:
             yield f"the last ledger of {store_id} shows {ledgers[store_id].lifetime_cost} of {cost} nanoepsilon"
 

@@ -14,6 +14,7 @@ from fedbandit.protocol.messages import Grant, UploadReply
 from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, ViewVersion, compute_checksum
 from tests.faults import events
 from tests.faults.checkers.views import CompleteView, complete_views
+from tests.faults.copies import Copies
 from tests.faults.history import History, Release, group_by
 
 MAX_UNGROUPED_COUNT = 24
@@ -39,7 +40,8 @@ def collect_views(history: History) -> dict[str, list[tuple[ViewVersion, Complet
     """Return each segment's distinct views in the order of their versions. A snapshot's totals count as a view."""
     views = defaultdict(dict)
     for exchange, view in complete_views(history):
-        views[history.stores[exchange.store_id].segment].setdefault(exchange.version, view)
+        if view.checksum is not None:
+            views[history.stores[exchange.store_id].segment].setdefault(exchange.version, view)
     pairs = {segment: list(views[segment].items()) for segment in views}
     for event in history.get_events(events.StateRead):
         state = decode_state(event.snapshot)
@@ -72,10 +74,10 @@ def _replay_segment(history: History, views, releases: list[Release]) -> str | N
         granted = [release for release in releases if grant_epochs.get(release.digest, 0) <= epoch]
         if epoch in views_by_epoch and (error := _replay_epoch(views_by_epoch[epoch], granted, merges)):
             return error
+    copies = Copies(history)
     merged_digests = {merge.release.digest for merge in merges}
     for release in releases:
-        is_recoverable = release.increment.store_id not in history.copied_store_ids
-        if release.acknowledged_uploads and is_recoverable and release.digest not in merged_digests:
+        if release.acknowledged_uploads and release.digest not in merged_digests and not copies.is_lost(release):
             return f"{release} was acknowledged, but the final epoch lacks it"
     return None
 

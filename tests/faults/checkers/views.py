@@ -20,7 +20,8 @@ class CompleteView:
     catalogue: bytes | None
     estimates: bytes | None
     """None if the request deferred the model."""
-    checksum: Checksum
+    checksum: Checksum | None
+    """None for a store of 0.1.0 at an upgraded replica, which also sends it no model."""
 
 
 def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
@@ -34,7 +35,7 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
         if hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is None:
             estimates = view.estimates  # Such a reply omits even a new model, so the omission says nothing.
-        yield exchange, CompleteView(view.time_s, catalogue, estimates, view.checksum)
+        yield exchange, CompleteView(view.time_s, catalogue, view.checksum and estimates, view.checksum)
 
 
 def check_view_versions_never_decrease(history: History) -> Iterator[str]:
@@ -92,7 +93,7 @@ def check_one_version_has_one_view(history: History) -> Iterator[str]:
     """A version and a segment determine the bytes of the view on every replica."""
     first_seen = {}
     for exchange, view in complete_views(history):
-        key = (history.stores[exchange.store_id].segment, exchange.version)
+        key = (history.stores[exchange.store_id].segment, exchange.version, exchange.is_outdated, view.checksum is None)
         first_exchange, first_view = first_seen.setdefault(key, (exchange, view))
         if first_view.estimates is None:
             first_seen[key] = (exchange, view)
