@@ -1,4 +1,4 @@
-# K26: one start with a fast clock moves logged time (open)
+# K26: one start with a fast clock moved logged time (partly open)
 
 **Found by:** an independent tester (a model) of the core.
 
@@ -6,11 +6,13 @@
 
 **Cause:** At its start a single replica has only its wall clock, and logged time never decreases.
 
-**Fix:** None. After a reboot, an outage of 60 days and a clock that is 60 days ahead give the replica the same inputs.
-Considered, but not built: a cap on the jump, which serves ended offers after a real outage; the boot ID and uptime,
-which cover only restarts without a reboot and keep a corrected slow clock from catching up; and refusing to start after
-a long gap until the operator confirms the clock, which is safe and is the next thing to try.
+**Fix:** The replica refuses to start more than `max_downtime_days` (7) after its last logged time, and logs nothing.
+Smaller errors remain, as does the first start of an epoch, whose backup can have any age: after a reboot, an outage and
+a clock that is ahead give the replica the same inputs. Rejected: a cap on the jump, which serves ended offers after a
+real outage, and the boot ID and uptime, which cover no reboot and keep a corrected slow clock from catching up.
 
-**Test:** `test_one_start_of_a_single_replica_with_its_clock_ahead_does_not_move_logged_time` (expected to fail).
+**Test:** `test_one_start_of_a_single_replica_with_its_clock_ahead_does_not_move_logged_time`, and
+`test_clock_error_below_max_downtime_days_does_not_move_logged_time` (expected to fail). The tester's script waits for
+the replica with the wrong clock to serve, so it now ends in its set-up.
 
-**Cost:** The remedy is a restore of an earlier backup.
+**Cost:** After a real outage of over 7 days, the operator must set one key.

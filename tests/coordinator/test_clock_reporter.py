@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from fedbandit.coordinator.clock_reporter import MAX_LAG_S, ClockReporter, is_time_confirmed
 from fedbandit.coordinator.commands import Tick
 from fedbandit.coordinator.logged_time import LoggedTime
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.client.harness import ManualClock
 
 
@@ -26,6 +27,7 @@ class FakeGroupCommit:
 
     async def commit(self, tick):
         self.state.logged_time = self.state.logged_time.apply_tick(tick)
+        self.state.time_ms = self.state.logged_time.time_ms
         self.has_committed.set()
 
 
@@ -82,12 +84,57 @@ def test_two_of_three_voters_advance_time_while_the_cluster_grows_to_five():
     )
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="at its start, a single replica takes a wrong clock for an outage")
-def test_one_start_of_a_single_replica_with_its_clock_ahead_does_not_move_logged_time():
-    async def restart_with_each_clock():
-        group_commit = FakeGroupCommit(0)
-        return [await commit_first_ticks(group_commit, item, "a", 1) for item in (clock, wrong_clock, clock)][-1]
+async def restart_single_replica(offset_s, **options):
+    """Start with the right clock, with `offset_s` added, and right again. Return logged time's lead and any error."""
+    clock, wrong_clock, group_commit, errors = ManualClock(), ManualClock(), FakeGroupCommit(0), []
+    wrong_clock.advance_time(offset_s)
+    for item in (clock, wrong_clock, clock):
+        group_commit.has_committed.clear()
+        tasks = ClockReporter(group_commit, item, "a", 1, **options).run(), group_commit.has_committed.wait()
+        done, pending = await asyncio.wait(map(asyncio.create_task, tasks), return_when=asyncio.FIRST_COMPLETED)
+        errors += [str(task.exception()) for task in done if task.exception()]
+        for task in pending:
+            task.cancel()
+    return group_commit.state.time_ms / 1000 - clock.get_time_s(), "".join(errors)
 
-    clock, wrong_clock = ManualClock(), ManualClock()
-    wrong_clock.advance_time(60 * 86_400)
-    assert asyncio.run(restart_with_each_clock()) < clock.get_time_s() + 86_400
+
+@given(st.integers(8, 30_000))
+def test_one_start_of_a_single_replica_with_its_clock_ahead_does_not_move_logged_time(offset_days):
+    lead_s, error = asyncio.run(restart_single_replica(offset_days * DAY_S))
+    assert lead_s < HOUR_S
+    assert f"{offset_days}.0 days ahead of the last logged time, and max_downtime_days is 7" in error
+
+
+def test_single_replica_starts_after_a_downtime_that_the_operator_permits():
+    lead_s, error = asyncio.run(restart_single_replica(60 * DAY_S, max_downtime_days=61))
+    assert (lead_s, error) == (pytest.approx(60 * DAY_S, abs=HOUR_S), "")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a single replica takes a clock that is a day ahead for an outage")
+def test_clock_error_below_max_downtime_days_does_not_move_logged_time():
+    assert asyncio.run(restart_single_replica(DAY_S))[0] < HOUR_S
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="two replicas cannot tell one slow clock from one fast clock")
+def test_two_replicas_skip_an_outage_although_one_clock_is_behind():
+    logged_time = LoggedTime(0).apply_tick(Tick("right", 3, 10**7)).apply_tick(Tick("slow", 3, 1_000))
+    assert logged_time.time_ms == 10**7
+
+
+@pytest.mark.parametrize(("peer_lead_s", "expected_step_s"), [(0, 50), (10_000, 100)])
+def test_slow_clock_advances_logged_time_at_full_speed_while_it_lags_another_clock(peer_lead_s, expected_step_s):
+    async def report_twice():
+        task = asyncio.create_task(ClockReporter(group_commit, clock, "slow", 3).run())
+        for _ in range(2):
+            group_commit.has_committed.clear()
+            await group_commit.has_committed.wait()
+            clock.advance_time(100)
+        task.cancel()
+
+    clock, group_commit = ManualClock(), FakeGroupCommit(3)
+    logged_ms = round(1000 * (clock.get_time_s() + DAY_S))
+    group_commit.state.logged_time = LoggedTime(logged_ms).apply_tick(Tick("peer", 3, logged_ms + 1000 * peer_lead_s))
+    group_commit.state.time_ms = logged_ms
+    asyncio.run(report_twice())
+    step_s = (group_commit.state.logged_time.reports["slow"].time_ms - logged_ms) / 1000
+    assert step_s == pytest.approx(expected_step_s, abs=20)

@@ -46,6 +46,7 @@ def test_two_fast_clocks_and_the_steps_of_slow_ones_never_lead_real_time(slow_of
             logged_s=logged_s,
             tick_interval_s=now_s - observed_at_s,
             ceiling_s=math.inf,
+            is_lagging=generator.random() < 0.5,
         )
         logged = logged.apply_tick(Tick(str(index), 5, to_milliseconds(report_s)))
         observations[index] = logged.time_ms / 1000, now_s

@@ -7,10 +7,12 @@ import time
 from fedbandit.coordinator.commands import Tick
 from fedbandit.coordinator.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.protocol.clock import Clock
+from fedbandit.protocol.clock import DAY_S, Clock
+from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_TIME_S
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.server.config import DEFAULT_MAX_DOWNTIME_DAYS
 
 MIN_TICK_INTERVAL_S = 0.1
 MIN_STEADY_TICK_INTERVAL_S = 0.25
@@ -22,15 +24,30 @@ STALE_TIME_GRACE_S = 10.0
 MAX_SINGLE_CLOCK_RATE = 1.1
 
 
-def choose_report_s(*, clock_s: float, logged_s: float, tick_interval_s: float, ceiling_s: float) -> float:
+def choose_report_s(
+    *, clock_s: float, logged_s: float, tick_interval_s: float, ceiling_s: float, is_lagging: bool = False
+) -> float:
     """Return the time to report, given that logged time was `logged_s` at least `tick_interval_s` ago.
 
     A clock that is more than that interval behind reports half of the interval as progress, so it cannot stop logged
     time. That report is not ahead of real time unless `logged_s` was, and such reports cannot add up.
+    If logged time `is_lagging` another replica's clock, it reports the whole interval.
     """
     if clock_s + tick_interval_s < logged_s:
-        return logged_s + tick_interval_s / 2
+        return logged_s + (tick_interval_s if is_lagging else tick_interval_s / 2)
     return min(clock_s, ceiling_s, MAX_TIME_S / 2)
+
+
+def check_downtime(logged_time: LoggedTime, clock: Clock, max_downtime_days: float) -> None:
+    """A single replica cannot tell a long outage from a clock that is ahead, and logged time never decreases."""
+    downtime_days = clock.to_real_s(clock.get_time_s() - logged_time.time_ms / 1000) / DAY_S
+    if logged_time.reports and downtime_days > max_downtime_days:
+        raise ConfigurationError(
+            f"this host's clock is {downtime_days:.1f} days ahead of the last logged time, and max_downtime_days is "
+            f"{max_downtime_days:g}. A start would end offers and budget periods irreversibly. Correct the clock, or "
+            f"if it is right, set max_downtime_days = {math.ceil(downtime_days) + 1} at the top of replica.toml "
+            "for one start"
+        )
 
 
 def is_time_confirmed(logged_time: LoggedTime, first_tick_index: int, replica_count: int, max_lag_s: float) -> bool:
@@ -47,7 +64,12 @@ def is_time_confirmed(logged_time: LoggedTime, first_tick_index: int, replica_co
 
 class ClockReporter:
     def __init__(
-        self, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, replica_name: str, replica_count: int
+        self,
+        group_commit: GroupCommit[CoordinatorMachine],
+        clock: Clock,
+        replica_name: str,
+        replica_count: int,
+        max_downtime_days: float = DEFAULT_MAX_DOWNTIME_DAYS,
     ) -> None:
         self.contacted_store_ids: set[str] = set()
         self.first_used_tokens: dict[str, bytes] = {}
@@ -58,6 +80,7 @@ class ClockReporter:
         self._clock = clock
         self._replica_name = replica_name
         self._replica_count = replica_count
+        self._max_downtime_days = max_downtime_days
         self._interval_s = min(max(clock.to_real_s(1.0), MIN_STEADY_TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
         self._next_tick_deadline_s = -math.inf
         self._is_confirmed = False
@@ -70,6 +93,9 @@ class ClockReporter:
     async def run(self) -> None:
         await self._group_commit.wait_for_state()
         clock, machine = self._clock, self._group_commit.replicated.machine
+        if self._replica_count == 1:
+            check_downtime(machine.state.logged_time, clock, self._max_downtime_days)
+        max_lag_s = MAX_LAG_S / clock.to_real_s(1.0)
         report_s, reported_at_s = math.inf, clock.get_monotonic_s()
         logged_s, observed_at_s = machine.state.time_ms / 1000, reported_at_s
         grace_end_s, first_tick_index = math.inf, 0
@@ -82,6 +108,9 @@ class ClockReporter:
                 logged_s=logged_s,
                 tick_interval_s=reported_at_s - observed_at_s,
                 ceiling_s=report_s + elapsed_s * MAX_SINGLE_CLOCK_RATE if self._replica_count == 1 else math.inf,
+                is_lagging=any(
+                    item.time_ms / 1000 > logged_s + max_lag_s for item in machine.state.logged_time.reports.values()
+                ),
             )
             store_ids, self.contacted_store_ids = tuple(self.contacted_store_ids), set()
             tokens, self.first_used_tokens = self.first_used_tokens, {}
@@ -118,6 +147,6 @@ class ClockReporter:
                 self._is_confirmed = False
             self._next_tick_deadline_s = now_s + self._interval_s + self._group_commit.quorum_timeout_s
             self._is_confirmed |= now_s > grace_end_s or is_time_confirmed(
-                machine.state.logged_time, first_tick_index, replica_count, MAX_LAG_S / clock.to_real_s(1.0)
+                machine.state.logged_time, first_tick_index, replica_count, max_lag_s
             )
             await asyncio.sleep(self._interval_s if self.is_time_current else MIN_TICK_INTERVAL_S)

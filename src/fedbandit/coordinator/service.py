@@ -53,7 +53,9 @@ class Coordinator:
         self._machine = group_commit.replicated.machine
         self._held_uploads = HeldUploads(group_commit, clock.to_real_s(PENDING_HOLD_S))
         self.held_downloads = HeldDownloads(group_commit, self.handle_request, config.get_max_held_count())
-        self._clock_reporter = ClockReporter(group_commit, clock, config.name, len(config.replication.members))
+        self._clock_reporter = ClockReporter(
+            group_commit, clock, config.name, len(config.replication.members), config.max_downtime_days
+        )
 
     @property
     def state(self) -> CoordinatorState:

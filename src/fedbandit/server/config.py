@@ -21,6 +21,7 @@ from fedbandit.replication.state_machine import MachineT
 from fedbandit.server.https import Listener
 
 DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
+DEFAULT_MAX_DOWNTIME_DAYS = 7.0
 MAX_DEFAULT_WORKER_COUNT = 4
 HELD_DESCRIPTOR_SHARE = 0.75
 LOG_REQUESTS_PER_ROUND = 1.25
@@ -42,6 +43,8 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """A snapshot replaces the log when the log exceeds both this size and the size of the last snapshot."""
     settings_path: str = "settings.backup"
     """Where a coordinator's replica keeps a copy of the offers, stores and token hashes, for a restore."""
+    max_downtime_days: Annotated[float, Meta(gt=0)] = DEFAULT_MAX_DOWNTIME_DAYS
+    """A coordinator's single replica refuses to start if its clock shows a longer time since it last ran."""
     clock_scale: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
     clock_origin_s: Seconds = 0.0
     replication: ReplicationConfiguration
