@@ -12,7 +12,9 @@ commits.
 
 **Fix:** None: starting loses acknowledged records in each (2). One narrower case is decidable and was not built: if B's
 supervisor ran throughout, it knows that its disk is current. It would still need to prove that A did not promote C and
-commit with it, and a new membership without a quorum.
+commit with it, and a new membership without a quorum. A replica could also fence the absent one before a clean
+shutdown. That was rejected: every shutdown of a whole cluster would then end as a fenced pair, which cannot replace one of
+its two hosts at a new address.
 
 **Test:** `test_two_of_three_replicas_with_intact_disks_start` (expected to fail).
 

@@ -21,8 +21,13 @@ class Case(NamedTuple):
     """The member whose disk is lost, in a model whose members differ."""
 
 
-LONG_CASES = [Case(5, 3), *(Case(3, 3, None, "fencing", faulty_name) for faulty_name in "BC")]
+LONG_CASES = [
+    Case(5, 3),
+    Case(5, 2, None, "growth", "D"),
+    *(Case(3, 3, None, "fencing", faulty_name) for faulty_name in "BC"),
+]
 CASES = [
+    Case(5, 2, None, "growth", "B"),
     Case(3, 3, "UNCOMMITTED_MARKER", "fencing", "B"),
     Case(5, 2),
     Case(3, 4),
@@ -49,6 +54,10 @@ CASES = [
             "REJOIN_WITHOUT_THIRD",
             "CAMPAIGN_BEFORE_REPLAY",
         )
+    ),
+    *(
+        Case(5, 2, weakening, "growth", "B")
+        for weakening in ("COUNT_LEARNER_LOGS", "SECOND_BEST_LOG", "THIRD_KEEPS_LOG")
     ),
     *(
         Case(replica_count, 1, weakening, "forced_start")

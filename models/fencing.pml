@@ -228,7 +228,7 @@ inline start_with_all_reports() {
     IF(target != best && (target != C || i),
         if
         :: HAS_LOG(target) -> start_two(best, target)
-        :: else -> IF(target != C && stage != DATA && latest_stage != PROMOTION, is_disk_empty = false; start_two(best, target))
+        :: else -> IF(target != C && latest_stage != DATA && stage != PROMOTION, is_disk_empty = false; start_two(best, target))
         fi)
 }
 

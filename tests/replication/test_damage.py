@@ -1,19 +1,24 @@
 """One damaged, old or failing disk, combined with crashes and fences, loses no acknowledged record."""
 
 import asyncio
+import contextlib
 import os
 import re
 import signal
+import subprocess
 
 import msgspec
 import pytest
 
 from fedbandit.replication.etcd import store
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
-from tests.replication.cluster import write_etcd_wrapper
+from fedbandit.replication.log import LogUnavailableError
+from tests.replication.cluster import retry_until, write_etcd_wrapper
 from tests.waiting import wait_until
 
 RAFT_SNAPSHOT_COUNT = 2_000
+MAX_RETAINED_WRITE_COUNT = RAFT_SNAPSHOT_COUNT + 5_000
+MAX_INFLIGHT_MESSAGE_COUNT = 512
 
 
 def get_database_path(cluster, name):
@@ -157,3 +162,108 @@ def test_old_disk_does_not_repeat_a_forced_start(create_cluster):
     cluster.assert_unavailable("a")
     cluster.start("b")
     cluster.assert_acknowledged_records()
+
+
+def test_damaged_leader_keeps_only_its_vote_until_an_absent_member_returns(create_cluster):
+    cluster = create_cluster(3)
+    with pause_replica(cluster, "c"):
+        cluster.append("a")
+        leader = cluster.wait_for_leader()
+        (intact,) = {"a", "b"} - {leader}
+        record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+        replace_in_place(get_database_path(cluster, leader), record, record.upper())
+        wait_until(lambda: "an entry fails its checksum" in cluster.read_output(leader), cluster.describe)
+        retry_until(lambda: cluster.call(intact, "get_status")["is_leader"], cluster.describe)
+        cluster.append(intact, 3)
+    wait_until(lambda: "joining as a new member" in cluster.read_output(leader), cluster.describe)
+    cluster.assert_acknowledged_records()
+
+
+@pytest.mark.parametrize("file_name", ["identity", "identity.copy"])
+def test_lost_identity_file_on_every_disk_loses_no_log(create_cluster, file_name):
+    cluster = create_cluster(3)
+    cluster.kill(*"abc")
+    contents = [(cluster.directory / name / "identity").read_bytes() for name in "abc"]
+    (cluster.directory / "a" / file_name).unlink(missing_ok=True)
+    for name in "bc":
+        (cluster.directory / name / file_name).write_bytes(contents[1].replace(b'"epoch":1', b'"epoch":3'))
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+    assert not list(cluster.directory.glob("*/superseded-*"))
+    assert [(cluster.directory / name / file_name).read_bytes() for name in "abc"] == contents
+
+
+def test_forced_start_reads_the_replaced_log_if_its_copy_is_shorter(create_cluster):
+    cluster = create_cluster(3)
+    cluster.kill("c")
+    cluster.append("a", 5)
+    cluster.kill("a", "b")
+    longest = max("ab", key=lambda name: cluster.read_state(name).last_entry)
+    (cluster.directory / longest / "etcd").rename(cluster.directory / "c/etcd.replaced")
+    _, *entries = asyncio.run(read_log_offline(cluster.get_configuration("c")))
+    assert cluster.acknowledged.items() <= {entry.position: entry.record.decode() for entry in entries}.items()
+
+
+def test_copy_of_another_disk_never_starts_under_the_id_of_its_source(create_cluster):
+    cluster = create_cluster(3)
+    cluster.kill("c")
+    cluster.append("a", 5)
+    cluster.kill("a", "b")
+    cluster.wipe_disk("b")
+    subprocess.run(["cp", "--archive", "--sparse=always", cluster.directory / "a", cluster.directory / "b"], check=True)
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+    assert len({cluster.read_state(name).member_id for name in "abc"}) == 3
+    assert not re.search(r"starting (a, b|b, .|c, b)\n", "".join(map(cluster.read_output, "abc")))
+
+
+def commit_more_than_etcd_retains(cluster, name):
+    """A member that missed these writes receives the leader's database."""
+
+    async def write_barriers(client):
+        for _ in range(MAX_INFLIGHT_MESSAGE_COUNT):  # A paused member still finds these in its socket.
+            await write_barrier(client)
+        for _ in range(MAX_RETAINED_WRITE_COUNT // 100 + 1):
+            await asyncio.gather(*(write_barrier(client) for _ in range(100)))
+
+    async def write_barrier(client):
+        while True:
+            with contextlib.suppress(LogUnavailableError):
+                return await store.write_barrier(client, "@test")
+
+    cluster.run_etcd_client(name, write_barriers)
+
+
+@contextlib.contextmanager
+def pause_replica(cluster, name):
+    processes = [cluster.processes[name], *cluster.get_etcd_processes(name)]
+    for process in processes:
+        process.suspend()
+    yield
+    for process in processes:
+        process.resume()
+
+
+def test_running_member_that_receives_the_database_is_not_damaged(create_cluster):
+    cluster = create_cluster(3)
+    cluster.append("c", 3)  # etcd repeats only the events that followed the watch's catch-up.
+    cluster.assert_acknowledged_records()
+    with pause_replica(cluster, "c"):
+        cluster.append("a", 3)
+        commit_more_than_etcd_retains(cluster, "a")
+    cluster.assert_acknowledged_records()
+    assert "damaged" not in cluster.read_output("c")
+
+
+@pytest.mark.slow
+def test_damage_that_etcd_has_copied_is_repaired_while_a_quorum_remains(create_cluster):
+    cluster = create_cluster(3)
+    with pause_replica(cluster, "c"):
+        cluster.append("a", 3)
+        record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+        commit_more_than_etcd_retains(cluster, "a")
+        leader = cluster.wait_for_leader()
+        replace_in_place(get_database_path(cluster, leader), record, record.upper())
+    wait_until(lambda: "joining as a new member" in cluster.read_output(leader), cluster.describe)
+    cluster.assert_acknowledged_records()
+    assert not any("voters with a log are required" in cluster.read_output(name) for name in "abc")

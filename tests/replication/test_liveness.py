@@ -8,6 +8,7 @@ import pytest
 
 from fedbandit.replication.etcd import store
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor import learner_timeout
 from fedbandit.replication.supervisor.progress import track_progress
 from tests.replication.test_leadership import delay_fsync, needs_strace
 from tests.waiting import TIMEOUT_S, wait_until
@@ -118,4 +119,61 @@ def test_received_bytes_count_as_progress(tmp_path):
     (path := tmp_path / "member/snap/tmp123").parent.mkdir(parents=True)
     path.touch()
     asyncio.run(asyncio.wait_for(receive_database(), TIMEOUT_S))
+    assert local.last_progress_s > 0
+
+
+def test_stopped_learner_and_an_even_voter_count_block_no_other_copy(create_cluster):
+    async def add_learner(client):
+        while not any(member.isLearner for member in await client.list_members()):
+            with contextlib.suppress(LogUnavailableError):
+                await client.add_learner(cluster.members["d"].peer_url)
+
+    cluster = create_cluster(3)
+    cluster.members.update({name: cluster.create_member(name) for name in "de"})
+    cluster.run_etcd_client("a", add_learner)
+    cluster.start("e")
+    cluster.assert_acknowledged_records()
+    cluster.kill("a")
+    cluster.wipe_disk("a")
+    cluster.start("a")
+    cluster.append("a")
+    assert len(cluster.read_state("a").latest_voter_ids) == 5  # The size of a quorum did not shrink.
+    cluster.start("d")
+    cluster.assert_acknowledged_records()
+    cluster.append("d")
+    assert cluster.read_state("d").latest_voter_ids == {cluster.read_state(name).member_id for name in "abcde"}
+
+
+def test_timeout_of_a_running_learner_doubles(monkeypatch):
+    async def send_request(*_):
+        return SimpleNamespace(is_running=True)
+
+    async def list_expiry_times_s():
+        configuration = SimpleNamespace(members=[], grace_period_s=5)
+        timeout = learner_timeout.LearnerTimeout(
+            SimpleNamespace(configuration=configuration), SimpleNamespace(send=send_request)
+        )
+        times_s = []
+        for clock.time_s in range(0, 500, 10):
+            with contextlib.suppress(LogUnavailableError):
+                await timeout.require_expiry("https://learner:1")
+                times_s.append(clock.time_s)
+        return times_s
+
+    clock = SimpleNamespace(monotonic=lambda: clock.time_s)
+    monkeypatch.setattr(learner_timeout, "time", clock)
+    assert asyncio.run(list_expiry_times_s()) == [70, 210, 470]
+
+
+def test_entries_that_a_member_applies_before_it_serves_count_as_progress(tmp_path):
+    async def apply_entries():
+        task = asyncio.create_task(track_progress(local))
+        while not local.last_progress_s:
+            local.client.applied_index += 1
+            await asyncio.sleep(0.1)
+        task.cancel()
+
+    client, directory = SimpleNamespace(applied_index=0), SimpleNamespace(etcd_directory=tmp_path)
+    local = SimpleNamespace(client=client, is_available=False, last_progress_s=0, directory=directory)
+    asyncio.run(asyncio.wait_for(apply_entries(), TIMEOUT_S))
     assert local.last_progress_s > 0

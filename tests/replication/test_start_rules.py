@@ -17,6 +17,7 @@ from fedbandit.replication.supervisor.start_rules import (
     RequestAdmission,
     StartMembers,
     Wait,
+    can_spare_member,
     find_fence_partner,
     plan_cold_start,
     plan_start,
@@ -121,7 +122,68 @@ def test_two_replicas_start_alone_only_if_both_logs_prove_the_fence():
 def test_sole_log_of_a_fenced_pair_rebuilds_the_other_voter():
     others = create_report("b", None), create_report("c", 5)
     assert choose_members(create_report("a", 9, voters="ab"), *others) == RejoinVoter("a", ord("b"))
-    assert isinstance(choose_members(create_report("a", 9, voters="ab", latest_voters="abc"), *others), Wait)
+
+
+@pytest.mark.parametrize(("voters", "latest_voters"), [("ab", "abc"), ("abc", "ab")], ids=["promotion", "fence"])
+def test_empty_disk_during_a_membership_change_is_rebuilt_from_the_best_log(voters, latest_voters):
+    def plan_with(third_index):
+        first, third = (
+            create_report(name, index, voters=voters, latest_voters=latest_voters, snapshot_index=0)
+            for name, index in [("a", 9), ("c", third_index)]
+        )
+        return choose_members(first, create_report("b", None), third), choose_members(first, create_report("b", None))
+
+    assert plan_with(9)[0] == RejoinVoter("a", ord("b"))
+    assert plan_with(10)[0] == CopyEntries("c", ("a",))
+    assert isinstance(plan_with(9)[1], Wait)
+
+
+def test_best_log_is_used_although_only_a_shorter_one_knows_that_its_promotion_is_committed():
+    promoted = create_report("c", 10, voters="ab", latest_voters="abc", snapshot_index=0)
+    others = create_report("a", 9, snapshot_index=0), create_report("b", None)
+    assert choose_members(*others, promoted) == CopyEntries("c", ("a",))
+
+
+def create_growth_reports(indexes, voters, latest_voters=None):
+    return [
+        create_report(name, index, "abcde", voters, latest_voters, snapshot_index=0) for name, index in indexes.items()
+    ]
+
+
+@given(st.lists(st.integers(1, 6), min_size=4, max_size=4), st.sampled_from("abc"))
+def test_learner_completes_the_quorum_after_an_empty_disk_during_its_promotion(log_lengths, empty_name):
+    indexes = dict(zip("abcd", log_lengths, strict=True)) | {empty_name: None, "e": None}
+    plan, reports = execute_copy(create_growth_reports(indexes, "abc", "abcd"))
+    assert set(plan.names) == set("abcd") - {empty_name}
+    assert reports[plan.names[0]].raft_state.last_entry[1] == max(filter(None, indexes.values()))
+
+
+@pytest.mark.parametrize("names", ["abcde", "abde"], ids=["all report", "one is missing"])
+def test_no_two_voters_of_an_old_membership_start_without_the_best_log(names):
+    """a committed the promotion of d with b, whose disk is old. b and c still are a quorum of their three voters."""
+    promoted = create_report("a", 9, "abcde", "abcd", snapshot_index=0)
+    plan, reports = execute_copy([promoted, *create_growth_reports(dict.fromkeys(names[1:], 5), "abc")])
+    running_names = {*plan.names, *(set("abcde") - set(names))}
+    stale_names = {name for name in running_names if name not in reports or reports[name].raft_state.last_entry[1] < 9}
+    assert len(stale_names) <= 1
+
+
+@pytest.mark.parametrize(("voters", "missing_name"), [("abc", "c"), ("ab", "b"), ("ab", "c")])
+def test_logs_of_learners_do_not_replace_the_log_of_a_missing_replica(voters, missing_name):
+    indexes = {name: 5 for name in "abcde" if name != missing_name}
+    assert f"Start or reconnect {missing_name}." in choose_members(*create_growth_reports(indexes, voters)).reason
+
+
+@given(st.data(), st.sampled_from(["abc", "abcde"]))
+def test_damaged_members_stop_one_at_a_time_and_leave_a_quorum(data, members):
+    voter_names, damaged_names = (data.draw(st.sets(st.sampled_from(members), min_size=1)) for _ in range(2))
+    reports = [
+        create_report(name, None, members, voter_id=ord(name), is_damaged=name in damaged_names) for name in voter_names
+    ]
+    stopping = [
+        item for item in reports if item.is_damaged and can_spare_member(item, [x for x in reports if x is not item])
+    ]
+    assert len(stopping) == (len(voter_names) > len(members) // 2 + 1 and bool(voter_names & damaged_names))
 
 
 def test_records_that_only_a_removed_member_has_block_the_start():

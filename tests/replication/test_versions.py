@@ -76,3 +76,9 @@ def test_older_etcd_leaves_the_log_intact(create_cluster, tmp_path, is_version_r
     write_version(tmp_path, "3.5.16")
     cluster.assert_acknowledged_records()
     assert read_raft_state(tmp_path / "c/etcd").member_id == member_id
+
+
+def test_etcd_inherits_the_variable_that_permits_an_unsupported_architecture(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_UNSUPPORTED_ARCH", "arm64")
+    etcd_path = write_etcd_wrapper(tmp_path, '[ "$ETCD_UNSUPPORTED_ARCH" = arm64 ] || exit 1')
+    create_cluster(3, etcd_path=str(etcd_path)).assert_acknowledged_records()

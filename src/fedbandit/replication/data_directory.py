@@ -25,6 +25,8 @@ class Identity(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     cluster_id: str
     epoch: int
+    name: str = ""
+    """The replica whose etcd member wrote the log. Empty until it serves."""
 
 
 class BootstrapMarker(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,7 +40,8 @@ class BootstrapMarker(msgspec.Struct, frozen=True, kw_only=True):
 class DataDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
-        self._identity_path = self.path / "identity"
+        self._identity_paths = (self.path / "identity", self.path / "identity.copy")
+        """A log of an unknown epoch is unusable, so one damaged file must not lose the epoch."""
         self._marker_path = self.path / "bootstrap"
         self._genesis_path = self.path / "genesis"
         self.sqlite_directory = self.path / "sqlite"
@@ -68,14 +71,14 @@ class DataDirectory:
             os.close(descriptor)
 
     def read_identity(self, cluster_id: str) -> Identity | None:
-        """Return None if the file is missing or damaged. Raise if it is of another cluster or format version."""
-        content = _read_verified(self._identity_path)
+        """Return None if both files are missing or damaged. Raise if it is of another cluster or format version."""
+        content = next(filter(None, map(_read_verified, self._identity_paths)), None)
         if content is None:
             return None
         identity = msgspec.json.decode(content, type=Identity)
         if identity.format_version != FORMAT_VERSION:
             raise StorageError(
-                f"{self._identity_path} has format_version {identity.format_version}; expected {FORMAT_VERSION}"
+                f"{self._identity_paths[0]} has format_version {identity.format_version}; expected {FORMAT_VERSION}"
             )
         if identity.cluster_id != cluster_id:
             raise StorageError(
@@ -84,7 +87,11 @@ class DataDirectory:
         return identity
 
     def write_identity(self, identity: Identity) -> None:
-        write_atomically(self._identity_path, add_checksum(msgspec.json.encode(identity)))
+        """Write only the files that differ."""
+        content = msgspec.json.encode(identity)
+        for path in self._identity_paths:
+            if _read_verified(path) != content:
+                write_atomically(path, add_checksum(content))
 
     def read_marker(self) -> BootstrapMarker | None:
         content = _read_verified(self._marker_path)
@@ -136,7 +143,7 @@ class DataDirectory:
 
     def list_log_paths(self) -> list[Path]:
         log_paths = (self._marker_path, self._genesis_path, self.etcd_directory, self.sqlite_directory)
-        other_paths = (self.replaced_directory, self._etcd_version_path, self._identity_path)
+        other_paths = (self.replaced_directory, self._etcd_version_path, *self._identity_paths)
         return [path for path in (*log_paths, *other_paths) if path.exists()]
 
     def archive_log(self) -> None:

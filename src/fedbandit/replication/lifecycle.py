@@ -1,7 +1,7 @@
 """Create, open and recover a replica's log."""
 
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from fedbandit.protocol.errors import StorageError
@@ -50,6 +50,9 @@ async def open_log(
     """
     directory = DataDirectory(Path(configuration.data_directory))
     with directory.lock():
+        if identity := directory.read_identity(configuration.cluster_id):
+            with suppress(OSError):  # A full disk has a clearer error later.
+                directory.write_identity(identity)
         if configuration.is_embedded:
             _require_identity(directory, configuration)
             async with open_sqlite_log(directory.sqlite_directory) as embedded_log:

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import tempfile
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from pathlib import Path
 
 from fedbandit.protocol.errors import ConfigurationError, StorageError
@@ -31,9 +31,11 @@ _ISOLATED_SETTINGS = {
 async def read_stopped_member(
     configuration: ReplicationConfiguration, directory: DataDirectory
 ) -> list[Snapshot | Entry]:
-    """A member whose copy of the log is incomplete still has the log that the copy replaces."""
+    """A member whose copy of the log is incomplete still has the log that the copy replaces. Read the newer one."""
     errors = []
-    for etcd_directory in (directory.etcd_directory, directory.replaced_directory):
+    for etcd_directory in sorted(
+        (directory.etcd_directory, directory.replaced_directory), key=_read_last_entry, reverse=True
+    ):
         try:
             if items := await read_etcd_directory(configuration, directory, etcd_directory, compare_with_wal=False):
                 return items
@@ -62,6 +64,13 @@ async def read_etcd_directory(
         copy = Path(temporary_directory) / "etcd"
         await asyncio.to_thread(_prepare_copy, etcd_directory, copy, state)
         return await _read_copy(executable, copy, compare_with_wal)
+
+
+def _read_last_entry(etcd_directory: Path) -> tuple[int, int]:
+    with suppress(DamagedDataError):
+        if state := read_raft_state(etcd_directory):
+            return state.last_entry
+    return 0, 0
 
 
 def _prepare_copy(etcd_directory: Path, copy: Path, state: RaftState) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, format_address
-from fedbandit.replication.etcd.versions import VERSION_ERROR_PATTERN, EtcdVersion
+from fedbandit.replication.etcd.versions import VERSION_ERROR_PATTERN, EtcdVersion, get_inherited_settings
 from fedbandit.replication.processes import start_process
 
 logger = logging.getLogger(__name__)
@@ -104,7 +104,7 @@ class EtcdProcess:
             [str(executable)],
             TIMER_SLACK_NS,
             cwd=socket_directory,
-            env={**_COMMON_SETTINGS, **settings, "ETCD_DATA_DIR": str(etcd_directory)},
+            env={**get_inherited_settings(), **_COMMON_SETTINGS, **settings, "ETCD_DATA_DIR": str(etcd_directory)},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,

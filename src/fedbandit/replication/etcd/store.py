@@ -88,7 +88,8 @@ async def save_snapshot(client: EtcdClient, snapshot: Snapshot) -> None:
 async def follow(client: EtcdClient, cursor: Cursor) -> AsyncGenerator[Snapshot | Entry]:
     """Yield the items after `cursor` and advance it, until the member stops or its data proves damaged.
 
-    The member must have applied the first snapshot.
+    The member must have applied the first snapshot. When etcd 3.4 installs the leader's database, it restarts each open
+    watch at its first revision: it repeats events, or reports a compaction of revisions that it has delivered.
     """
     if cursor.position < 0:
         yield await _load_snapshot(client, cursor)
@@ -96,10 +97,12 @@ async def follow(client: EtcdClient, cursor: Cursor) -> AsyncGenerator[Snapshot 
         with closing(client.watch(ENTRY_KEY, cursor.position + 1)) as watch:
             while not (response := await watch.read()).canceled:
                 for event in response.events:
-                    yield _decode_entry(event.kv, response.header.revision, cursor)
+                    if event.kv.mod_revision > cursor.position or event.kv.version > cursor.entry_count:
+                        yield _decode_entry(event.kv, response.header.revision, cursor)
         if not response.compact_revision:
             raise LogUnavailableError(f"etcd cancelled the watch: {response.cancel_reason}")
-        yield await _load_snapshot(client, cursor)
+        if response.compact_revision > cursor.position:
+            yield await _load_snapshot(client, cursor)
 
 
 async def write_barrier(client: EtcdClient, name: str) -> int:

@@ -36,6 +36,11 @@ VERSION_ERROR_PATTERN = re.compile("invalid downgrade|cannot be downgraded|too m
 """What etcd logs when it exits because another version wrote its data."""
 
 
+def get_inherited_settings() -> dict[str, str]:
+    """etcd inherits only the variable without which upstream builds of 3.4 exit on arm64."""
+    return {name: value for name, value in os.environ.items() if name == "ETCD_UNSUPPORTED_ARCH"}
+
+
 def read_etcd_version(executable: Path) -> EtcdVersion:
     """Raise ConfigurationError unless the version is supported. The executable runs again only after it changed."""
     status = executable.stat()
@@ -65,7 +70,7 @@ def _run_version_command(executable: Path, file_signature: object) -> EtcdVersio
     # For a wrapper script: `timeout` also ends its children, and no server starts if it drops its arguments.
     result = subprocess.run(
         ["timeout", str(VERSION_TIMEOUT_S), executable, "--version"],
-        env={"PATH": os.pathsep.join(os.get_exec_path()), "ETCD_DATA_DIR": os.devnull},
+        env={"PATH": os.pathsep.join(os.get_exec_path()), "ETCD_DATA_DIR": os.devnull, **get_inherited_settings()},
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
     )

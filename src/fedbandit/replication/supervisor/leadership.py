@@ -43,7 +43,7 @@ async def transfer_leadership(local: LocalMember, peers: Peers, verification: Ve
     reports = await peers.collect_replies(GetReport(), Report, lambda items: bool(find_voters(items)), LATE_REPORT_S)
     if not (voters := find_voters(reports)):
         raise LogUnavailableError("no other voter is ready to become the leader")
-    target = max(voters, key=lambda voter: voter.applied_index)
+    target = max(voters, key=lambda voter: (not voter.is_damaged, voter.applied_index))
     if verification:
         await peers.send(target.name, verification, Done)
     await client.move_leader(target.voter_id)
@@ -51,7 +51,7 @@ async def transfer_leadership(local: LocalMember, peers: Peers, verification: Ve
 
 async def measure_disk(local: LocalMember) -> DiskLatency:
     """Return the mean duration of etcd's next fsyncs."""
-    if (client := local.client) is None or not local.is_available:
+    if (client := local.client) is None or not local.is_available or local.deferred_damage:
         raise LogUnavailableError("it is not available")
     with suppress(TimeoutError):
         async with asyncio.timeout(MEASUREMENT_DURATION_S + client.timeout_s):

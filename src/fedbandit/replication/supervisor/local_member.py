@@ -69,7 +69,11 @@ class LocalMember:
         self.last_progress_s = time.monotonic()
         """When the member last worked, or had no leader to follow."""
         self.last_failure = ""
+        self.deferred_damage = ""
+        """Why the running member must be replaced once the quorum can spare it."""
         self._is_damaged = False
+        self._has_foreign_log = False
+        """Whether the disk is a copy of another replica's. Its log counts, but two members must not share an ID."""
         self._last_failure_s = 0.0
         self._process: EtcdProcess | None = None
         self._is_verified = False
@@ -114,7 +118,7 @@ class LocalMember:
             raft_state=None if client else self._raft_state,
             replaced_entry=None if client else self._replaced_entry,
             is_failing=self.failure_count >= MAX_FAILURE_COUNT,
-            is_damaged=self._is_damaged,
+            is_damaged=self._is_damaged or self._has_foreign_log or bool(self.deferred_damage),
             has_slow_disk=self._has_slow_disk,
             is_coordinating=self.is_coordinating,
             cold_start_count=self.cold_start_count,
@@ -169,6 +173,7 @@ class LocalMember:
     async def mark_verified(self, client: EtcdClient) -> None:
         async with self._lock:
             if client is self.client and not self._must_stop:
+                await asyncio.to_thread(self._write_identity, self.epoch, self.configuration.name)
                 await asyncio.to_thread(self.directory.write_etcd_version, self._etcd_version)
                 await asyncio.to_thread(self.directory.remove_replaced_log)
         if client is self.client and not self._must_stop:
@@ -181,6 +186,14 @@ class LocalMember:
         if client is self.client and not self._must_stop:
             self._count_failure(cause, is_damage=is_damage)
             self._is_verified, self._must_stop = False, True
+
+    def defer_damage(self, client: EtcdClient, cause: str) -> None:
+        """Record a failed checksum. Only a member that has not served from this database stops at once."""
+        if client is self.client and self._is_verified:
+            logger.warning("%s: %s. It is replaced once the others form a quorum", self.configuration.name, cause)
+            self.deferred_damage = cause
+        else:
+            self.record_failure(client, cause, is_damage=True)
 
     async def refresh(self) -> None:
         """Notice an exited or failed process, and read the disk of a stopped member."""
@@ -307,6 +320,7 @@ class LocalMember:
             self._host_problem = "etcd is stopping"
             self._process = self.client = self._wal_signature = None
             self._is_verified = self._must_stop = False
+            self.deferred_damage = ""
             await asyncio.gather(process.kill(), client.close())
 
     def _reset_directory(self, epoch: int) -> None:
@@ -314,13 +328,18 @@ class LocalMember:
         self.failure_count, self._is_damaged = 0, False
         self.directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.directory.archive_log()
-        self.directory.write_identity(Identity(cluster_id=self.configuration.cluster_id, epoch=epoch))
+        self._write_identity(epoch, "")
+
+    def _write_identity(self, epoch: int, name: str) -> None:
+        self.directory.write_identity(Identity(cluster_id=self.configuration.cluster_id, epoch=epoch, name=name))
+        self._has_foreign_log = False
 
     def _prepare_disk(self, is_joining: bool) -> None:
         if is_joining:
             self.directory.remove_marker()
             self.failure_count, self._is_damaged = 0, False
             self.directory.retain_etcd_data()
+            self._write_identity(self.epoch, self.configuration.name)
         elif self._marker or self._raft_state is None:
             self.directory.remove_etcd_data()
 
@@ -343,6 +362,8 @@ class LocalMember:
         identity = self.directory.read_identity(self.configuration.cluster_id)
         if identity is None or identity.epoch != self.epoch:
             self._reset_directory(self.epoch)
+        elif identity.name != self.configuration.name:
+            self._has_foreign_log = any(member.name == identity.name for member in self.configuration.members)
         signature = self._get_wal_signature()
         if signature == self._wal_signature:
             return

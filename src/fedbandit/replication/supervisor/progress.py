@@ -13,11 +13,11 @@ POLL_INTERVAL_S = 2.0
 
 
 async def track_progress(local: LocalMember) -> None:
-    """An available member must apply entries or answer a quorum read. Any other must receive part of a database."""
+    """A member must apply entries, answer a quorum read, or receive part of a database."""
     applied_index = received_bytes = 0
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)
-        if (client := local.client) and local.is_available and client.applied_index != applied_index:
+        if (client := local.client) and client.applied_index != applied_index:
             applied_index, local.last_progress_s = client.applied_index, time.monotonic()
             continue
         await probe_progress(local)

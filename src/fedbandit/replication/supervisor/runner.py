@@ -54,6 +54,8 @@ async def open_supervised_log(
                 avoid_slow_leader(local, peers),
                 track_progress(local),
                 verifier.run_scrubs(),
+                verifier.run_source_scrubs(),
+                verifier.retire_damaged_member(),
             )
             tasks = list(map(task_group.create_task, loops))
             if load_members:

@@ -86,6 +86,13 @@ def find_fence_partner(local: Report, peers: Sequence[Report]) -> Report | None:
     return partners[0] if partners[0].reachable_names <= {local.name} else None
 
 
+def can_spare_member(local: Report, peers: Sequence[Report]) -> bool:
+    """True if the other voters form a quorum. Of several damaged members, only the first by name may stop."""
+    voters = [peer for peer in peers if peer.voter_id and peer.epoch == local.epoch]
+    is_first = not any(peer.is_damaged and peer.name < local.name for peer in voters)
+    return is_first and len(voters) >= get_majority(len(local.member_names))
+
+
 def plan_start(
     local: Report, peers: Sequence[Report], *, has_grace_period_elapsed: bool, has_election_timed_out: bool
 ) -> Wait | RequestAdmission | CoordinateColdStart:
@@ -144,23 +151,32 @@ def plan_cold_start(
                 f"Force a start from {report.name} (`fedbandit replicas force-start`)"
             )
     is_complete = len(reports) == len(local.member_names)
+    if not is_complete and not _has_enough_voter_logs(reports, states, voter_names):
+        missing_names = local.member_names - {report.name for report in reports}
+        return Wait(
+            f"no quorum: the log has fewer than four voters, so a safe start needs each of their logs. "
+            f"Start or reconnect {_format_names(missing_names)}. {FORCE_ADVICE}"
+        )
     failing_names = {report.name for report in reports if report.is_failing or report.is_damaged}
     working_names = [name for name in voter_names if name not in failing_names]
-    usable_names = [name for name in voter_names if name not in {item.name for item in reports if item.is_damaged}]
+    intact_states = {item.name: item.raft_state for item in reports if item.raft_state and not item.is_damaged}
+    usable_names = [name for name in voter_names if name in intact_states]
     # The fenced member must be stopped too, since an empty member would vote for it.
     if is_complete and len(sole_names := working_names or usable_names) == 1:
         state = states[sole_names[0]]
-        if len(state.committed_voter_ids) == 2 and state.committed_voter_ids == state.latest_voter_ids:
+        if len(pair_ids := state.committed_voter_ids & state.latest_voter_ids) == 2:
             if state.last_entry == states[holder_names[0]].last_entry:
-                return RejoinVoter(sole_names[0], *(state.committed_voter_ids - {state.member_id}))
+                return RejoinVoter(sole_names[0], *(pair_ids - {state.member_id}))
             if _can_copy_entries(states[holder_names[0]], state):
                 return CopyEntries(holder_names[0], (sole_names[0],))
+    if is_complete and len(usable_names) < quorum_size:
+        usable_names += _find_promoted_learners(intact_states, usable_names)
     if len(usable_names) < quorum_size:
         return Wait(
             f"no quorum: {quorum_size} voters with a log are required, but only {_format_names(usable_names)} qualify. "
             f"Reconnect or repair {_format_names(local.member_names - set(usable_names))}. {FORCE_ADVICE}"
         )
-    choices = _list_safe_choices(states, holder_names, combinations(usable_names, quorum_size))
+    choices = _list_safe_choices(states, holder_names, combinations(usable_names, quorum_size), is_complete=is_complete)
     if not choices:
         return Wait(
             f"no quorum: {holder_names[0]} was being fenced or is damaged, and has records that no voter has. Force a "
@@ -171,6 +187,34 @@ def plan_cold_start(
     if choices[names]:
         return CopyEntries(holder_names[0], choices[names], raised_terms)
     return StartMembers(names, raised_terms)
+
+
+def _has_enough_voter_logs(
+    reports: Sequence[Report], states: Mapping[str, RaftState], voter_names: Sequence[str]
+) -> bool:
+    """While a cluster grows, the logs of learners and removed members cannot replace that of a missing voter."""
+    if not voter_names:
+        return False
+    best = states[voter_names[0]]
+    voter_count = len(best.committed_voter_ids & best.latest_voter_ids)
+    if voter_count < 3:
+        return _is_fenced_pair([report for report in reports if report.name in voter_names])
+    return voter_count > 3 or len(voter_names) == 3
+
+
+def _find_promoted_learners(states: Mapping[str, RaftState], voter_names: Sequence[str]) -> list[str]:
+    """Return the learner whose promotion the best voter knows to be committed, or `voter_names` can commit."""
+    if not voter_names:
+        return []
+    best = states[voter_names[0]]
+    voter_ids = best.committed_voter_ids
+    if len(voter_names) >= get_majority(len(voter_ids)):
+        voter_ids = best.latest_voter_ids
+    return [
+        name
+        for name, state in states.items()
+        if name not in voter_names and state.member_id in voter_ids & best.latest_voter_ids and not state.is_removed
+    ]
 
 
 def _find_record_holders(states: Mapping[str, RaftState], voter_names: Sequence[str]) -> list[str]:
@@ -191,19 +235,29 @@ def _find_record_holders(states: Mapping[str, RaftState], voter_names: Sequence[
 
 
 def _list_safe_choices(
-    states: Mapping[str, RaftState], holder_names: Sequence[str], quorums: Iterable[tuple[str, ...]]
+    states: Mapping[str, RaftState],
+    holder_names: Sequence[str],
+    quorums: Iterable[tuple[str, ...]],
+    *,
+    is_complete: bool,
 ) -> dict[tuple[str, ...], tuple[str, ...]]:
     """Map each quorum that may start to those of its members that first need the best log's entries.
 
     An unreachable member may be running, which makes one of the started members dispensable for a quorum. Therefore
-    all but one of them must have the best logs.
+    all but one of them must have the best logs. A member whose log has fewer than five voters may be in a quorum of
+    two, with another started member or the unreachable one. It needs the best log, unless it is of a fenced pair.
     """
     choices: dict[tuple[str, ...], tuple[str, ...]] = {}
     best = states[holder_names[0]]
     for names in quorums:
-        pairs = zip(names[:-1], holder_names, strict=False)
-        lagging_names = tuple(name for name in names[:-1] if states[name].last_entry < best.last_entry)
-        if all(states[name].last_entry >= states[holder].last_entry for name, holder in pairs):
+        is_last_exempt = is_complete or all(len(states[name].latest_voter_ids) == 2 for name in names)
+        holders = dict(zip(names[:-1], holder_names, strict=False)) | {
+            name: holder_names[0]
+            for name in (names[:-1] if is_last_exempt else names)
+            if len(states[name].latest_voter_ids) < 5
+        }
+        lagging_names = tuple(name for name in holders if states[name].last_entry < best.last_entry)
+        if all(states[name].last_entry >= states[holder].last_entry for name, holder in holders.items()):
             choices[names] = ()
         elif all(_can_copy_entries(best, states[name]) for name in lagging_names):
             choices[names] = lagging_names

@@ -17,8 +17,9 @@ from fedbandit.replication.supervisor import messages, start_rules
 from fedbandit.replication.supervisor.cold_start import ColdStart
 from fedbandit.replication.supervisor.fence import Fence
 from fedbandit.replication.supervisor.leadership import measure_disk, transfer_leadership
+from fedbandit.replication.supervisor.learner_timeout import LearnerTimeout
 from fedbandit.replication.supervisor.local_member import LocalMember
-from fedbandit.replication.supervisor.membership import admit_member
+from fedbandit.replication.supervisor.membership import admit_member, promote_learner
 from fedbandit.replication.supervisor.messages import Done, Reply, Report, Request
 from fedbandit.replication.supervisor.peers import Peers, ReplyType
 from fedbandit.replication.supervisor.progress import probe_progress
@@ -50,6 +51,7 @@ class Supervisor:
         self._wait_reason = "starting"
         self._membership_lock = asyncio.Lock()
         self._fence = Fence(local, peers, self._membership_lock)
+        self._learner_timeout = LearnerTimeout(local, peers)
         self._last_quorum_s = time.monotonic()
         """When this replica or a peer last knew a leader."""
         self._last_cold_start_s = float("-inf")
@@ -112,7 +114,8 @@ class Supervisor:
             case messages.VerifySource():
                 await self._verifier.verify_source(local.get_follower_client(), request.last_index)
             case messages.Promote():
-                await local.get_leader_client().promote_learner(request.member_id)
+                async with self._membership_lock:
+                    await promote_learner(local.get_leader_client(), request.member_id)
             case messages.GetFingerprint():
                 client = local.get_follower_client()
                 revision = await integrity.find_barrier_revision(client, request.barrier)
@@ -130,6 +133,7 @@ class Supervisor:
                 request,
                 partial(transfer_leadership, local, self._peers, messages.VerifySource(request.last_index)),
                 partial(self._verifier.verify_database, client),
+                self._learner_timeout.require_expiry,
             )
 
     def _get_report(self) -> Report:

@@ -1,27 +1,34 @@
 """Verifies the running member's database: before it serves, before another member copies it, and periodically.
 
-Invariant: a database is copied only after a majority of the voters has confirmed it, so a copy adds no vote to damage.
+Invariant: an admission copies a database only after a majority of the voters has confirmed it, so a copy adds no vote
+to damage. etcd also sends the leader's database to a running member that lags, without asking. So a leader verifies its
+own often while a member is absent, and one that fails a checksum keeps only its vote, until the quorum can spare it.
 """
 
 import asyncio
 import logging
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.etcd import integrity, store, wal
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.log import LogUnavailableError, Snapshot
 from fedbandit.replication.supervisor import messages
+from fedbandit.replication.supervisor.leadership import transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.peers import Peers
-from fedbandit.replication.supervisor.start_rules import get_majority
+from fedbandit.replication.supervisor.start_rules import can_spare_member, get_majority
 
 logger = logging.getLogger(__name__)
 
 MIN_SCRUB_INTERVAL_S = 60.0
 MAX_SCRUB_TIME_SHARE = 0.02
+MIN_SOURCE_SCRUB_INTERVAL_S = 5.0
+MAX_SOURCE_SCRUB_TIME_SHARE = 0.05
+"""Both apply to a leader while another member is absent."""
+POLL_INTERVAL_S = 0.5
 
 
 class Verifier:
@@ -50,7 +57,7 @@ class Verifier:
         await self._local.mark_verified(client)
 
     async def verify_database(self, client: EtcdClient) -> None:
-        """Raise LogUnavailableError unless the database is intact. A damaged member stops."""
+        """Raise LogUnavailableError unless the database is intact. A damaged member is replaced."""
         await self._verify_checksums(client)
         with self._record_damage(client):
             await self._compare_with_majority(client)
@@ -61,19 +68,51 @@ class Verifier:
             await self.verify_database(client)
 
     async def run_scrubs(self) -> None:
-        """Find damage before a second disk fails. A member that the quorum needs keeps serving from memory instead."""
+        """Find damage before a second disk fails. A comparison can stop the member, so it needs a way to restart."""
         duration_s = 0.0
         while True:
             await asyncio.sleep(max(MIN_SCRUB_INTERVAL_S, duration_s / MAX_SCRUB_TIME_SHARE))
-            local, start_s = self._local, time.monotonic()
-            reports = await self._peers.collect_replies(messages.GetReport(), messages.Report, lambda _: False)
-            is_redundant = sum(bool(item.voter_id) for item in reports) > len(local.configuration.members) // 2
-            if local.client and local.is_available and is_redundant:
-                try:
-                    await self.verify_database(local.client)
-                except (LogUnavailableError, OSError) as error:
-                    logger.info("%s: the scrub did not pass: %s", local.configuration.name, error)
-            duration_s = time.monotonic() - start_s
+            reports = await self._collect_reports()
+            can_stop = len(reports) == len(self._peers.names) or self._can_spare_member(reports)
+            duration_s = await self._run_scrub(self.verify_database if can_stop else self._verify_checksums)
+
+    async def run_source_scrubs(self) -> None:
+        """The leader's etcd sends its database as soon as a member returns that has missed 5,000 writes."""
+        duration_s = 0.0
+        while True:
+            await asyncio.sleep(max(MIN_SOURCE_SCRUB_INTERVAL_S, duration_s / MAX_SOURCE_SCRUB_TIME_SHARE))
+            client, duration_s = self._local.client, 0.0
+            voter_count = 1 + sum(bool(report.voter_id) for report in self._peers.reports.values())
+            if client and client.is_leader and voter_count < self._local.voter_count:
+                duration_s = await self._run_scrub(self._verify_checksums)
+
+    async def retire_damaged_member(self) -> None:
+        """A member with `deferred_damage` serves from memory and votes, since its WAL is intact. It must not lead."""
+        local = self._local
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if (client := local.client) and local.deferred_damage:
+                if client.is_leader:
+                    with suppress(LogUnavailableError):
+                        await transfer_leadership(local, self._peers, messages.VerifySource(0))
+                if self._can_spare_member(await self._collect_reports()):
+                    local.record_failure(client, local.deferred_damage, is_damage=True)
+
+    async def _run_scrub(self, verify: Callable[[EtcdClient], Awaitable[None]]) -> float:
+        """Return its duration."""
+        local, start_s = self._local, time.monotonic()
+        if local.client and local.is_available and not local.deferred_damage:
+            try:
+                await verify(local.client)
+            except (LogUnavailableError, OSError) as error:
+                logger.info("%s: the scrub did not pass: %s", local.configuration.name, error)
+        return time.monotonic() - start_s
+
+    async def _collect_reports(self) -> list[messages.Report]:
+        return await self._peers.collect_replies(messages.GetReport(), messages.Report, lambda _: False)
+
+    def _can_spare_member(self, reports: list[messages.Report]) -> bool:
+        return can_spare_member(self._local.get_report(frozenset()), reports)
 
     @contextmanager
     def _record_damage(self, client: EtcdClient) -> Iterator[None]:
@@ -86,10 +125,15 @@ class Verifier:
     async def _verify_checksums(self, client: EtcdClient) -> None:
         """A result stays valid for as long as it took, so a request that timed out meanwhile succeeds on its retry."""
         async with self._checksum_lock:
+            if self._local.deferred_damage:
+                raise LogUnavailableError(self._local.deferred_damage)
             verified_client, expiry_s = self._checksum_result
             if (start_s := time.monotonic()) > expiry_s or verified_client is not client:
-                with self._record_damage(client):
+                try:
                     await integrity.verify_checksums(client)
+                except DamagedDataError as error:
+                    self._local.defer_damage(client, cause := f"the disk is damaged: {error}")
+                    raise LogUnavailableError(cause) from error
                 self._checksum_result = client, 2 * time.monotonic() - start_s
 
     async def _compare_with_majority(self, client: EtcdClient) -> None:
