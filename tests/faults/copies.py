@@ -67,6 +67,10 @@ class Copies:
             event.store_id == store_id and event.time_s < time_s for event in self._origins.values()
         )
 
+    def is_granted_before(self, digest: bytes, other_digest: bytes) -> bool:
+        grants, other_grants = self._grants.get(digest), self._grants.get(other_digest)
+        return bool(grants and other_grants) and grants[0].version < other_grants[0].version
+
     def is_hidden(self, digest: bytes, lineage: str) -> bool:
         """Return whether a restore has lost the grant of `digest` to another copy, and `lineage` cannot notice that."""
         if digest in self.list_reservations(lineage):

@@ -156,6 +156,13 @@ def answer_a_heartbeat_with_another_checksum(history):
     download.reply = replace(download.reply, view=view)
 
 
+@corrupt_for("check_one_version_has_one_view")
+def omit_a_model_that_the_store_lacks(history):
+    download, upload = history.get_exchanges(ViewReply)[0], get_last_upload(history)
+    download.request = replace(download.request, known=replace(upload.request.known, estimates_tag=b""), hold=None)
+    download.reply = replace(download.reply, view=replace(upload.reply.view, estimates=None))
+
+
 @corrupt_for("check_replies_are_current")
 def answer_a_held_download_from_the_state_at_its_arrival(history):
     download, upload = history.get_exchanges(ViewReply)[0], get_last_upload(history)
@@ -286,6 +293,16 @@ def lose_a_confirmed_change(history):
 def ignore_a_lower_limit(history):
     upload = history.get_exchanges(UploadReply)[20]
     history.add_harness_event(events.BudgetChanged(upload.received_s, upload.received_s, upload.store_id, 1.0, True))
+
+
+@corrupt_for("check_budget_is_never_exceeded")
+def exceed_the_budget_with_a_clone_that_sends_before_an_earlier_grant(history):
+    *_, earlier, later = history.releases.values()
+    later.uploads[0].header = replace(later.uploads[0].header, lineage="clone")
+    history.releases[earlier.digest] = history.releases.pop(earlier.digest)
+    epsilon = (sum(release.increment.cost for release in history.releases.values()) - 100) / 1e9
+    store_id = later.increment.store_id
+    history.stores[store_id] = replace(history.stores[store_id], store_epsilon=epsilon)
 
 
 @corrupt_for("check_view_age_is_not_overstated")

@@ -63,6 +63,9 @@ def _find_wrong_flags(history: History, copies: Copies, lineage: str, store: eve
     min_cost = min(MIN_INCREMENT_COST, compute_cost_limit(store.store_epsilon) // 10)
     for decision in (decision for process in history.lineages[lineage] for decision in process.decisions):
         if (view := views.get(decision.status_view_version)) is None:
+            is_new = decision.view_version is None and lineage == copies.get_lineages(store.store_id)[0]
+            if has_keys and is_new and decision.is_budget_exhausted:
+                yield f"{store.store_id} reported an exhausted budget before its first view, despite new customer keys"
             continue  # The store does not know the coordinator's limit yet.
         epsilons = history.list_possible_epsilons(store.store_id, view.sent.time_s, decision.time_s)
         min_left, max_left = (compute_cost_limit(min(store.store_epsilon, f(epsilons))) for f in (min, max))

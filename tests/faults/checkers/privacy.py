@@ -73,8 +73,12 @@ def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
             if (cost := release.increment.cost) > limits[release.digest]:
                 yield f"{release} cost {cost} nanoepsilon, above the limit of {limits[release.digest]}"
         for lineage, own in group_by(releases, lambda release: release.uploads[0].header.lineage).items():
+            last_index = releases.index(own[-1])
             known = [
-                each for each in releases[: releases.index(own[-1]) + 1] if not copies.is_hidden(each.digest, lineage)
+                each
+                for index, each in enumerate(releases)
+                if (index <= last_index or copies.is_granted_before(each.digest, own[-1].digest))
+                and not copies.is_hidden(each.digest, lineage)
             ]
             own_limits = {release.digest: limits[release.digest] for release in own}
             for name, count_charges in (("the regular", _count_regular), ("the keyless checkouts", _has_keyless)):

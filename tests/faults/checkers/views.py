@@ -19,9 +19,10 @@ class CompleteView:
     time_s: float
     catalogue: bytes | None
     estimates: bytes | None
-    """None if the request deferred the model."""
     checksum: Checksum | None
     """None for a store of 0.1.0 at an upgraded replica, which also sends it no model."""
+    is_model_known: bool
+    """False for such a store, and if the request deferred the model. `estimates` then says nothing."""
 
 
 def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
@@ -33,9 +34,9 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
         known, hold = exchange.request.known, getattr(exchange.request, "hold", None)
         catalogue = sections_by_tag.get(known.catalogue_tag) if view.catalogue is None else view.catalogue
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
-        if hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is None:
-            estimates = view.estimates  # Such a reply omits even a new model, so the omission says nothing.
-        yield exchange, CompleteView(view.time_s, catalogue, view.checksum and estimates, view.checksum)
+        is_deferred = hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is view.estimates is None
+        is_model_known = not is_deferred and view.checksum is not None
+        yield exchange, CompleteView(view.time_s, catalogue, estimates, view.checksum, is_model_known)
 
 
 def check_view_versions_never_decrease(history: History) -> Iterator[str]:
@@ -95,10 +96,10 @@ def check_one_version_has_one_view(history: History) -> Iterator[str]:
     for exchange, view in complete_views(history):
         key = (history.stores[exchange.store_id].segment, exchange.version, exchange.is_outdated, view.checksum is None)
         first_exchange, first_view = first_seen.setdefault(key, (exchange, view))
-        if first_view.estimates is None:
+        if not first_view.is_model_known:
             first_seen[key] = (exchange, view)
-        if None in (view.estimates, first_view.estimates):
-            view = replace(view, estimates=first_view.estimates)
+        if not (view.is_model_known and first_view.is_model_known):
+            view = replace(view, estimates=first_view.estimates, is_model_known=first_view.is_model_known)
         if view != first_view:
             yield f"{exchange} and {first_exchange} returned different views for {exchange.version}"
 
