@@ -13,8 +13,10 @@ needs it. A serving member that fails a checksum gives up the leadership but kee
 at a time. A flip between the last check and the transfer is still copied, because etcd has no hook before it. The
 damaged leader then keeps the quorum while the copy is replaced. Blocking the transfer by changing the absent member's
 address was rejected: two such members of five could never commit the change back.
+If every follower is damaged, a returning member copies the log, because resuming would need another leader.
 
-**Test:** `test_damaged_leader_keeps_only_its_vote_until_an_absent_member_returns`,
+**Test:** `test_lagging_member_joins_although_the_only_follower_is_damaged`,
+`test_damaged_leader_keeps_only_its_vote_until_an_absent_member_returns`,
 `test_damage_that_etcd_has_copied_is_repaired_while_a_quorum_remains`,
 `test_damaged_members_stop_one_at_a_time_and_leave_a_quorum`.
 

@@ -267,3 +267,15 @@ def test_damage_that_etcd_has_copied_is_repaired_while_a_quorum_remains(create_c
     wait_until(lambda: "joining as a new member" in cluster.read_output(leader), cluster.describe)
     cluster.assert_acknowledged_records()
     assert not any("voters with a log are required" in cluster.read_output(name) for name in "abc")
+
+
+def test_lagging_member_joins_although_the_only_follower_is_damaged(create_cluster):
+    cluster = create_cluster(3)
+    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+    cluster.kill("c")
+    take_raft_snapshot(cluster, "a")
+    (follower,) = {"a", "b"} - {cluster.wait_for_leader()}
+    replace_in_place(get_database_path(cluster, follower), record, record.upper())
+    cluster.start("c")
+    wait_until(lambda: "joining as a new member" in cluster.read_output(follower), cluster.describe)
+    cluster.assert_acknowledged_records()

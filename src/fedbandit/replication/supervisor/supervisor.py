@@ -125,6 +125,9 @@ class Supervisor:
     async def _admit_member(self, request: messages.Admit) -> Reply:
         local = self._local
         self._fence.reset_timer()
+        followers = [report for report in self._peers.reports.values() if report.voter_id]
+        if followers and all(report.is_damaged for report in followers):
+            request = messages.Admit(request.member, None)  # To resume, it needs another leader. A copy does not.
         async with self._membership_lock:
             client = local.get_leader_client()
             return await admit_member(
