@@ -20,18 +20,23 @@ MAX_STEP_CHECKOUT_COUNT = 500
 
 @dataclass(frozen=True)
 class Timing:
-    """A lognormal delay. After it, `batch_share` of the reports wait for the next multiple of `batch_interval_s`."""
+    """A lognormal delay. After it, `batch_share` of the reports wait for the next multiple of `batch_interval_s`.
+
+    The batches whose numbers are in `skipped_batches` come with the next one.
+    """
 
     window_s: float
     median_s: float = 0.0
     log_sd: float = 1.0
     batch_share: float = 0.0
     batch_interval_s: float = DAY_S
+    skipped_batches: range = range(0)
 
     def draw_report_s(self, decision_s, rng):
         report_s = decision_s + self.median_s * rng.lognormal(0, self.log_sd)
         if rng.random() < self.batch_share:
-            return math.ceil(report_s / self.batch_interval_s) * self.batch_interval_s
+            batch = math.ceil(report_s / self.batch_interval_s)
+            return (self.skipped_batches.stop if batch in self.skipped_batches else batch) * self.batch_interval_s
         return report_s
 
 

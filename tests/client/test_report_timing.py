@@ -27,7 +27,17 @@ def test_store_serves_its_best_offer_in_the_last_week(tmp_path, name, seed):
     assert run_store(case, tmp_path)[-7:].mean() > 0.93 * RATES[0] * case.checkouts_per_day
 
 
-@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (1, 2))])
+FORGOTTEN_WEEKDAYS = pytest.mark.xfail(raises=AssertionError, reason="one store in five takes weekdays for an outage")
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        0,
+        *(pytest.param(seed, marks=pytest.mark.slow) for seed in (1, 2)),
+        pytest.param(9, marks=[pytest.mark.slow, FORGOTTEN_WEEKDAYS]),
+    ],
+)
 def test_weekends_with_higher_rates_do_not_erase_the_evidence_of_weekdays(tmp_path, seed):
     rates, factors = np.append(np.linspace(0.02, 0.05, 59), 0.09), (0.5,) * 120 + (2.5,) * 48
     case = Case(seed, np.ones(60), rates, [TIMINGS["immediate"]] * 60, hourly_factors=factors)
@@ -58,3 +68,10 @@ def test_store_finds_its_best_offer_after_a_launch_at_a_fifth_of_the_rates(tmp_p
     timings = [TIMINGS["immediate"]] * 6
     case = Case(229, VALUES, RATES, timings, checkouts_per_day=2000, outage_days=range(2), outage_factor=0.2)
     assert run_store(case, tmp_path)[9:16].mean() > 0.9 * RATES[0] * case.checkouts_per_day
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (1, 2))])
+def test_store_keeps_its_best_offer_while_a_nightly_import_is_a_day_late(tmp_path, seed):
+    timing = replace(TIMINGS["nightly"], window_s=7 * DAY_S, skipped_batches=range(10, 11))
+    case = Case(seed, VALUES, RATES, [timing] * 6, open_hour_count=14)
+    assert run_store(case, tmp_path)[10:14].min() > 0.85 * RATES[0] * case.checkouts_per_day

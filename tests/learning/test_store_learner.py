@@ -211,3 +211,16 @@ def test_extreme_views_leave_a_state_that_is_finite_and_loads(seed):
         store.learner.set_offers(store.catalogue, draw_extreme_model(rng, 4, store.now_s), store.now_s)
         store.serve_checkouts(rng.choice([1, 20]), interval_s=rng.choice([0.0, 10.0, 10.0, 30 * DAY_S]))
         StoreLearner.load(store.learner.dump())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_strong_promotion_does_not_erase_the_evidence_about_other_offers(seed):
+    store = LoneStore([*np.linspace(0.02, 0.05, 58), 0.09, 0.3], seed=seed)
+    *offers, promotion = store.catalogue.offers
+    store.catalogue = replace(store.catalogue, offers=(*offers, replace(promotion, value=20.0)))
+    store.pause_offers(59)
+    store.serve_checkouts(21_000, interval_s=29.0)
+    store.pause_offers()
+    assert (store.serve_checkouts(9000, interval_s=29.0) == 59).mean() > 0.9
+    store.pause_offers(59)
+    assert (store.serve_checkouts(3000, interval_s=29.0) == 58).mean() > 0.8

@@ -60,7 +60,7 @@ class StoreConstants(NamedTuple):
     batch_bucket_count: float = 3.0  # The buckets that wait for the same batch, and so have the same error.
     low_level_ratio: float = 0.55  # Below this share of the store's later rates, a bucket's rates are scaled up.
     low_level_redemption_count: float = 30.0  # The redemptions in a bucket that tell a low level from an outage.
-    outage_ratio: float = 0.15  # Below this share, a bucket loses weight.
+    outage_ratio: float = 0.15  # Below this share of such a bucket's level, an offer's evidence in it loses weight.
     outage_selection_gain: float = 2.5  # The largest rise in revenue that is put down to a better choice of offers.
     outage_prior_count: float = 1.5  # The redemptions that pull that share towards 1.
     peak_memory_s: float = 60 * 86_400.0  # The time constant with which a fallen offer's return becomes less likely.

@@ -50,7 +50,12 @@ def weigh_open_buckets(
         deviance = compute_deviance(redeemed, rate * exposure) + compute_deviance(older_redeemed, rate * older_exposure)
         batch_probability = compute_misfit_probability(deviance, constants)
         size = np.maximum(redeemed, exposure * older_redeemed / older_exposure)
-        weight = 1.0 / (1.0 + constants.batch_bucket_count * batch_probability * size * (1.0 - share) / share)
+        # Within its window, a batch can be later than any before it.
+        age_s = max(now_s - store[layout.BUCKET_TIME_S + bucket], 1.0)
+        late_share = np.minimum(table[layout.MEAN_DELAY_S] / age_s, 0.7) ** 2 * (table[layout.WINDOW_S] > age_s)
+        sure_share = np.minimum(share, 1.0 - late_share)
+        variance = constants.batch_bucket_count * batch_probability * (1.0 - sure_share) / sure_share
+        weight = 1.0 / (1.0 + size * variance)
         rate = (older_redeemed + weight * redeemed) / (older_exposure + weight * exposure)
         deviance = np.maximum(compute_deviance(redeemed, np.minimum(rate * count, redeemed)), 0.0)
         bound_weight = (1.0 - weight) * compute_misfit_probability(deviance, constants) * np.minimum(deviance, 1.0)
@@ -58,6 +63,7 @@ def weigh_open_buckets(
         # A long tail of delays must not keep old decisions pending, because those suspend every test of a rise.
         pending += (count - exposure) * np.minimum(np.maximum(4.0 * (0.9 - share * observable_share), 0.0), 1.0)
         scratch[layout.SCRATCH_REDEEMED + bucket], scratch[layout.SCRATCH_EXPOSURE + bucket] = redeemed, exposure
+        scratch[layout.SCRATCH_SHARE + bucket] = sure_share
         older_redeemed, older_exposure = older_redeemed + redeemed, older_exposure + exposure
     table[layout.PENDING] = np.maximum(pending, 0.0)
 
@@ -68,16 +74,29 @@ def compute_misfit_probability(deviance: FloatArray, constants: StoreConstants) 
     return probability
 
 
+def compute_stratified_ratio(
+    redeemed: FloatArray, exposure: FloatArray, other_redeemed: FloatArray, other_exposure: FloatArray, size: float
+) -> float:
+    """Return the rate ratio of Mantel and Haenszel, by offer, with `size` more redemptions at the ratio 1."""
+    inverse_total = 1.0 / (exposure + other_exposure + _TINY)
+    numerator = (redeemed * other_exposure * inverse_total).sum() + size
+    return float(numerator / ((other_redeemed * exposure * inverse_total).sum() + size))
+
+
 def discount_outages(
     table: FloatArray, values: FloatArray, scratch: FloatArray, merged_bucket: int, constants: StoreConstants
 ) -> None:
     """Lower the exposure of each bucket in which the whole store had far fewer redemptions than it has had since.
 
     Such a bucket does not show that an offer is worse than today's leader, but it still ranks its own offers. Only an
-    offer with almost no redemptions in it also loses weight. The rate must have risen both per checkout, which excludes
-    the return of one offer, and within offers, which excludes a better choice of offers.
+    offer with almost no redemptions in it also loses weight. The revenue per checkout must have risen, which excludes
+    the return of one offer. The same offers must also have done better later or earlier, which excludes a better offer.
     """
     later_redeemed, later_exposure = 0.0 * table[layout.RATE], 0.0 * table[layout.RATE]
+    older_redeemed, older_exposure = 0.0 * table[layout.RATE], 0.0 * table[layout.RATE]
+    for bucket in range(layout.BUCKET_COUNT):
+        older_redeemed += scratch[layout.SCRATCH_REDEEMED + bucket]
+        older_exposure += scratch[layout.SCRATCH_EXPOSURE + bucket]
     size, next_weight, next_level, min_stratified_ratio = constants.outage_prior_count, later_redeemed + 1.0, 1.0, 1.0
     for bucket in range(layout.BUCKET_COUNT - 1, -1, -1):
         redeemed, exposure = scratch[layout.SCRATCH_REDEEMED + bucket], scratch[layout.SCRATCH_EXPOSURE + bucket]
@@ -86,23 +105,20 @@ def discount_outages(
         expected = (exposure / values).sum() * later_revenue
         scale = later_redeemed.sum() / (expected + later_redeemed.sum() + _TINY)
         crude_ratio = (scale * redeemed.sum() + size) / (scale * expected + size)
-        # The rate ratio of Mantel and Haenszel, with one stratum per offer.
-        inverse_total = 1.0 / (exposure + later_exposure + _TINY)
-        stratified_ratio = ((redeemed * later_exposure * inverse_total).sum() + size) / (
-            (later_redeemed * exposure * inverse_total).sum() + size
-        )
+        older_redeemed = np.maximum(older_redeemed - redeemed, 0.0)
+        older_exposure = np.maximum(older_exposure - exposure, 0.0)
+        later_ratio = compute_stratified_ratio(redeemed, exposure, later_redeemed, later_exposure, size)
+        older_ratio = compute_stratified_ratio(redeemed, exposure, older_redeemed, older_exposure, size)
+        stratified_ratio = min(later_ratio, max(older_ratio, constants.outage_selection_gain * crude_ratio))
         # An outage may have started in any earlier bucket.
-        min_stratified_ratio = min(
-            min_stratified_ratio, max(crude_ratio, stratified_ratio), constants.outage_selection_gain * crude_ratio
-        )
+        min_stratified_ratio = min(min_stratified_ratio, max(crude_ratio, stratified_ratio))
         ratio = max(crude_ratio, min_stratified_ratio)
         level = max(min(ratio / constants.low_level_ratio, 1.0), 1e-3)
         # The bucket may contain an outage in which only some offers were served.
         own_ratio = (redeemed + size) / (ratio * exposure / values * later_revenue + size)
         count_share = np.maximum(redeemed / size, redeemed.sum() / constants.low_level_redemption_count)
         own_share = np.minimum(own_ratio / constants.outage_ratio, count_share)
-        share = np.minimum(np.maximum(own_share, level), ratio / constants.outage_ratio)
-        weight = np.maximum(np.minimum(share, 1.0) ** 6, 1e-5)
+        weight = np.maximum(np.minimum(np.maximum(own_share, level), 1.0) ** 6, 1e-5)
         scratch[layout.SCRATCH_REDEEMED + bucket] = weight * redeemed
         scratch[layout.SCRATCH_EXPOSURE + bucket] = weight * level * exposure
         # Open decisions count as not redeemed here, so that no estimate of a delay can discount a closed bucket.
