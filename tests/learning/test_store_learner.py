@@ -13,7 +13,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.learner import StoreLearner
-from fedbandit.learning.view.delay import get_delay_bins
+from fedbandit.learning.view.delay import BIN_COUNT, BIN_END_S, get_delay_bins
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -74,6 +74,9 @@ def test_delay_and_rates_are_recovered_while_most_windows_are_open(median_delay_
     store.serve_checkouts(12_000, interval_s=8 * DAY_S / 12_000, offers=[0, 1])
     delays_s = median_delay_s * store.rng.lognormal(size=100_000)
     table = read_table(store.learner)
+    report_counts = table[layout.REPORT_COUNT :][:BIN_COUNT].cumsum(axis=0)  # The mean resolves no delay of a minute.
+    medians_s = BIN_END_S[(report_counts < report_counts[-1] / 2).sum(axis=0)]
+    assert np.log(medians_s) == pytest.approx(np.log(median_delay_s), abs=0.5)
     assert table[layout.MEAN_DELAY_S] == pytest.approx(delays_s[delays_s < 8 * DAY_S].mean(), rel=0.25, abs=120)
     assert table[layout.MATURITY] == pytest.approx((delays_s < 0.25 * HOUR_S).mean(), abs=0.03)
     assert store.estimated_rates == pytest.approx([0.1, 0.3], rel=0.3)
