@@ -5,7 +5,10 @@
   stock-outs in changing stores gave 0.1 to 1.4 times the truth.
 - **Cause:** An offer had one eligible share for all time, and a store's counts were pooled over its rows.
 - **Fix:** `estimation/availability.py` fits each offer's share as a hidden Markov chain over its rows, and rows below
-  the peak lose weight. A row's own count decides whether its store had the offer.
+  the peak lose weight. A row's own count decides whether its store had the offer. Counts alone failed on real stores,
+  because those of a launch's short runs are mostly noise, so the sums show where redemptions stop or begin. In 84
+  replays of a real launch with a stock-out from its first 10 to 40 s, five estimates briefly exceeded 1.5 times the
+  truth, by up to 3.3, while the offer had under 70 rows.
 - **Test:** `tests/learning/test_changing_chain.py`.
-- **Cost:** After a lasting fall of the eligible share to a half, new rows count a quarter until the older ones are
-  evicted.
+- **Cost:** Regret is 0.94 ± 0.04 of the earlier on ten random chains of 1,500 stores without stock-outs. After a
+  lasting fall of the eligible share to a half, new rows count a quarter until the older ones are evicted.

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.estimator import estimate_models, summarize_estimate
 from fedbandit.learning.view import demand as lottery
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.samples import START_S, create_catalogue, describe_chain, draw_evidence
@@ -145,11 +145,30 @@ def test_changes_of_eligibility_do_not_move_a_rate(rng, stocked_shares, decision
 
 
 def test_offer_that_was_never_eligible_is_measured_again_but_not_at_once(rng):
-    def get_run_length_ratio(now_s):
-        probes = estimate_models(table, replace(chain, now_s=now_s), None).request.demands[0]
-        return probes.run_length[0] / probes.run_length[1:].max()
+    def count_daily_runs(now_s):
+        demands = estimate_models(table, replace(chain, now_s=now_s), None).request.demands
+        assert all(each.run_length[0] < 2 * each.run_length[1:].max() for each in demands)
+        shares = [each.slot_run_count * each.weight[0] / each.weight.sum() for each in demands]
+        panels = [300 * each.panel_probability * DAY_S / 2**each.slot_exponent for each in demands]
+        return np.dot(shares, panels)
 
     chain = describe_chain(300, 4, START_S)
     table = np.concatenate(draw_rounds(chain, (0, 0, 0), rng, 100))
-    assert get_run_length_ratio(START_S + 4 * HOUR_S + 60) > 10
-    assert get_run_length_ratio(START_S + 12 * HOUR_S) < 3
+    assert count_daily_runs(START_S + 4 * HOUR_S + 60) < 3 < 15 < count_daily_runs(START_S + 12 * HOUR_S)
+
+
+def test_short_runs_before_a_stock_out_keep_their_rate():
+    """Their counts are too noisy to show that the offer was eligible, but their redemptions do."""
+    chain, ratios = describe_chain(80, 4, START_S + 9 * HOUR_S), []
+    for rng in map(np.random.default_rng, range(8)):
+        (launch,), (_, *later) = draw_rounds(chain, (1,), rng, 10), draw_rounds(chain, (1, 0, 0, 1), rng, 40)
+        table = np.concatenate([launch[:80], *later[:2], later[2][:40]])
+        ratios.append(estimate_models(table, chain, None).models[0].prior.mean_rate[0] / RESTOCKED_RATES[0])
+    assert ratios == pytest.approx([1] * 8, abs=0.45)
+
+
+def test_offer_that_was_never_eligible_has_no_evidence(rng):
+    chain = describe_chain(150, 4, START_S + 5 * HOUR_S)
+    estimate = estimate_models(np.concatenate(draw_rounds(chain, (0, 0, 0), rng, 100)), chain, None)
+    assert np.isfinite(summarize_estimate(estimate, chain).evidence_time_s).tolist() == [False, True, True, True]
+    assert estimate.models[0].prior.mean_rate[0] > 0.1

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.learning.demand.value import (
     Need,
     compute_chain_weight,
@@ -85,7 +85,8 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=segment_counts), 1.0)
     age_bins = delay.get_delay_bins(np.maximum(supply.wait_s, 1 / rate / supply.checkouts_per_s))
     eligible_shares = np.average(fit.eligibility.shares, axis=0, weights=segment_counts)
-    eligible_shares = _allow_for_new_stock(eligible_shares, rows, now_s)
+    is_unstocked, stock_probability = _find_unstocked_offers(fit, rows, now_s)
+    eligible_shares[is_unstocked] = 1.0  # Their runs are worth something only if the stock has arrived.
     seen_share = eligible_shares * fit.reported_shares[np.arange(len(rate)), age_bins]
     # A poor offer's run need only be long enough to show a rise.
     test_rate = np.sqrt(rate * np.maximum(rate, summary.best_revenue.mean() / offers.values))
@@ -110,7 +111,8 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
         offer_age_s,
         compute_search_share(chain.store_count),
     )
-    need = Need._make(compute_chain_weight(chain.store_count) * supply.is_active * each for each in need)
+    weight = compute_chain_weight(chain.store_count) * supply.is_active * stock_probability
+    need = Need._make(weight * each for each in need)
 
     survey_s = min(constants.SURVEY_RUN_COUNT, max(supply.is_active.sum(), 1)) / survey_runs.runs_per_s
     survey_rate = np.maximum(need.structure_deficit / survey_s, need.monitoring_rate)
@@ -129,16 +131,21 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     return Request((probes, survey), download_interval_s, supplied / (1 + supplied), response_s)
 
 
-def _allow_for_new_stock(shares: FloatArray, rows: Rows, now_s: float) -> FloatArray:
-    """An offer that was never eligible promises no information, so it would never be measured again.
+def _find_unstocked_offers(fit: Fit, rows: Rows, now_s: float) -> tuple[BoolArray, FloatArray]:
+    """Return a mask of the offers whose rows show no eligible customer, and the probability that each has some now.
 
-    Its expected share grows with the age of its newest row, and is 1 at the age of its first row, or after a day.
+    It grows with the age of the offer's newest row, and is 1 at the age of its first row, or after a day.
     """
-    first_s, last_s = np.full(len(shares), now_s - 1), np.full(len(shares), -np.inf)
+    count = len(fit.offers.numbers)
+    first_s, last_s, weights = np.full(count, now_s - 1), np.full(count, -np.inf), np.zeros(count)
+    if not len(rows.offers):
+        return np.zeros(count, bool), np.ones(count)
     np.minimum.at(first_s, rows.offers, rows.times_s)
     np.maximum.at(last_s, rows.offers, rows.times_s)
+    np.maximum.at(weights, rows.offers, fit.availability.weights)
     probability = np.minimum((now_s - last_s) / np.minimum(now_s - first_s, DAY_S), 1.0)
-    return np.where(shares < MIN_RESOLVED_SHARE, np.maximum(shares, probability), shares)
+    is_unstocked = (weights < MIN_RESOLVED_SHARE) & np.isfinite(last_s)
+    return is_unstocked, np.where(is_unstocked, probability, 1.0)
 
 
 def _describe_supply(fit: Fit, rows: Rows, chain: ChainDescription) -> _Supply:

@@ -1,7 +1,8 @@
 """How an offer's eligible share changes over time, as in a stock-out. `eligibility` fits the share at its peak.
 
-Each offer's chain-wide share is a hidden Markov chain over its rows in the order of time. It is fitted to the counts,
-and to the sums only as their lower bound, so it does not depend on the rates or on an earlier fit.
+Each offer's chain-wide share is a hidden Markov chain over its rows in the order of time. The counts give the share,
+but they are much noisier than the sums. So a second chain finds where redemptions stop or begin, and the share is
+likely to change there. Neither depends on an earlier fit.
 """
 
 from typing import NamedTuple
@@ -18,8 +19,13 @@ MAX_BIN_COUNT = 128
 _SHARE_STEP = 0.05
 MIN_RESOLVED_SHARE = 2 * _SHARE_STEP
 """A lower share cannot be told from 0."""
+_FULL_WEIGHT_SHARE = 0.5
 _SHARES = np.arange(0, 1 + _SHARE_STEP / 2, _SHARE_STEP)[:, None]
 _SHARE_PRIOR = 0.3 / len(_SHARES) + 0.2 * (_SHARES == 0) + 0.5 * (_SHARES.max() == _SHARES)
+_RATES = np.append(0, 2.0 ** np.arange(-9, 1))[:, None]
+_RATE_PRIOR = np.full(_RATES.shape, 1 / len(_RATES))
+_RATE_STEP_VARIANCE = 0.25
+"""Of a bin's rate around the nearest of `_RATES`, over its square."""
 _CHANGE_PROBABILITY = 1e-3
 """From one bin to the next."""
 _MAX_ROW_LOG_RATIO = 3.0
@@ -56,46 +62,62 @@ def fit_availability(rows: Rows, offer_count: int) -> Availability:
     bin_counts = np.minimum(sizes, MAX_BIN_COUNT)
     bins = ranks * bin_counts[offers] // sizes[offers]
     shape = int(bin_counts.max()), len(measured)
-    path = np.maximum(_smooth_shares(_compute_likelihood(rows, bins * len(measured) + offers, shape)), MIN_SHARE)
+    cells, change_probability = bins * len(measured) + offers, np.full(shape, _CHANGE_PROBABILITY)
+    zero_probability = _smooth_states(_compute_sum_likelihood(rows, cells, shape), _RATE_PRIOR, change_probability)[
+        :, 0
+    ]
+    change_probability[1:] = np.maximum(np.abs(np.diff(zero_probability, axis=0)), _CHANGE_PROBABILITY)
+    posterior = _smooth_states(_compute_count_likelihood(rows, cells, shape), _SHARE_PRIOR, change_probability)
+    path = np.maximum((_SHARES * posterior).sum(axis=1), MIN_SHARE)
     peak_shares = np.ones(offer_count)
     peak_shares[measured] = path.max(axis=0, where=np.arange(len(path))[:, None] < bin_counts, initial=0.0)
     ratios = np.where(peak_shares[measured] < MIN_RESOLVED_SHARE, 1.0, path / peak_shares[measured])
     padded = np.pad(ratios, ((1, 1), (0, 0)), "edge")  # A change can lie anywhere in the bins next to it.
     weights = np.minimum.reduce([padded[:-2], ratios, padded[2:]]) ** 2
+    # The rows of an offer that may never have been eligible do not show a low rate.
+    sums, noise_variance = (np.bincount(offers, rows.trust * each) for each in (rows.sums, rows.sum_variance))
+    is_unredeemed = sums < constants.RESIDUAL_LIMIT * np.sqrt(noise_variance)
+    weights *= np.where(is_unredeemed, np.minimum(peak_shares[measured] / _FULL_WEIGHT_SHARE, 1.0) ** 2, 1.0)
     return Availability(ratios[bins, offers], weights[bins, offers], peak_shares)
 
 
-def _compute_likelihood(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:
+def _compute_count_likelihood(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:
     """The axes are bin, share and offer."""
     weight = rows.trust / (rows.count_variance / rows.decisions**2 + constants.STORE_VARIANCE)
-    trust, precision, squared_weight, counts, sums, sum_variance = (
-        sum_by_index(cells, each, *shape)[:, None] + 1e-12
-        for each in (
-            rows.trust,
-            weight,
-            weight**2 / rows.trust,
-            weight * rows.counts / rows.decisions,
-            weight * rows.sums / rows.decisions,
-            weight**2 * rows.sum_variance / rows.decisions**2,
-        )
-    )
+    columns = rows.trust, weight, weight**2 / rows.trust, weight * rows.counts / rows.decisions
+    trust, precision, squared_weight, counts = (sum_by_index(cells, each, *shape)[:, None] + 1e-12 for each in columns)
     variance = 1 / precision + _SHARES * (1 - _SHARES) * squared_weight / precision**2 + _SHARE_STEP**2
-    deviance = (counts / precision - _SHARES) ** 2 / variance
-    deviance += np.maximum((sums - _SHARES * precision) / np.sqrt(sum_variance) - constants.RESIDUAL_LIMIT, 0.0) ** 2
+    return _bound_likelihood((counts / precision - _SHARES) ** 2 / variance + np.log(variance), trust)
+
+
+def _compute_sum_likelihood(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:
+    """The axes are bin, rate and offer."""
+    columns = np.ones(len(cells)), rows.decisions, rows.sums, rows.sum_variance
+    trust, decisions, sums, noise_variance = (
+        sum_by_index(cells, rows.trust * each, *shape)[:, None] + 1e-12 for each in columns
+    )
+    means = _RATES * decisions
+    variance = noise_variance + means + _RATE_STEP_VARIANCE * means**2
+    return _bound_likelihood((sums - means) ** 2 / variance + np.log(variance), trust)
+
+
+def _bound_likelihood(deviance: FloatArray, trust: FloatArray) -> FloatArray:
     log_ratio = (deviance - deviance.min(axis=1, keepdims=True)) / 2
     return np.asarray(np.exp(-np.minimum(log_ratio, _MAX_ROW_LOG_RATIO * trust)) + 1e-100)
 
 
-def _smooth_shares(likelihood: FloatArray) -> FloatArray:
-    """Return the posterior mean by bin and offer, by the forward-backward algorithm."""
-    filtered, predicted = np.empty_like(likelihood), _SHARE_PRIOR
+def _smooth_states(likelihood: FloatArray, prior: FloatArray, change_probability: FloatArray) -> FloatArray:
+    """Return the posterior by bin, state and offer, by the forward-backward algorithm.
+
+    `change_probability` is that of a new draw from `prior` before each bin.
+    """
+    posterior, previous = np.empty_like(likelihood), prior
     for index, each in enumerate(likelihood):
-        filtered[index] = predicted * each / (predicted * each).sum(axis=0)
-        predicted = filtered[index] + _CHANGE_PROBABILITY * (_SHARE_PRIOR - filtered[index])
-    means, later = np.empty_like(likelihood[:, 0]), np.ones_like(likelihood[0])
+        joint = (previous + change_probability[index] * (prior - previous)) * each
+        previous = posterior[index] = joint / joint.sum(axis=0)
+    later = np.ones_like(likelihood[0])
     for index in reversed(range(len(likelihood))):
-        posterior = filtered[index] * later
-        means[index] = (_SHARES * posterior).sum(axis=0) / posterior.sum(axis=0)
+        posterior[index] *= later
         later *= likelihood[index]
-        later = (1 - _CHANGE_PROBABILITY) * later / (_SHARE_PRIOR * later).sum(axis=0) + _CHANGE_PROBABILITY
-    return means
+        later = (1 - change_probability[index]) * later / (prior * later).sum(axis=0) + change_probability[index]
+    return np.asarray(posterior / posterior.sum(axis=1, keepdims=True))

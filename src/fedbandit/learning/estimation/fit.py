@@ -246,9 +246,10 @@ def _fit_means(rows: Rows, epochs: IndexArray, weighted: WeightedRows, fit: Fit,
 
 
 def _refit_slow_parts(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Fit:
+    count_trust = weighted.trust / fit.availability.weights  # Those weights concern only the sums.
     return replace(
         fit,
-        eligibility=eligibility.fit_eligibility(rows, weighted.trust, fit.availability, len(fit.eligibility.shares)),
+        eligibility=eligibility.fit_eligibility(rows, count_trust, fit.availability, len(fit.eligibility.shares)),
         reported_shares=_refit_delays(rows, weighted, fit),
         cycles=_refit_cycles(rows, weighted, fit, now_s),
         structure=_refit_structure(rows, weighted, fit),

@@ -44,11 +44,10 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     rate, variance = np.array([each.mean_rate for each in priors]), np.array([each.mean_variance for each in priors])
     factor = np.exp(INTERVAL_SD * np.sqrt(variance + fit.paths.level_variance))
     cells = rows.segments * rate.shape[1] + rows.offers
-    trust, times_s = sum_by_index(cells, rows.trust, *rate.shape), np.full(rate.shape[1], -np.inf)
-    if len(cells):  # A row from a stock-out does not make the rate more recent.
-        np.maximum.at(
-            times_s, rows.offers, np.where(fit.availability.ratios > MIN_RESOLVED_SHARE, rows.times_s, -np.inf)
-        )
+    row_trust = rows.trust * fit.availability.weights if len(cells) else rows.trust
+    trust, times_s = sum_by_index(cells, row_trust, *rate.shape), np.full(rate.shape[1], -np.inf)
+    # A row from a stock-out does not make the rate more recent.
+    np.maximum.at(times_s, rows.offers, np.where(row_trust > MIN_RESOLVED_SHARE**2 * rows.trust, rows.times_s, -np.inf))
     times_s[trust.sum(axis=0) < MIN_EVIDENCE_TRUST] = -np.inf
     summary = RateSummary(
         fit.offers.numbers, times_s, trust >= MIN_EVIDENCE_TRUST, rate, np.sqrt(variance), rate / factor, rate * factor
