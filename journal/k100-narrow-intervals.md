@@ -5,7 +5,7 @@
   showed as 1.6%.
 - **Cause:** The interval omitted the errors of the common level and of the delay, and a lognormal never reaches 0. The
   delay's prior has a heavier tail than the level's, so a long delay explained missing redemptions.
-- **Fix:** `estimation/summary.py` adds both errors, widens the interval to what the offer's own rows allow, and gives
+- **Fix:** `estimation/summary.py` adds those errors and that of the eligible share, widens the interval to what the offer's own rows allow, and gives
   rates near 0 prior odds of 5%. The stores' model still assumes the delay: otherwise the demand would stop waiting
   before a nightly import arrives. In 50 planted cases, with rates from 0 to 30% and five delays, coverage was 92% to
   100%.

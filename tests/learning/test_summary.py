@@ -47,3 +47,14 @@ def test_offer_without_redemptions_reaches_zero_beside_offers_with_narrow_interv
 @pytest.mark.parametrize("rate", [0.0, 0.0003])
 def test_assumed_delay_does_not_overrule_finished_evidence(rate):
     assert summarize_rates(np.full(OFFER_COUNT, rate), DAY_S, np.random.default_rng(0)).rate.max() < 0.002
+
+
+def test_interval_includes_the_error_of_the_eligible_share():
+    """The counts of 40 short runs hardly show that one offer was eligible at under half of the checkouts."""
+    chain, shares, is_covered = describe_chain(40, 4, START_S + HOUR_S), np.array([0.45, 1, 1, 1]), []
+    for rng in map(np.random.default_rng, range(20)):
+        table = draw_evidence(chain, np.tile(0.18 * shares, (40, 1)), START_S, rng, 30)
+        table["noised_count"] -= 30 * (1 - shares[table["offer_number"]])
+        summary = summarize_estimate(estimate_models(table, chain, None), chain)
+        is_covered.append(summary.lower[0, 0] <= 0.18 <= summary.upper[0, 0])
+    assert np.mean(is_covered) > 0.85

@@ -168,6 +168,7 @@ class WeightedRows(NamedTuple):
     weight: FloatArray
     eligibility_variance: FloatArray
     """Of the row's eligible share, over its mean squared."""
+    eligible_shares: FloatArray
 
 
 def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> WeightedRows:
@@ -227,6 +228,7 @@ def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> We
         trust,
         weight,
         eligibility_variance,
+        eligible_shares,
     )
 
 

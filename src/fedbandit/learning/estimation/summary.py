@@ -1,8 +1,8 @@
 """The rates that the operator sees, with their 95% intervals.
 
 A store needs only the differences between offers, and overrules a wrong prior with its own outcomes. The operator reads
-the rates themselves. So an interval includes the errors of the common level and of the delay, and every rate that the
-offer's own rows allow without the prior.
+the rates themselves. So an interval includes the errors of the common level, the delay and the eligible share, and
+every rate that the offer's own rows allow without the prior.
 """
 
 from collections.abc import Sequence
@@ -12,7 +12,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from fedbandit.learning.estimation import reporting
-from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE
+from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE, MIN_SHARE
 from fedbandit.learning.estimation.fit import Fit, WeightedRows, fit_delays, weigh_rows
 from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.view import delay
@@ -65,6 +65,8 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     own_lower, own_upper = _bound_ratio(observed, expected)
     lower = np.where(own_upper < 1, np.minimum(lower, own_lower), lower)
     upper = np.where(own_lower > 1, np.maximum(upper, own_upper), upper)
+    share_lower, share_upper = _bound_share_ratio(rows, weighted, rate.shape[1])
+    lower, upper = lower / share_upper, upper / share_lower
     delay_lower, delay_factor, delay_upper = _compute_delay_factors(rows, weighted, fit)
     rate = np.minimum(rate * delay_factor, 1.0)
     return summary._replace(
@@ -78,6 +80,18 @@ def _bound_ratio(observed: FloatArray, expected: FloatArray) -> tuple[FloatArray
     """Return the interval of the true rate over the fitted one. The weighted sums behave like Poisson counts."""
     error = INTERVAL_SD * np.sqrt(np.maximum(observed, expected))
     return np.maximum(observed - error, 0.0) / expected, (np.maximum(observed, 0.0) + error) / expected
+
+
+def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> tuple[FloatArray, FloatArray]:
+    """Return, by offer, the interval of its rows' eligible share over the fitted one. It includes 1."""
+    weight = weighted.weight * weighted.expected / (weighted.eligible_shares * rows.decisions)
+    expected, counts, decisions = (
+        sum_by_index(rows.offers, weight * each, offer_count) + 1e-12
+        for each in (weighted.eligible_shares * rows.decisions, rows.counts, rows.decisions)
+    )
+    error = INTERVAL_SD * np.sqrt(sum_by_index(rows.offers, weight**2 * rows.count_variance, offer_count))
+    upper = np.minimum(counts + error, decisions) / expected
+    return np.clip((counts - error) / expected, MIN_SHARE, 1.0), np.maximum(upper, 1.0)
 
 
 def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
