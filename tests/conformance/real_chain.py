@@ -60,11 +60,16 @@ def create_workload(store_count, offer_count, checkouts_per_day, duration_s, see
     )
 
 
-def run_both_chains(workload, settings, **options):
-    """Return `FIGURES` in one row for the real clients and one for the simulator."""
-    real = run_learner(workload, functools.partial(RealChain, **options), settings)
-    results = real, simulate_learner(workload, "federated", settings)
-    return np.array([[each.regret.mean(), *(each.statistics[key] for key in FIGURES[1:])] for each in results])
+def run_both_chains(workload, settings, simulator_steps_s=()):
+    """Return `FIGURES` in one row for the real clients and one for the simulator's mean over `simulator_steps_s`.
+
+    Both campaigns start at time 0, so that the lottery draws the same panels, which halves the ratios' errors.
+    """
+    results = [run_learner(workload, functools.partial(RealChain, start_s=0.0), settings)]
+    for step_s in simulator_steps_s or [settings.max_step_s]:
+        results.append(simulate_learner(workload, "federated", replace(settings, max_step_s=step_s)))
+    real, *simulated = [[each.regret.mean(), *(each.statistics[key] for key in FIGURES[1:])] for each in results]
+    return np.array([real, np.mean(simulated, axis=0)])
 
 
 def compare_runs(figures):
@@ -109,17 +114,17 @@ class DisklessClient(StoreClient):
 class RealChain(Learner):
     """`windows_s` and `draw_delay_s(offer, random_source)` override what `settings` say about delays."""
 
-    def __init__(self, campaign, settings, windows_s=None, draw_delay_s=None, ticks_per_step=4):
+    def __init__(self, campaign, settings, windows_s=None, draw_delay_s=None, ticks_per_step=4, start_s=WEEK_START_S):
         self._campaign, self._settings, self._random = campaign, settings, random.Random(settings.seed)
         self._draw_delay_s = draw_delay_s or self._draw_default_delay_s
-        self._ticks_per_step = ticks_per_step
+        self._ticks_per_step, self._start_s = ticks_per_step, start_s
         self.clock = clock = ManualClock()
-        clock.true_s = WEEK_START_S
+        clock.true_s = self._start_s
         windows_s = np.broadcast_to(windows_s or settings.outcome_window_s, campaign.offer_count)
-        spans_s = WEEK_START_S + np.maximum(campaign.offer_start_s, 0), WEEK_START_S + campaign.offer_end_s
+        spans_s = self._start_s + np.maximum(campaign.offer_start_s, 0), self._start_s + campaign.offer_end_s
         rows = np.column_stack([campaign.offer_value, *spans_s, windows_s]).tolist()
         offers = tuple(Offer(str(number), number, "", *row) for number, row in enumerate(rows) if row[1] < row[2])
-        catalogue = Catalogue(offers, WEEK_START_S, WEEK_START_S + campaign.duration_s)
+        catalogue = Catalogue(offers, self._start_s, self._start_s + campaign.duration_s)
         segments = {f"{settings.seed}-{store}": str(segment) for store, segment in enumerate(campaign.segment)}
         budget = convert_to_nanoepsilon(settings.epsilon)
         self.coordinator = Coordinator(clock, catalogue=catalogue, period_limit=budget, segments=segments)
@@ -193,7 +198,7 @@ class RealChain(Learner):
         """Report the redemptions up to `time_s` on the way."""
         while True:
             report_s = self._redemptions[0][0] if self._redemptions else math.inf
-            self.clock.advance_time(max(0.0, WEEK_START_S + min(report_s, time_s) - self.clock.true_s))
+            self.clock.advance_time(max(0.0, self._start_s + min(report_s, time_s) - self.clock.true_s))
             if report_s > time_s:
                 return
             _, store, decision_id = heapq.heappop(self._redemptions)

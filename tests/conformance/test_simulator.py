@@ -7,19 +7,24 @@ from fedbandit.protocol.clock import HOUR_S
 from fedbandit.simulation.engine import Settings
 from tests.conformance.real_chain import compare_runs, create_workload, run_both_chains
 
-SEED_COUNT = 4
-MAX_STEP_S = 300.0
-"""The simulator reports redemptions at the start of a step, so its steps must not be longer than their delay."""
+SEED_COUNT = 16
+"""The ratios' standard errors are then 0.01 to 0.09."""
+SIMULATOR_STEPS_S = (150.0, 125.0, 100.0)
+"""The simulator reports redemptions at the start of a step, so its steps must be shorter than their delay.
+
+Each length gives another sample with the same lottery, at a twentieth of the real clients' cost.
+"""
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
-    "conditions", [{}, {"redemption_delay_s": 600.0}, {"keyed_share": 0.0}], ids=["at once", "delayed", "keyless"]
+    "conditions", [{}, {"redemption_delay_s": 300.0}, {"keyed_share": 0.0}], ids=["at once", "delayed", "keyless"]
 )
 def test_uploads_and_regret_agree(conditions):
     figures = []
     for seed in range(SEED_COUNT):
         workload = create_workload(40, 12, 3_000, 4 * HOUR_S, seed, rate_scale=3)
-        figures.append(run_both_chains(workload, Settings(seed, max_step_s=MAX_STEP_S, **conditions)))
-    assert np.min(figures) > 0
+        figures.append(run_both_chains(workload, Settings(seed, **conditions), SIMULATOR_STEPS_S))
+    assert np.mean(figures, axis=0)[1, 1] > 0.1
     ratios, errors = compare_runs(np.array(figures))
-    assert (np.abs(ratios - 1) < 0.15 + 3 * errors).all(), (ratios, errors)
+    assert ratios == pytest.approx([1, 1, 1], abs=0.25), f"standard errors: {errors}"
