@@ -12,6 +12,6 @@
 - **What it showed:** A store upgraded from 0.2.0 with a spent keyless account reported `is_budget_exhausted` until its next keyed
   checkout (fixed; `test_keys_of_a_state_from_release_0_2_count_as_recent`). A copy pays twice for an increment that was pending in
   both copies, because the ledger names only its highest grant. That errs on the safe side.
-- **Test:** `tests/faults/test_copies.py` plants four bugs that the old exemptions hid. `TestCopiedStoreAndRestoredCoordinator`,
+- **Test:** `tests/faults/test_copies.py` plants bugs in four scenarios that those checkers had exempted. `TestCopiedStoreAndRestoredCoordinator`,
   `test_promises_hold_when_stores_and_the_ledger_lose_state_together` and `make test-upgrade` run the combinations.
 - **Cost:** About 2 core-minutes of tests. `make test-upgrade` takes 4 minutes, and needs the releases' commits, so CI does not run it.

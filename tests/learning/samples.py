@@ -10,7 +10,7 @@ from fedbandit.learning.view import model as codec
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_EPOCH_COUNT, MAX_FACTOR_COUNT, Prior
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
-from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.coordinator_model import draw_noise
 
 BUDGET = convert_to_nanoepsilon(1.0)
@@ -44,6 +44,19 @@ def draw_evidence(chain, rates, time_s, rng, decision_count=300, wait_s=DAY_S):
         sum_cost=sum_cost,
         checkouts_per_day=3000,
     )
+
+
+def draw_panel_evidence(mean_rates, rng, store_count, reporting_count, offers_per_store, decision_count, store_sd):
+    """Return the table and the chain after one survey, in which the lottery has chosen the stores and their offers."""
+    chain, shape = describe_chain(store_count, len(mean_rates), START_S + HOUR_S), (store_count, len(mean_rates))
+    levels = rng.lognormal(-(0.2**2) / 2, 0.2, (store_count, 1))
+    rates = mean_rates * levels * rng.lognormal(-(store_sd**2) / 2, store_sd, shape)
+    table = draw_evidence(chain, rates, chain.now_s, rng, decision_count)
+    keys, slot_ids = chain.store_keys[table["store_index"]], table["slot_id"]
+    offer_draws = lottery.draw_offer_numbers(keys, slot_ids, table["offer_number"]).reshape(shape)
+    store_ranks = lottery.draw_panel_numbers(keys, slot_ids).reshape(shape)[:, :1].argsort(axis=0).argsort(axis=0)
+    is_drawn = (offer_draws.argsort().argsort() < offers_per_store) & (store_ranks < reporting_count)
+    return table[is_drawn.ravel()], chain
 
 
 def estimate_prior(table, chain):

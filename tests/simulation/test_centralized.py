@@ -39,9 +39,9 @@ def test_stores_that_serve_their_best_offers_bias_neither_means_nor_variances():
     assert fit.structure.level_variance == pytest.approx(0.04, rel=0.3)
 
 
-def test_a_planted_factor_is_found_at_its_size():
-    """Loadings are shrunk by their sampling noise, to about two thirds at 600 stores."""
-    workload, rng = generate_workload("launch-day", 2000), np.random.default_rng(0)
+@pytest.mark.parametrize("store_count", [STORE_COUNT, 2000])
+def test_a_planted_factor_is_found_at_its_size(store_count):
+    workload, rng = generate_workload("launch-day", store_count), np.random.default_rng(0)
     loadings = rng.choice([-0.3, 0.3], workload.offer_count)
     rates = workload.redemption_rate * np.exp(np.outer(rng.normal(size=workload.store_count), loadings))
     fit = fit_workload(replace(workload, redemption_rate=np.minimum(rates, 1)), end_s=8 * HOUR_S)

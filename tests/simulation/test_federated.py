@@ -37,6 +37,11 @@ def test_a_chain_without_a_coordinator_shares_nothing():
     assert result.regret.mean() == pytest.approx(simulate("local-only", end_s=7200.0).regret.mean(), rel=0.01)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_nothing_is_uploaded_before_the_outcome_window_closes():
+    assert simulate(outcome_delay_s=3600.0, end_s=3600.0).statistics["uploads_per_store"] == 0
+
+
 def test_keyless_stores_keep_their_budget_until_redemptions_can_arrive():
     early = simulate(outcome_delay_s=10 * 3600.0, keyed_share=0.0, end_s=3600.0).statistics
     assert early["keyless_budget_left_percent"] > 80

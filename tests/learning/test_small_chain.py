@@ -1,0 +1,84 @@
+"""What the estimator tells the stores when it has few or short runs."""
+
+import numpy as np
+import pytest
+
+from fedbandit.learning.estimator import estimate_models
+from tests.learning.samples import draw_panel_evidence, estimate_prior
+
+OFFER_COUNT = 60
+EQUAL_RATES = np.full(OFFER_COUNT, 0.05)
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+
+
+def estimate_short_run_prior(seed, store_count, reporting_count, store_sd):
+    rng = np.random.default_rng(seed)
+    return estimate_prior(*draw_panel_evidence(EQUAL_RATES, rng, store_count, reporting_count, 12, 60, store_sd))
+
+
+def compute_spread(prior):
+    return prior.store_variance + (prior.loadings**2).sum(axis=0)
+
+
+@pytest.mark.parametrize(("store_count", "reporting_count"), [(3000, 400), (3000, 100), (50, 50)])
+def test_error_variances_are_calibrated(store_count, reporting_count):
+    scores = []
+    for seed in range(20):
+        rng = np.random.default_rng(seed)
+        rates = rng.lognormal(np.log(0.05), 0.4, 20)
+        prior = estimate_prior(*draw_panel_evidence(rates, rng, store_count, reporting_count, 4, 600, 0.2))
+        scores.append(np.log(prior.mean_rate / rates) / np.sqrt(prior.mean_variance))
+    assert abs(np.mean(scores)) < 0.3
+    assert 0.8 < np.std(scores) < 1.2
+
+
+@known_issue
+def test_only_a_small_chain_widens_an_uncertain_spread():
+    small, large = (compute_spread(estimate_short_run_prior(0, store_count, 30, 0.2)) for store_count in (50, 50_000))
+    assert (small > 2 * large).all()
+
+
+@known_issue
+def test_small_chain_keeps_a_wide_prior_while_it_has_few_rows():
+    assert np.median(compute_spread(estimate_short_run_prior(0, 900, 20, 0.05))) > 0.04
+
+
+def test_small_chain_narrows_its_prior_once_rows_rule_out_a_wide_spread():
+    assert np.median(compute_spread(estimate_short_run_prior(0, 900, 900, 0.05))) < 0.04
+
+
+@pytest.mark.parametrize(("offer_sd", "low", "high"), [(0.0, 0.0, 0.1), (0.5, 0.25, 0.5)])
+def test_short_runs_separate_the_means_only_if_the_offers_differ(offer_sd, low, high):
+    def estimate_log_mean_sd(seed):
+        rng = np.random.default_rng(seed)
+        rates = rng.lognormal(np.log(0.04), offer_sd, OFFER_COUNT)
+        return np.log(estimate_prior(*draw_panel_evidence(rates, rng, 50, 40, 18, 30, 0.6)).mean_rate).std()
+
+    assert low <= np.median([estimate_log_mean_sd(seed) for seed in range(7)]) < high
+
+
+def test_small_chain_searches_although_few_rows_suggest_a_narrow_spread():
+    assert (estimate_short_run_prior(0, 500, 100, 0.05).outlier_probability > 5e-4).all()
+
+
+@known_issue
+def test_unrelated_stores_explore_about_as_much_as_without_a_view():
+    for seed in range(3):
+        prior = estimate_short_run_prior(seed, 50, 30, 0.6)
+        assert 0.25 < np.median(compute_spread(prior) + prior.mean_variance) < 0.6
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_unrelated_stores_search_for_outliers(seed):
+    assert (estimate_short_run_prior(seed, 50, 30, 0.6).outlier_probability >= 1e-3).all()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_the_spread_of_few_rows_converges(seed):
+    table, chain = draw_panel_evidence(EQUAL_RATES, np.random.default_rng(seed), 48, 30, 16, 25, 0.6)
+    fit, variances = None, []
+    for _ in range(12):
+        fit = estimate_models(table, chain, fit).fit
+        variances.append(fit.structure.spread.mean())
+    assert variances[-1] == pytest.approx(variances[-2], rel=0.1)
