@@ -153,3 +153,13 @@ def test_wiped_store_with_customer_keys_is_out_of_budget_until_the_limit_rises(t
             assert chain.admin.get_status().stores.counts_by_condition["out-of-budget"] == 1
             chain.admin.submit_change(SetBudgets(("001",), 10**12))
             wait_until(lambda: not is_out_of_budget())
+
+
+def test_store_must_confirm_its_catalogue_again_after_a_restore():
+    """It may have received another one since the backup."""
+    coordinator = InMemoryCoordinator()
+    tags = {"a": coordinator.state.get_store_catalogue(coordinator.state.accounts["a"]).tag}
+    coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, ("a",), new_catalogue_tags=tags))
+    assert list_records(coordinator)[0].has_current_catalogue
+    coordinator.restore_backup(coordinator.create_backup())
+    assert not list_records(coordinator)[0].has_current_catalogue

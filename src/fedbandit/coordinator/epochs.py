@@ -60,6 +60,8 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     state.version = ViewVersion(epoch, 0)
     state.recovery = Recovery(settings.change_counts, settings.admin_token_epoch, len(state.accounts))
     state.resend_allowance += 1
+    # A store can have received another catalogue since this state's time.
+    state.contacts = {key: replace(contact, catalogue_tag=b"") for key, contact in state.contacts.items()}
     _merge_ledgers(state, settings)
     return state.recovery
 
