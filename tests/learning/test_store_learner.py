@@ -227,3 +227,22 @@ def test_strong_promotion_does_not_erase_the_evidence_about_other_offers(seed):
     assert (store.serve_checkouts(9000, interval_s=29.0) == 59).mean() > 0.9
     store.pause_offers(59)
     assert (store.serve_checkouts(3000, interval_s=29.0) == 58).mean() > 0.8
+
+
+def test_retiring_and_adding_offers_has_the_effect_of_pausing_and_resuming_them():
+    results = []
+    for is_retired in (False, True):
+        store = LoneStore([0.04, 0.04, 0.2, 0.0])
+        offers = tuple(replace(offer, value=[1, 1, 0.8, 5][offer.number]) for offer in store.catalogue.offers)
+        store.catalogue = replace(store.catalogue, offers=offers)
+        store.pause_offers()
+        store.serve_checkouts(3000, interval_s=0.1)
+        if is_retired:
+            store.learner.set_offers(replace(store.catalogue, offers=offers[:2]), None, store.now_s)
+        else:
+            store.pause_offers(2, 3)
+        store.serve_checkouts(10)
+        store.pause_offers()
+        store.serve_checkouts(1)
+        results.append(read_table(store.learner)[: layout.INDEX_ROW_COUNT])
+    assert results[1] == pytest.approx(results[0], rel=1e-4)

@@ -113,6 +113,7 @@ class StoreLearner:
         kept = {new: old_columns[each.offer_id] for new, each in enumerate(offers) if each.offer_id in old_columns}
         table = layout.create_offer_table(len(offers))
         table[:, list(kept)] = self._table[:, list(kept.values())]
+        table[layout.LOG_VALUE] = np.log([offer.value for offer in offers])
         self._table = table
 
         is_active = np.array([offer.is_active(now_s) for offer in offers], bool)
@@ -224,9 +225,10 @@ class StoreLearner:
     def _add_retired_offers(self, catalogue: Catalogue) -> Catalogue:
         """Only new offers displace retired ones, so retiring any number of offers at once loses no evidence."""
         current_ids, old_ids = {offer.offer_id for offer in catalogue.offers}, self.offer_ids
+        values, windows_s = np.exp(self._table[layout.LOG_VALUE]).tolist(), self._table[layout.WINDOW_S].tolist()
         retired = [
-            Offer(offer_id, _NO_OFFER_NUMBER, outcome_window_s=window_s, is_paused=True)
-            for offer_id, window_s in zip(old_ids, self._table[layout.WINDOW_S].tolist(), strict=True)
+            Offer(offer_id, _NO_OFFER_NUMBER, value=value, outcome_window_s=window_s, is_paused=True)
+            for offer_id, value, window_s in zip(old_ids, values, windows_s, strict=True)
             if offer_id not in current_ids
         ]
         kept_count = max(RETIRED_OFFER_COUNT, len(old_ids) - len(current_ids))

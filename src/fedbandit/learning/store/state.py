@@ -42,7 +42,8 @@ OFFSET_S = WEIGHT + BUCKET_COUNT  # The decisions' mean time since the start of 
 REPORT_COUNT = OFFSET_S + BUCKET_COUNT  # One row per bin of `view.delay`: redemptions, exponentially weighted.
 WINDOW_CLASS = REPORT_COUNT + delay.BIN_COUNT  # Numbered from 0.
 PEAK_RATE = WINDOW_CLASS + 1  # The highest rate that the evidence has shown.
-MAX_WINDOW_S = PEAK_RATE + 1  # Of all offers, so that offers which are refreshed apart merge the same buckets.
+LOG_VALUE = PEAK_RATE + 1  # Read only after the offer has left the catalogue.
+MAX_WINDOW_S = LOG_VALUE + 1  # Of all offers, so that offers which are refreshed apart merge the same buckets.
 LATE_WEIGHT = MAX_WINDOW_S + 1  # One row per bucket: the mean weight of the redemptions that are still to be reported.
 OFFER_ROW_COUNT = LATE_WEIGHT + BUCKET_COUNT
 
