@@ -7,7 +7,7 @@ import pytest
 
 from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.coordinator.admin.schema import CHANGES_PATH
-from fedbandit.coordinator.changes import SetHoldout
+from fedbandit.coordinator.changes import SetBudgets, SetHoldout, UpdateOffers
 from fedbandit.coordinator.settings import SETTINGS_PATH, decode_settings
 from fedbandit.protocol.refusals import RefusedError
 from tests.admin.harness import run_chain
@@ -117,3 +117,20 @@ def test_holdout_with_an_offer_of_another_segment_is_refused(chain):
         chain.admin.submit_change(SetHoldout(("001", "003"), ("apple",)))
     chain.admin.submit_change(SetHoldout(("003",), ("apple",)))
     assert "Warning: the holdout's offers ['apple']" in chain.run_command("offers", "retire", "apple")
+
+
+@pytest.mark.parametrize(
+    "command", ["offers pause apple", "offers retire apple", "stores revoke-token 001", "stores exclude 001"]
+)
+def test_recall_succeeds_although_every_attempt_follows_a_concurrent_change(chain, monkeypatch, command):
+    def submit_after_other_changes(client, *arguments):
+        chain.admin.submit_change(UpdateOffers(("apple",), value=2))
+        chain.admin.submit_change(SetBudgets(("001",), max_increment_count=7))
+        return submit_command(client, *arguments)
+
+    submit_command = AdminClient.submit_command
+    monkeypatch.setattr(AdminClient, "submit_command", submit_after_other_changes)
+    chain.run_command(*command.split())
+    offer, store = chain.admin.get_catalogue().offers[0], chain.admin.get_store("001")
+    effects = [offer.is_paused, offer.offer_id != "apple", store.token_hash is None, store.is_excluded]
+    assert effects == [verb in command for verb in ("pause", "retire", "revoke", "exclude")]

@@ -111,7 +111,8 @@ class ConfirmNewStores(OperatorChange, frozen=True, tag="confirm_new_stores"):
 class SetAggregator(OperatorChange, frozen=True, tag="set_aggregator"):
     """Replaces the aggregator by one that has no batches. Increments masked for the previous one are refused."""
 
-    previous_key: HexKey
+    previous_key: HexKey | None
+    """None if the operator has lost it. Read only if the state does not have it."""
     public_key: HexKey
     is_forced: bool = False
     """Required once a store has uploaded a masked increment."""
@@ -133,6 +134,17 @@ Change = (
     | ConfirmNewStores
     | SetAggregator
 )
+
+
+def is_recall(change: Change) -> bool:
+    """Return whether `change` only stops an offer, a token or a store's influence, and so is safe at any position."""
+    match change:
+        case UpdateOffers(is_paused=True, value=None) | RetireOffers():
+            return True
+        case SetStoreToken(token_hash=None) | SetExcluded(is_excluded=True):
+            return True
+        case _:
+            return False
 
 
 def compute_change_digest(change: Change) -> bytes:
