@@ -3,11 +3,49 @@
 import argparse
 import contextlib
 import sqlite3
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from fedbandit.coordinator.changes import Change
+
+_SPLIT_FIELD_NAMES = {
+    "update_offers": "offer_ids",
+    "retire_offers": "offer_ids",
+    "set_budgets": "store_ids",
+    "upsert_stores": "stores",
+}
+
+
+def check_support(change: dict[str, Any]) -> bool:
+    """Return whether the installed release decodes `change`, and print the reason otherwise."""
+    encoded = msgspec.json.encode(change)
+    try:
+        msgspec.json.decode(encoded, type=Change)
+    except msgspec.ValidationError as error:
+        print(f"Omitted {encoded.decode()[:200]}: this release does not support it ({error})")
+        return False
+    return True
+
+
+def split_change(change: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """Yield the supported parts of `change`. An old release skips a whole change if one of its IDs is unknown."""
+    if change["type"] == "upsert_offers":
+        offers = [offer for offer in change["offers"] if check_support({"type": change["type"], "offers": [offer]})]
+        yield change | {"offers": offers}
+        for offer in change["offers"]:
+            if offer.get("is_paused") and offer not in offers:
+                yield {"type": "update_offers", "offer_ids": [offer["offer_id"]], "is_paused": True}
+    elif not check_support(change):
+        return
+    elif change["type"] == "rotate_store_tokens":
+        yield from (change | {"token_hashes": {key: value}} for key, value in change["token_hashes"].items())
+    elif name := _SPLIT_FIELD_NAMES.get(change["type"]):
+        yield from (change | {name: [item]} for item in change[name])
+    else:
+        yield change
 
 
 def list_repeatable_rows(path: Path) -> list[tuple[int, int, bytes]]:
@@ -17,16 +55,11 @@ def list_repeatable_rows(path: Path) -> list[tuple[int, int, bytes]]:
         records = list(map(dict, connection.execute("SELECT * FROM changes ORDER BY epoch, change_count, rowid")))
     rows = []
     for record in records:
-        description = record["change"].decode()[:200]
-        try:
-            msgspec.json.decode(record["change"], type=Change)
-        except msgspec.ValidationError as error:
-            print(f"Omitted {description}: this release does not support it ({error})")
-            continue
         if record.get("is_confirmed", True):
-            rows.append((record["epoch"], record["change_count"], record["change"]))
+            parts = split_change(msgspec.json.decode(record["change"]))
+            rows += [(record["epoch"], record["change_count"], msgspec.json.encode(part)) for part in parts]
         else:
-            print(f"Omitted {description}: its command was interrupted")
+            print(f"Omitted {record['change'].decode()[:200]}: its command was interrupted")
     return rows
 
 

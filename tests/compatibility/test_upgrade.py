@@ -11,10 +11,18 @@ from urllib.parse import urlsplit
 import pytest
 
 from fedbandit.client.transport import create_tls_context
-from fedbandit.coordinator.changes import ChangePosition, ChangeReceipt, Enrolment, RetireOffers, UpsertStores
+from fedbandit.coordinator.changes import (
+    ChangePosition,
+    ChangeReceipt,
+    Enrolment,
+    RetireOffers,
+    UpdateOffers,
+    UpsertOffers,
+    UpsertStores,
+)
 from fedbandit.coordinator.commands import ApplyChange
 from fedbandit.coordinator.operator_records import ChangeRecords
-from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message, load_toml
 from fedbandit.protocol.messages import ViewRequest
 from fedbandit.protocol.store_config import StoreConfig
@@ -25,6 +33,8 @@ from fedbandit.replication.state_machine import Record, ReplicatedState, encode_
 from tests.admin.harness import run_chain
 from tests.coordinator.harness import ADMIN_HASH, InMemoryCoordinator
 from tests.waiting import wait_until
+
+CONVERTER_PATH = Path(__file__).parents[2] / "tools" / "convert_changes.py"
 
 RELEASED_VIEW_PATH = "/v2/view"
 
@@ -99,9 +109,25 @@ def test_converted_changes_have_format_2_and_their_confirmed_order(tmp_path):
         records.confirm_change(offer_id, ChangeReceipt(1, number, 0))
     with contextlib.closing(sqlite3.connect(records.path)) as connection, connection:
         connection.execute("UPDATE changes SET change = ? WHERE command_id = 'unsupported'", [b'{"type": "other"}'])
-    tool_path = Path(__file__).parents[2] / "tools" / "convert_changes.py"
-    assert subprocess.check_output([sys.executable, tool_path, records.path, output_path]).count(b"Omitted") == 2
+    assert subprocess.check_output([sys.executable, CONVERTER_PATH, records.path, output_path]).count(b"Omitted") == 2
     with contextlib.closing(sqlite3.connect(output_path)) as connection:
         assert connection.execute("PRAGMA user_version").fetchone() == (2,)
     converted = [(record.position, record.change.offer_ids) for record in ChangeRecords(output_path).list_changes()]
     assert converted == [((1, 4), ("first",)), ((1, 5), ("second",))]
+
+
+def test_converted_recall_does_not_depend_on_the_other_ids_of_its_change(tmp_path):
+    records, output_path = ChangeRecords(tmp_path / "changes.sqlite"), tmp_path / "converted.sqlite"
+    upsert = UpsertOffers((Offer("tea"), Offer("promo", is_paused=True, prior_rate=0.1)), retires_others=True)
+    for number, change in enumerate((upsert, RetireOffers(("tea", "promo"))), 1):
+        records.add_change(str(number), ChangePosition(1, number), change)
+        records.confirm_change(str(number), ChangeReceipt(1, number, 0))
+    with contextlib.closing(sqlite3.connect(records.path)) as connection, connection:
+        connection.execute("UPDATE changes SET change = CAST(replace(change, 'prior_rate', 'unsupported') AS BLOB)")
+    subprocess.check_call([sys.executable, CONVERTER_PATH, records.path, output_path])
+    assert [record.change for record in ChangeRecords(output_path).list_changes()] == [
+        UpsertOffers((Offer("tea"),), retires_others=True),
+        UpdateOffers(("promo",), is_paused=True),
+        RetireOffers(("tea",)),
+        RetireOffers(("promo",)),
+    ]
