@@ -1,5 +1,6 @@
 """Both parties as real processes, set up with the commands that operators use."""
 
+import contextlib
 import json
 import subprocess
 
@@ -90,7 +91,8 @@ def test_init_pins_the_key_in_each_store_and_connect_keeps_the_memo_key(tmp_path
     assert (chain / "replica-1/replica.toml").read_bytes() == before
 
 
-def test_connect_replaces_an_unused_aggregator_and_a_used_one_only_on_request(tmp_path):
+@pytest.mark.parametrize("is_memo_key_lost", [False, True])
+def test_connect_replaces_an_unused_aggregator_and_a_used_one_only_on_request(tmp_path, is_memo_key_lost):
     links = {name: create_aggregator(tmp_path / name) for name in ("unused", "lost", "new")}
     deployment = create_test_deployment(tmp_path / "chain")
     client, replica_path = ReplicaClient(deployment), deployment.replica_config_paths[0]
@@ -104,6 +106,7 @@ def test_connect_replaces_an_unused_aggregator_and_a_used_one_only_on_request(tm
         with LocalCluster(find_replica_configs(tmp_path / name), AGGREGATOR_COMMAND):
             wait_until(lambda: not isinstance(client.exchange(sealed), Refusal))
 
+    initial_configs = {path: path.read_bytes() for path in deployment.replica_config_paths}
     assert connect_chain("unused").returncode == 0
     with LocalCluster(deployment.replica_config_paths):
         assert connect_chain("lost").returncode == 0
@@ -112,7 +115,12 @@ def test_connect_replaces_an_unused_aggregator_and_a_used_one_only_on_request(tm
         before, result = replica_path.read_bytes(), connect_chain("new")
         assert (result.returncode, replica_path.read_bytes()) == (1, before)
         assert "cannot change to another" in result.stderr
-        assert connect_chain("new", "--replace").returncode == 0
+        with contextlib.ExitStack() as stack:
+            if is_memo_key_lost:
+                for path, content in initial_configs.items():
+                    path.write_bytes(content)
+                stack.enter_context(LocalCluster(find_replica_configs(tmp_path / "new"), AGGREGATOR_COMMAND))
+            assert connect_chain("new", "--replace").returncode == 0
     with LocalCluster(deployment.replica_config_paths):
         merge_increment("store-1", "new")
         assert AdminClient(deployment.admin_config).get_status().merged_count == 2

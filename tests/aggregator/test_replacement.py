@@ -63,3 +63,39 @@ def test_earlier_backup_replays_the_new_aggregator_and_refuses_what_the_lost_one
     assert len(coordinator.resend(*sealed).acknowledgements) == 6
     assert coordinator.resend(lost).code is RefusalCode.CONFLICT
     assert coordinator.state.merged_count == get_totals(coordinator)[TEA][0] == 8
+
+
+@set_checkpoint_interval(1)
+def test_checkpoint_of_the_new_aggregator_does_not_acknowledge_what_the_lost_one_held():
+    coordinator, previous = create_parties()
+    backup = coordinator.create_backup()
+    (lost,) = merge_increments(coordinator, previous, [1])
+    aggregator, sealed = merge_with_new_aggregator(coordinator, range(2, 8))
+    coordinator.restore_backup(backup)
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert getattr(coordinator.resend(lost), "code", None) is RefusalCode.CONFLICT
+    assert len(coordinator.resend(*sealed).acknowledgements) == get_totals(coordinator)[TEA][0] == 6
+
+
+@pytest.mark.parametrize("step_count", range(3))
+def test_batches_count_once_whenever_the_settings_name_their_aggregator(step_count):
+    coordinator, _ = create_parties()
+    backup = coordinator.create_backup()
+    aggregator, _ = merge_with_new_aggregator(coordinator, [1, 2])
+    settings = capture_settings(coordinator.state)
+    coordinator.restore_backup(backup)
+    InMemoryDriver(coordinator, aggregator).run_steps(step_count)
+    coordinator.apply(ReportSettings("replica-3", 3, settings))
+    upload_masked(coordinator, "b", mask=create_mask(NEW_KEY))
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert get_totals(coordinator)[TEA][0] == 3
+
+
+@pytest.mark.parametrize("is_key_recorded", [False, True])
+def test_aggregator_is_replaced_without_its_key(is_key_recorded):
+    coordinator, previous = create_parties()
+    merge_increments(coordinator, previous, [1, 2])
+    coordinator.state.aggregation.merged_key = PUBLIC_KEY if is_key_recorded else ""
+    assert coordinator.apply_change(SetAggregator(None, NEW_KEY, is_forced=True)).updated_count == 1
+    merge_with_new_aggregator(coordinator, [3])
+    assert coordinator.state.merged_count == get_totals(coordinator)[TEA][0] == 3

@@ -7,6 +7,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fedbandit.aggregator import service
+from fedbandit.aggregator.machine import AggregatorMachine
 from fedbandit.coordinator import evidence
 from fedbandit.coordinator.aggregation import batches
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
@@ -15,6 +17,7 @@ from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import ResendReply, UploadReply
 from fedbandit.protocol.refusals import RefusalCode, RefusedError
+from fedbandit.protocol.sequence_ranges import MAX_RANGE_COUNT, contains_sequence, merge_ranges
 from fedbandit.replication.log import Snapshot
 from fedbandit.replication.state_machine import encode_genesis
 from tests.aggregator.harness import MASK, MEMO_KEY, InMemoryAggregator, InMemoryDriver, add_no_noise, close_batch
@@ -205,3 +208,48 @@ def test_out_of_range_increment_is_not_acknowledged_as_used_after_a_restore():
     InMemoryDriver(coordinator, aggregator).run_steps()
     assert (coordinator.state.merged_count, get_totals(coordinator)) == (0, {})
     assert coordinator.upload(sealed).code is RefusalCode.MALFORMED
+
+
+@pytest.mark.parametrize("page_store_count", [1, 1_000])
+@set_checkpoint_interval(1)
+def test_checkpoint_acknowledges_only_its_members_through_two_restores(monkeypatch, page_store_count):
+    """The lost increments are resent first. In the second restore, later ones of their stores are deleted too."""
+    monkeypatch.setattr(service, "MAX_PAGE_STORE_COUNT", page_store_count)
+    coordinator, aggregator = create_parties()
+    backup = coordinator.create_backup()
+    counted = [item for store_id in "ab" for item in merge_increments(coordinator, aggregator, range(1, 5), store_id)]
+    snapshot = Snapshot(0, encode_genesis(aggregator.replicated.machine))
+    lost = merge_increments(coordinator, aggregator, [5]) + merge_increments(coordinator, aggregator, [1], "c")
+    aggregator.replicated.restore_snapshot(snapshot)
+    for later_sequences in (range(6, 12), ()):
+        coordinator.restore_backup(backup)
+        InMemoryDriver(coordinator, aggregator).run_steps()
+        assert [getattr(coordinator.resend(item), "code", None) for item in lost] == [RefusalCode.CONFLICT] * 2
+        assert all(isinstance(coordinator.resend(item), ResendReply) for item in counted)
+        assert coordinator.state.merged_count == get_totals(coordinator)[TEA][0] == len(counted)
+        counted += merge_increments(coordinator, aggregator, later_sequences)
+        aggregator.restart()
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@set_checkpoint_interval(1)
+def test_resends_are_acknowledged_if_release_0_2_deleted_their_batches(monkeypatch, is_upgraded):
+    coordinator, aggregator = create_parties()
+    backup = coordinator.create_backup()
+    sealed = merge_increments(coordinator, aggregator, range(1, 7))
+    aggregator.replicated.machine._deleted.sequences.clear()
+    if is_upgraded:
+        sealed += merge_increments(coordinator, aggregator, range(7, 10))
+    else:
+        monkeypatch.setattr(AggregatorMachine, "list_deleted_sequences", lambda *_: None)
+    coordinator.restore_backup(backup)
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert len(coordinator.resend(*sealed).acknowledgements) == len(sealed)
+
+
+@given(st.lists(st.integers(1, 80)))
+def test_ranges_contain_every_sequence_and_others_only_at_the_limit(sequences):
+    ranges = merge_ranges((sequence, sequence) for sequence in sequences)
+    extra = {each for each in range(82) if contains_sequence(ranges, each)} ^ set(sequences)
+    assert len(ranges) <= MAX_RANGE_COUNT
+    assert all(len(ranges) == MAX_RANGE_COUNT and each not in sequences and each < ranges[0][1] for each in extra)

@@ -3,7 +3,8 @@
 Invariants:
 - A batch number gets one reply, and a seed is in at most one batch.
 - A seed is forgotten only when its store's watermark refuses its sequence number.
-- Between the first checkpoint and the last but one, batches are deleted. Only one watermark per store remains of them.
+- Between the first checkpoint and the last but one, batches are deleted. Only each store's watermark and its
+  ranges of sequence numbers remain of them.
 """
 
 import itertools
@@ -14,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.sequence_ranges import SequenceRanges, merge_ranges
 from fedbandit.replication.state_machine import check_format_version
 
 FORMAT_VERSION = 3
@@ -49,6 +51,13 @@ class Watermark(NamedTuple):
 class DeletedBatches(msgspec.Struct, array_like=True, tag=2):
     increment_count: int = 0
     watermarks: dict[str, Watermark] = {}
+    sequences: dict[str, SequenceRanges] = {}
+    """Release 0.2.0 neither reads nor writes it."""
+
+    def get_sequences(self, store_id: str) -> SequenceRanges:
+        if store_id not in self.watermarks:
+            return ()
+        return self.sequences.get(store_id, ((0, self.watermarks[store_id].sequence),))
 
 
 class AggregatorMachine:
@@ -72,6 +81,11 @@ class AggregatorMachine:
         """Return whether a deleted batch may have held this increment."""
         watermark = self._deleted.watermarks.get(store_id)
         return watermark is not None and sequence <= watermark.sequence
+
+    def list_deleted_sequences(self, first_store_index: int, store_count: int) -> dict[str, SequenceRanges]:
+        """A store keeps its index when further batches are deleted."""
+        store_ids = itertools.islice(self._deleted.watermarks, first_store_index, first_store_index + store_count)
+        return {store_id: self._deleted.get_sequences(store_id) for store_id in store_ids}
 
     def apply_batch(self, position: int, encoded_commands: bytes, format_version: int) -> None:
         for batch in decode_message(encoded_commands, list[StoreBatch]):
@@ -110,6 +124,8 @@ class AggregatorMachine:
 
     def _delete_batch(self, batch: StoreBatch) -> None:
         for (store_id, sequence), seed_hash in zip(batch.members, batch.seed_hashes, strict=True):
+            ranges = self._deleted.get_sequences(store_id)
+            self._deleted.sequences[store_id] = merge_ranges((*ranges, (sequence, sequence)))
             if not self.is_expired(store_id, sequence):
                 self._deleted.watermarks[store_id] = Watermark(sequence, seed_hash)
         self._seed_hashes.difference_update(batch.seed_hashes)

@@ -30,6 +30,7 @@ HEARTBEAT_INTERVAL_S = 0.5
 SEED_HASH_BYTES = 16
 MAX_RANGE_BYTES = 500_000
 """Unless one batch is larger. It bounds the round in which the coordinator merges a range."""
+MAX_PAGE_STORE_COUNT = 1_000
 
 PARSERS: dict[str, RequestParser] = {}
 
@@ -99,7 +100,10 @@ class Aggregator:
             if replies and byte_count > MAX_RANGE_BYTES:
                 break
             replies.append(batch.reply)
-        return RangeReply(first_number, tuple(replies))
+        if replies or request.first_store_index is None:
+            return RangeReply(first_number, tuple(replies))
+        deleted_sequences = machine.list_deleted_sequences(request.first_store_index, MAX_PAGE_STORE_COUNT)
+        return RangeReply(first_number, (), deleted_sequences)
 
     def _check_number(self, number: int) -> None:
         if number > self._machine.batch_count + 1:

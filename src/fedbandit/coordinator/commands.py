@@ -11,6 +11,7 @@ import msgspec
 from fedbandit.coordinator.changes import Change, ChangePosition
 from fedbandit.coordinator.settings import Settings
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
+from fedbandit.protocol.sequence_ranges import SequenceRanges
 from fedbandit.protocol.view import TotalsRow, extract_released_model
 
 
@@ -232,6 +233,16 @@ class MergeCohorts(LoggedCommand, frozen=True, tag=7):
     """`Aggregation.totals` before this batch."""
     rejects_out_of_range: bool = False
     """False before log format 4, which acknowledged the members of an out-of-range cohort."""
+    aggregator_key: str = ""
+    """The public key of the aggregator that holds the batch. Empty before log format 4."""
+
+
+class RecordDeletedSequences(LoggedCommand, frozen=True, tag=21):
+    """A page of the members of the batches that the aggregator deleted. An empty one follows the last."""
+
+    batch_number: int
+    first_store_index: int
+    sequences: dict[str, SequenceRanges]
 
 
 class FinishReplay(LoggedCommand, frozen=True, tag=12):
@@ -261,6 +272,7 @@ Command = (
     | RecordEstimates
     | Resend
     | FinishReplay
+    | RecordDeletedSequences
     | ReportSettings
     | ReportEstimatorFailure
 )

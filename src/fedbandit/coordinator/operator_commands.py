@@ -283,7 +283,7 @@ def _plan_holdout(state: CoordinatorState, change: changes.SetHoldout) -> Plan:
 
 
 def _plan_aggregator(state: CoordinatorState, change: changes.SetAggregator) -> Plan:
-    keys = state.aggregation.aggregator_keys or (change.previous_key,)
+    keys = state.aggregation.aggregator_keys or (state.aggregation.merged_key or change.previous_key or "unknown",)
     if change.public_key == keys[-1]:
         return Plan(ChangeSummary(unchanged_count=1))
     if not state.aggregation.received_count and not state.aggregation.batch_count and len(keys) == 1:

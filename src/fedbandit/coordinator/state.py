@@ -21,6 +21,7 @@ from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import Ledger
+from fedbandit.protocol.sequence_ranges import SequenceRanges
 from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, TotalsRow, ViewVersion, compute_checksum, compute_tag
 
 
@@ -132,15 +133,31 @@ class Aggregation(msgspec.Struct):
     unclaimed_digests: dict[bytes, bool] = {}
     """The members of replayed batches that their stores have not sent again, and whether the totals include each."""
     unclaimed_row_count: int = 0
-    """Likewise for the rows that came from a checkpoint, whose digests are unknown."""
+    """Likewise for the replayed rows whose increments neither `unclaimed_digests` nor `deleted_sequences` names."""
+    deleted_sequences: dict[str, SequenceRanges] = {}
+    """By store ID, the increments that came from a checkpoint, whose digests are unknown."""
+    checkpoint_row_count: int = 0
+    """The part of `unclaimed_row_count` for which the replay has yet to fetch `deleted_sequences`."""
+    next_store_index: int = 0
+    """Where the next page of those starts."""
     uncounted_resend_count: int = 0
     """The resends that were refused, because the replay had not added them."""
     aggregator_keys: tuple[str, ...] = ()
     """The public keys of the abandoned aggregators and, last, of the current one. Empty until one is replaced."""
+    merged_key: str = ""
+    """The public key of the aggregator of batch `batch_count`, if that was merged in log format 4."""
+
+    @property
+    def current_key(self) -> str:
+        """Empty if it is unknown."""
+        return self.aggregator_keys[-1] if self.aggregator_keys else self.merged_key
 
     def set_aggregator_keys(self, keys: tuple[str, ...]) -> None:
         """Another aggregator numbers its batches from 1."""
-        if keys[-1:] != self.aggregator_keys[-1:]:
+        if keys[-1] != self.current_key:
+            if self.merged_key and self.merged_key not in keys:
+                keys = (self.merged_key, *keys)
+            self.merged_key, self.checkpoint_row_count = "", 0
             self.closed_cohorts, self.batch_count, self.last_memo_id = (), 0, b""
             self.totals, self.row_count_since_checkpoint, self.merged_epoch = None, 0, 0
         self.aggregator_keys = keys

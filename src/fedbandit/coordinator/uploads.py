@@ -13,6 +13,7 @@ from fedbandit.coordinator.evidence import INCREMENT_COLUMNS
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.protocol.increment import list_totals_rows
 from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.sequence_ranges import contains_sequence
 from fedbandit.protocol.view import compute_checksum
 
 MAX_LIFETIME_COST = 2**53
@@ -244,14 +245,19 @@ def claim_replayed_increment(state: CoordinatorState, command: Merge, *, default
     aggregation, is_counted = state.aggregation, _find_replayed_increment(state, command)
     if is_counted is None:
         return default
-    if aggregation.unclaimed_digests.pop(command.digest, None) is None:
+    if aggregation.unclaimed_digests.pop(command.digest, None) is None and not _is_in_deleted_batch(state, command):
         aggregation.unclaimed_row_count -= len(command.offer_ids)
     return is_counted
 
 
 def _find_replayed_increment(state: CoordinatorState, command: Merge) -> bool | None:
-    is_in_checkpoint = state.aggregation.unclaimed_row_count >= len(command.offer_ids)
-    return state.aggregation.unclaimed_digests.get(command.digest, is_in_checkpoint or None)
+    aggregation = state.aggregation
+    is_replayed = _is_in_deleted_batch(state, command) or aggregation.unclaimed_row_count >= len(command.offer_ids)
+    return aggregation.unclaimed_digests.get(command.digest, is_replayed or None)
+
+
+def _is_in_deleted_batch(state: CoordinatorState, command: Merge) -> bool:
+    return contains_sequence(state.aggregation.deleted_sequences.get(command.store_id, ()), command.sequence)
 
 
 def _record_spending(state: CoordinatorState, cost: int) -> None:

@@ -8,6 +8,7 @@ from msgspec import Meta
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.limits import MAX_OFFERS_PER_INCREMENT, Cost, Count, Identifier, SequenceNumber
 from fedbandit.protocol.messages import Message
+from fedbandit.protocol.sequence_ranges import SequenceRanges
 from fedbandit.protocol.store_config import HexKey, ReplicaUrl, Token
 
 BATCH_PATH = "/v2/cohorts"
@@ -98,6 +99,8 @@ class BatchReply(Message, frozen=True):
 
 class RangeRequest(Message, frozen=True):
     first_number: Annotated[int, Meta(ge=1)]
+    first_store_index: Count | None = None
+    """Asks for the page of `RangeReply.deleted_sequences` that starts at this index, if there are no batches."""
 
 
 class RangeReply(Message, frozen=True):
@@ -107,3 +110,5 @@ class RangeReply(Message, frozen=True):
     """The requested number or, if that batch was deleted, the number of the oldest retained checkpoint."""
     replies: tuple[bytes, ...]
     """Each is an encoded `BatchReply`."""
+    deleted_sequences: dict[Identifier, SequenceRanges] | None = None
+    """The members of the deleted batches by store ID. Empty after the last page, and None from release 0.2.0."""

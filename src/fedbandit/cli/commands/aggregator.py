@@ -89,12 +89,13 @@ def connect_chain(link_path: Path, is_forced: bool, session: AdminSession) -> No
         configs = directory.read_replica_configs()
         previous_keys = {config.aggregator.link.public_key for config in configs.values() if config.aggregator}
         previous_key = min(previous_keys - {link.public_key}, default=None)
-        if previous_key is not None:
+        is_replacement = previous_key is not None or (is_forced and _check_empty_aggregator(link, bool(previous_keys)))
+        if is_replacement:
             session.apply_change(SetAggregator(previous_key, link.public_key, is_forced))
         write_connection(configs, link)
         privacy = load_toml(session.config_path, AdminConfig).privacy
         directory.update_admin_config(privacy=replace(privacy, aggregator_key=link.public_key))
-    if previous_key is not None:
+    if is_replacement:
         click.echo(
             "First run `fedbandit stores set-privacy distributed` for the masking stores, and deliver their files."
         )
@@ -102,3 +103,13 @@ def connect_chain(link_path: Path, is_forced: bool, session: AdminSession) -> No
         return
     click.echo("Copy each replica.toml to its host, and restart the replicas one at a time.")
     click.echo("Then switch the stores that are already enrolled with `fedbandit stores set-privacy distributed`.")
+
+
+def _check_empty_aggregator(link: AggregatorLink, is_connected: bool) -> bool:
+    """Return whether it has no batches. A change to one that the chain already uses could merge its batches twice."""
+    batch_count = AggregatorClient(link).get_batch_summary().batch_count
+    if batch_count and not is_connected:
+        raise click.ClickException(
+            f"this aggregator has {batch_count:,} batches, and no replica.toml has their memo_key; create a new one"
+        )
+    return not batch_count

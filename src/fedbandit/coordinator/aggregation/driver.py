@@ -11,11 +11,19 @@ import time
 from collections.abc import Sequence
 from http import HTTPStatus
 
+from msgspec.structs import replace
+
 from fedbandit.client.failover import Failover
 from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_range, interpret_reply
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
-from fedbandit.coordinator.commands import CloseCohorts, DropIncrements, FinishReplay, MergeCohorts
+from fedbandit.coordinator.commands import (
+    CloseCohorts,
+    DropIncrements,
+    FinishReplay,
+    MergeCohorts,
+    RecordDeletedSequences,
+)
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.aggregation import (
@@ -72,19 +80,27 @@ class CohortDriver:
     async def _run_step(self) -> bool:
         """Take the next step, and return whether there was one."""
         state = self._machine.state
-        if (keys := state.aggregation.aggregator_keys) and keys[-1] != self._public_key:
-            raise ProtocolError(f"the chain's aggregator has public_key {keys[-1]}; restart with the new replica.toml")
+        if (key := state.aggregation.current_key) not in ("", self._public_key):
+            raise ProtocolError(
+                f"the chain's aggregator has public_key {key}; restart with the new replica.toml, "
+                "or change the aggregator with `fedbandit aggregator connect --replace`"
+            )
         batch_number, start_s = state.aggregation.batch_count + 1, time.monotonic()
-        commands: Sequence[MergeCohorts | DropIncrements | FinishReplay]
+        commands: Sequence[MergeCohorts | DropIncrements | FinishReplay | RecordDeletedSequences]
         if state.is_replaying_batches:
-            commands = await asyncio.to_thread(self._read_batches, batch_number) or [FinishReplay(batch_number)]
+            store_index = state.aggregation.next_store_index if state.aggregation.checkpoint_row_count else None
+            commands = await asyncio.to_thread(self._read_range, RangeRequest(batch_number, store_index))
         elif state.aggregation.closed_cohorts:
             commands = [await asyncio.to_thread(self._submit_batch, ClosedBatch.from_state(state))]
         else:
             return await self._close_cohorts(batch_number)
         duration_s = time.monotonic() - start_s
-        if self._machine.state.aggregation.aggregator_keys != keys:  # The reply is from the previous aggregator.
+        if self._machine.state.aggregation.current_key != key:  # The reply may be from the previous aggregator.
             return True
+        commands = [
+            replace(each, aggregator_key=self._public_key) if isinstance(each, MergeCohorts) else each
+            for each in commands
+        ]
         await asyncio.gather(*map(self._group_commit.commit, commands))  # In one round, and in order.
         merged_number = self._machine.state.aggregation.batch_count
         if isinstance(commands[-1], MergeCohorts) and merged_number < commands[-1].batch_number:
@@ -104,9 +120,13 @@ class CohortDriver:
             self._next_scan_s = start_s + (time.monotonic() - start_s) / MAX_SCAN_DUTY_CYCLE
         return bool(cohorts)
 
-    def _read_batches(self, first_number: int) -> list[MergeCohorts]:
-        reply = decode_message(self._post_request(RANGE_PATH, RangeRequest(first_number)), RangeReply)
-        return interpret_range(reply, self._memo_key)
+    def _read_range(self, request: RangeRequest) -> Sequence[MergeCohorts | RecordDeletedSequences | FinishReplay]:
+        reply = decode_message(self._post_request(RANGE_PATH, request), RangeReply)
+        if reply.replies:
+            return interpret_range(reply, self._memo_key)
+        if request.first_store_index is None or reply.deleted_sequences is None:
+            return [FinishReplay(request.first_number)]
+        return [RecordDeletedSequences(request.first_number, request.first_store_index, reply.deleted_sequences)]
 
     def _submit_batch(self, batch: ClosedBatch) -> MergeCohorts | DropIncrements:
         body = self._post_request(BATCH_PATH, build_request(batch, self._memo_key, self._sampler))

@@ -7,16 +7,26 @@ The aggregator also holds the memos of failed requests, each with its own noise.
 and only an epoch's first can skip to a checkpoint. So after a restore, the aggregator can substitute at most one.
 """
 
-from fedbandit.coordinator.commands import CloseCohorts, Cohort, DropIncrements, FinishReplay, MergeCohorts
+from fedbandit.coordinator.commands import (
+    CloseCohorts,
+    Cohort,
+    DropIncrements,
+    FinishReplay,
+    MergeCohorts,
+    RecordDeletedSequences,
+)
 from fedbandit.coordinator.evidence import EVIDENCE_ROW
-from fedbandit.coordinator.state import CoordinatorState, add_to_totals
+from fedbandit.coordinator.state import Aggregation, CoordinatorState, add_to_totals
 from fedbandit.coordinator.uploads import claim_replayed_increment, record_merge, record_rejection
 from fedbandit.protocol.increment import unpack_values
+from fedbandit.protocol.limits import MAX_STORE_COUNT
+from fedbandit.protocol.sequence_ranges import merge_ranges
 from fedbandit.protocol.view import TotalsRow
 
 
 def apply_cohort_command(
-    state: CoordinatorState, command: CloseCohorts | MergeCohorts | DropIncrements | FinishReplay
+    state: CoordinatorState,
+    command: CloseCohorts | MergeCohorts | DropIncrements | FinishReplay | RecordDeletedSequences,
 ) -> None:
     aggregation = state.aggregation
     if isinstance(command, MergeCohorts):
@@ -24,7 +34,9 @@ def apply_cohort_command(
     elif command.batch_number != aggregation.batch_count + 1:
         return
     elif isinstance(command, FinishReplay):
-        aggregation.replayed_epoch = state.version.epoch
+        aggregation.replayed_epoch, aggregation.checkpoint_row_count = state.version.epoch, 0
+    elif isinstance(command, RecordDeletedSequences):
+        _record_deleted_sequences(aggregation, command)
     elif isinstance(command, CloseCohorts):
         is_pending = all(digest in aggregation.pending for cohort in command.cohorts for digest in cohort)
         if is_pending and not aggregation.closed_cohorts:
@@ -39,7 +51,21 @@ def apply_cohort_command(
                 _settle_increment(state, digest, is_counted=False)
 
 
+def _record_deleted_sequences(aggregation: Aggregation, command: RecordDeletedSequences) -> None:
+    if not aggregation.checkpoint_row_count or command.first_store_index != aggregation.next_store_index:
+        return
+    known = aggregation.deleted_sequences
+    for store_id, ranges in command.sequences.items():
+        known[store_id] = merge_ranges((*known.get(store_id, ()), *ranges))
+    aggregation.next_store_index += len(command.sequences)
+    if not command.sequences or aggregation.next_store_index >= MAX_STORE_COUNT:
+        aggregation.unclaimed_row_count -= aggregation.checkpoint_row_count
+        aggregation.checkpoint_row_count = 0
+
+
 def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
+    if command.aggregator_key and state.aggregation.current_key not in ("", command.aggregator_key):
+        return
     state.flush_rows()  # The totals keep their offers in the order of the log.
     aggregation, next_number = state.aggregation, state.aggregation.batch_count + 1
     can_skip = state.is_replaying_batches and aggregation.merged_epoch < state.version.epoch
@@ -53,6 +79,7 @@ def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
         aggregation.merged_epoch = state.version.epoch
     aggregation.closed_cohorts = ()
     aggregation.batch_count, aggregation.last_memo_id = command.batch_number, command.memo_id
+    aggregation.merged_key = command.aggregator_key or aggregation.merged_key
     for cohort in command.cohorts:
         aggregation.out_of_range_cohort_count += cohort.is_out_of_range
         if is_counted := not (cohort.is_out_of_range and command.rejects_out_of_range):
@@ -73,6 +100,8 @@ def _adopt_checkpoint(state: CoordinatorState, checkpoint: dict[str, list[Totals
         added_row_count -= sum(row[1] for row in totals.values())
     if state.recovery is not None:
         state.aggregation.unclaimed_row_count += added_row_count
+        state.aggregation.checkpoint_row_count += added_row_count
+        state.aggregation.next_store_index = 0
     state.aggregation.totals = {}
     for name, rows in checkpoint.items():
         for offer_id, *_ in rows:
