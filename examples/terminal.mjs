@@ -1,9 +1,13 @@
 // A checkout terminal for Node.js 18 or later: node examples/terminal.mjs [AGENT_URL [STATE_PATH [BLOCKLIST_PATH]]]
 // It needs FEDBANDIT_AGENT_TOKEN if the agent has a token. docs/agent.md describes the rules that it follows.
+// The agent must be of release 0.3 or later.
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
+import http from "node:http";
+import https from "node:https";
 import { uptime } from "node:os"; // Unlike performance.now(), it includes a suspend.
 import { dirname } from "node:path";
+import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
@@ -13,6 +17,7 @@ const CLOSE_TIMEOUT_S = 8;
 const MIN_BATCH_REPORT_COUNT = 16;
 const MAX_BATCH_REPORT_COUNT = 1000;
 const WALL_CLOCK_TOLERANCE_S = 5;
+const DECISION_ID_PATTERN = /^\P{Surrogate}{1,128}$/u; // The agent refuses a whole batch for one other ID.
 
 export class Terminal {
   isConnected = false;
@@ -22,6 +27,8 @@ export class Terminal {
   #savedVersion; // Undefined while a restart would find no ranking.
   #queuedReports = [];
   #deliveries = []; // Batches that the agent has taken, until it has synced them.
+  #saveProgress = {};
+  #runningDelivery;
   #batchReportCount = MIN_BATCH_REPORT_COUNT;
   #idleStreams = [];
   #offlineCount = 0;
@@ -36,13 +43,21 @@ export class Terminal {
   }
 
   async selectOffer(customerKey) {
+    if (customerKey != null && !(typeof customerKey === "string" && /^\P{Surrogate}+$/u.test(customerKey))) {
+      throw new TypeError("customerKey must be a non-empty string, null or undefined");
+    }
     const decision = (this.isConnected && (await this.#requestDecision(customerKey))) || this.#selectFromRanking();
     const isUnsaved = this.#savedVersion !== undefined && isOlder(this.#savedVersion, decision.view_version);
     return isUnsaved ? { ...decision, view_version: this.#savedVersion } : decision;
   }
 
+  // Returns false, and queues nothing, for null or for a text that can be no decision ID or coupon code.
   recordOutcome(decisionId, redeemed) {
-    if (decisionId !== null) this.#queuedReports.push({ decision_id: decisionId, redeemed });
+    if (decisionId !== null && typeof decisionId !== "string") throw new TypeError("decisionId must be a string or null");
+    if (typeof redeemed !== "boolean") throw new TypeError("redeemed must be true or false");
+    if (decisionId === null || !DECISION_ID_PATTERN.test(decisionId)) return false;
+    this.#queuedReports.push({ decision_id: decisionId, redeemed });
+    return true;
   }
 
   // Call it every second, also while `synchronizeAgent` waits. It returns whether the state is on disk.
@@ -63,32 +78,32 @@ export class Terminal {
     return true;
   }
 
-  // Call it every second, once the last call has returned.
+  // Call it every second, once the last call has returned. The agent times its seals by the refreshes, so it only
+  // starts the delivery of reports, and does not depend on it.
   async synchronizeAgent() {
+    this.#startDelivery();
     try {
-      await this.#refreshRanking(BACKGROUND_TIMEOUT_MS);
+      await this.#refreshRanking(BACKGROUND_TIMEOUT_MS, { "terminal-id": this.#terminalId });
       this.isConnected = true;
-      this.#confirmDeliveries(this.#ranking.save_progress);
-      const endS = uptime() + 1;
-      while (this.#queuedReports.length && uptime() < endS) await this.#sendBatch();
     } catch (error) {
       console.error(`the agent is unavailable: ${error.message}`);
-      [this.isConnected, this.#batchReportCount] = [false, MIN_BATCH_REPORT_COUNT];
+      this.isConnected = false;
     }
   }
 
-  // Throws unless every report is on this terminal's disk or on the agent's.
+  // Call it after the last `synchronizeAgent` has returned. Throws unless this terminal or the agent saved every report.
   async close() {
-    const endS = uptime() + CLOSE_TIMEOUT_S;
+    const [endS, headers] = [uptime() + CLOSE_TIMEOUT_S, { "terminal-id": this.#terminalId }];
+    const departure = this.#callAgent("/v2/departures", {}, BACKGROUND_TIMEOUT_MS, headers).catch((error) => {
+      console.error(`cannot send the departure: ${error.message}`);
+    });
     const isKept = () => this.saveState() || this.#hasAgentWrittenAll();
-    await this.synchronizeAgent();
-    while (this.isConnected && uptime() < endS && (this.#queuedReports.length || !isKept())) {
+    await this.#runningDelivery;
+    while ((await this.#startDelivery()) && uptime() < endS && (this.#queuedReports.length || !isKept())) {
       await sleep(100);
-      await this.synchronizeAgent();
     }
+    await departure;
     if (!isKept()) throw new Error("reports are lost, because neither this terminal nor the agent has saved them");
-    if (!this.isConnected || this.#queuedReports.length) return;
-    await this.#callAgent("/v2/departures", {}, BACKGROUND_TIMEOUT_MS).catch(console.error);
   }
 
   async #requestDecision(customerKey) {
@@ -129,9 +144,9 @@ export class Terminal {
     return fs.existsSync(`${dirname(path)}/.`) ? path : undefined; // False unless this process may enter it.
   }
 
-  async #refreshRanking(timeoutMs) {
+  async #refreshRanking(timeoutMs, headers) {
     const [requestedS, knownVersion] = [uptime(), this.#ranking.view_version];
-    const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs), this.#ranking];
+    const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs, headers), this.#ranking];
     if (isOlder(reply.view_version, knownVersion)) throw new Error("its view is older than the terminal's");
     const [[instanceId, number], previousRevision] = [reply.offers_revision, previous.offers_revision];
     const isOvertaken = instanceId === previousRevision?.[0] && number < previousRevision[1];
@@ -140,10 +155,28 @@ export class Terminal {
     if (describeRevision(reply) !== describeRevision(previous)) this.saveState();
   }
 
+  // Resolves to false after a failure. Concurrent calls share one delivery.
+  #startDelivery() {
+    return (this.#runningDelivery ??= this.#deliverReports().finally(() => (this.#runningDelivery = undefined)));
+  }
+
+  async #deliverReports() {
+    try {
+      this.#confirmDeliveries((this.#saveProgress = await this.#postReports([])));
+      const endS = uptime() + 1;
+      while (this.#queuedReports.length && uptime() < endS) await this.#sendBatch();
+      return true;
+    } catch (error) {
+      console.error(`cannot deliver reports: ${error.message}`);
+      this.#batchReportCount = MIN_BATCH_REPORT_COUNT;
+      return false;
+    }
+  }
+
   async #sendBatch() {
     const [reports, startS] = [this.#queuedReports.slice(0, this.#batchReportCount), uptime()];
-    const { save_progress } = await this.#callAgent("/v2/reports", { reports }, BACKGROUND_TIMEOUT_MS);
-    this.#deliveries.push({ reports: this.#queuedReports.splice(0, reports.length), progress: save_progress });
+    const progress = await this.#postReports(reports);
+    this.#deliveries.push({ reports: this.#queuedReports.splice(0, reports.length), progress });
     const count = uptime() - startS > 1 ? reports.length >> 1 : 2 * reports.length;
     this.#batchReportCount = Math.min(MAX_BATCH_REPORT_COUNT, Math.max(MIN_BATCH_REPORT_COUNT, count));
   }
@@ -155,19 +188,35 @@ export class Terminal {
   }
 
   #hasAgentWrittenAll() {
-    const { instance_id, written_count } = this.#ranking.save_progress ?? {};
+    const { instance_id, written_count } = this.#saveProgress;
     const isWritten = ({ progress }) => progress.instance_id === instance_id && written_count > progress.started_count;
     return !this.#queuedReports.length && this.#deliveries.every(isWritten);
   }
 
+  // It avoids `fetch`, whose connections must stay free for refreshes and checkouts. Resolves to `save_progress`.
+  async #postReports(reports) {
+    const url = new URL(`${this.#options.url}/v2/reports`);
+    const options = { method: "POST", headers: buildHeaders(), signal: AbortSignal.timeout(BACKGROUND_TIMEOUT_MS) };
+    const response = await new Promise((resolve, reject) => {
+      const request = (url.protocol === "https:" ? https : http).request(url, options, resolve);
+      request.on("error", reject).end(JSON.stringify({ reports }));
+    });
+    const reply = await json(response);
+    if (response.statusCode !== 200) throw new Error(reply.error);
+    return reply.save_progress;
+  }
+
   async #callAgent(path, message, timeoutMs, extraHeaders) {
-    const headers = { "content-type": "application/json", "terminal-id": this.#terminalId, ...extraHeaders };
-    headers.authorization = `Bearer ${process.env.FEDBANDIT_AGENT_TOKEN}`;
+    const headers = { ...buildHeaders(), ...extraHeaders };
     const options = { method: message ? "POST" : "GET", headers, body: JSON.stringify(message) };
     const response = await fetch(this.#options.url + path, { ...options, signal: AbortSignal.timeout(timeoutMs) });
     if (!response.ok) throw new Error((await response.json()).error);
     return response.json();
   }
+}
+
+function buildHeaders() {
+  return { "content-type": "application/json", authorization: `Bearer ${process.env.FEDBANDIT_AGENT_TOKEN}` };
 }
 
 function drawHex(byteCount) {

@@ -1,7 +1,9 @@
 """A real terminal and agent, whose store saves and synchronizes only when the test runs its steps."""
 
 import json
+import resource
 import shutil
+import subprocess
 import threading
 import time
 
@@ -16,6 +18,7 @@ from fedbandit.client.agent.terminal_state import TerminalStateFile
 from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.protocol.errors import StorageError
 from tests.client.harness import Store, fail_writes
+from tests.client.test_agent import EXAMPLE_PATH
 from tests.waiting import wait_until
 
 
@@ -289,3 +292,106 @@ def test_hung_blocklist_withholds_every_offer(agent, open_terminal, monkeypatch)
         finally:
             may_return.set()
         wait_until(lambda: terminal.select_offer().offer_id)
+
+
+def test_reports_reach_an_agent_with_an_older_view(store, agent, open_terminal):
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        store.client.close()
+        (store.directory / "store.sqlite3").unlink()
+        store.link.is_down = True
+        store.start_client()
+        agent.client = store.client
+        wait_until(lambda: "is older" in (terminal.get_status().last_error or ""))
+        decision = terminal.select_offer()
+        terminal.record_outcome(decision.decision_id, True)
+    assert store.client.record_outcome(decision.coupon_code, True) == "duplicate"
+
+
+@pytest.fixture(params=["blocked", "refused"])
+def failing_reports(request, agent):
+    """Fails each batch that has a report. Yields the paths of the requests with a `Terminal-Id` since the first."""
+    paths, may_continue = [], threading.Event()
+
+    def fail_batch(handler):
+        if handler.path == api.REPORTS_PATH and int(handler.headers["Content-Length"]) > len('{"reports":[]}'):
+            paths.append(handler.path)
+            if request.param == "blocked":
+                may_continue.wait()
+            raise ConnectionResetError
+        if paths and api.TERMINAL_ID_HEADER in handler.headers:
+            paths.append(handler.path)
+        if handler.path == api.DEPARTURES_PATH:
+            may_continue.set()
+
+    agent.on_request = fail_batch
+    yield paths
+    may_continue.set()
+
+
+def test_reports_affect_neither_refreshes_checkouts_nor_the_departure(store, open_terminal, failing_reports):
+    """The agent times its seals by refreshes and departures, and the coordinator sees the number of checkouts."""
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        terminal.record_outcome(terminal.select_offer().decision_id, True)
+        checkout_count = 1
+        while failing_reports.count(api.RANKING_PATH) < 2:
+            assert not terminal.select_offer().decision_id.startswith("t")
+            checkout_count += 1
+            time.sleep(0.01)
+    assert (api.DEPARTURES_PATH in failing_reports, store.status.decision_count) == (True, checkout_count)
+
+
+def run_javascript(agent, directory, script):
+    preamble = f"""
+import assert from "node:assert/strict";
+import {{ setTimeout as sleep }} from "node:timers/promises";
+import {{ Terminal }} from "{EXAMPLE_PATH.as_uri()}";
+const terminal = new Terminal({{ url: "{agent.url}", statePath: "terminal.json", timeoutMs: 60000 }});
+while (!terminal.isConnected) await terminal.synchronizeAgent();
+const decision = await terminal.selectOffer("card");
+"""
+    command = ["node", "--input-type=module", "--eval", f"{preamble}{script}await terminal.close();"]
+    return subprocess.check_output(command, cwd=directory, text=True, timeout=100).strip()
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+def test_javascript_reports_affect_neither_refreshes_checkouts_nor_the_departure(agent, tmp_path, failing_reports):
+    script = """
+terminal.recordOutcome(decision.decision_id, true);
+for (let index = 0; index < 5; index++) {
+  await terminal.synchronizeAgent();
+  await sleep(100);
+  assert(!(await terminal.selectOffer()).decision_id.startsWith("t"));
+}
+"""
+    run_javascript(agent, tmp_path, script)
+    assert api.DEPARTURES_PATH in failing_reports
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+def test_javascript_example_queues_no_report_that_the_agent_would_refuse(store, agent, tmp_path):
+    script = """
+for (const text of ["x".repeat(129), "\\ud800", null]) assert.equal(terminal.recordOutcome(text, true), false);
+for (const text of ["\\u{1f347}".repeat(128), "t0123456789abcdef-7:"]) assert(terminal.recordOutcome(text, true));
+for (const value of [undefined, 7]) {
+  assert.throws(() => terminal.recordOutcome(value, true), TypeError);
+  assert.throws(() => terminal.recordOutcome(decision.decision_id, value), TypeError);
+}
+await assert.rejects(terminal.selectOffer(""), TypeError);
+terminal.recordOutcome(decision.decision_id, true);
+console.log(decision.decision_id);
+"""
+    assert store.client.record_outcome(run_javascript(agent, tmp_path, script), True) == "duplicate"
+
+
+def test_terminal_decides_without_a_free_file_descriptor(open_terminal):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        try:
+            decision = terminal.select_offer()
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert not decision.decision_id.startswith("t")

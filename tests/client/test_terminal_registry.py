@@ -131,3 +131,16 @@ def test_increment_has_the_redemptions_of_a_terminal_that_was_cut_off(coordinato
         registry.remove_terminal("terminal")
         store.skip_time(2 * CATCH_UP_DURATION_S)
     assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(4, 4)]]
+
+
+@pytest.mark.parametrize(("silence_s", "expected_lag_s"), [(1, REPORT_LAG_S), (10, math.inf)])
+def test_departure_of_a_silent_terminal_leaves_time_for_its_backlog(tmp_path, silence_s, expected_lag_s):
+    clock = ManualClock()
+    registry = TerminalRegistry(tmp_path, clock.get_monotonic_s)
+    registry.end_hold()
+    registry.record_contact("terminal")
+    clock.advance_time(silence_s)
+    registry.remove_terminal("terminal")
+    assert registry.get_report_lag_s() == expected_lag_s
+    clock.advance_time(CATCH_UP_DURATION_S)
+    assert registry.get_report_lag_s() == REPORT_LAG_S

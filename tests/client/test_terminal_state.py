@@ -17,6 +17,7 @@ from hypothesis import strategies as st
 
 from fedbandit import TerminalClient
 from fedbandit.client.agent import api
+from fedbandit.client.agent.report_queue import MAX_DELIVERY_COUNT, ReportQueue
 from fedbandit.client.agent.terminal_state import EMPTY_RANKING, SavedRanking, TerminalStateFile
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.results import RankedOffer, SaveProgress
@@ -228,3 +229,15 @@ def test_transient_read_error_at_the_start_loses_nothing(tmp_path, monkeypatch):
     file = TerminalStateFile(tmp_path / "state")
     assert (file.error, len(file.queue)) == (None, 1)
     file.close()
+
+
+def test_deliveries_are_bounded_while_the_agent_cannot_save():
+    queue, batch_count = ReportQueue(0, ()), 3 * MAX_DELIVERY_COUNT
+    for index in range(batch_count):
+        queue.add_report(api.Report(str(index), True))
+        queue.mark_sent(queue.get_batch()[1], SaveProgress("agent", index))
+    assert len(queue._deliveries) == MAX_DELIVERY_COUNT
+    queue.confirm_deliveries(SaveProgress("agent", batch_count, batch_count - 1, batch_count - 1))
+    assert batch_count - 1 in queue.get_changes(range(0))[0]
+    queue.confirm_deliveries(SaveProgress("agent", batch_count, batch_count, batch_count))
+    assert not queue.get_changes(range(0))[0]

@@ -1,18 +1,23 @@
-"""A terminal's traffic with the agent: checkouts, a refresh of the ranking each second, and its reports.
+"""A terminal's traffic with the agent: checkouts, a refresh of the ranking each second, and its departure.
 
 Invariants:
 - `dated_ranking` is at least as new as every decision that was returned, and its version never decreases.
-- A backlog of reports delays a refresh, and a reconnection, by at most one batch, whose size follows the link's speed.
+- No request depends on an outcome or waits for a report, because the agent times its seals by them.
 """
 
 import threading
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from http.client import HTTPConnection
 
 from fedbandit.client.agent import api
-from fedbandit.client.agent.connection import AgentEndpoint, AgentError
+from fedbandit.client.agent.connection import (
+    BACKGROUND_TIMEOUT_S,
+    AgentEndpoint,
+    AgentError,
+    BackgroundConnection,
+    describe_error,
+)
 from fedbandit.client.agent.dated_ranking import DatedRanking
 from fedbandit.client.agent.decision_channel import DecisionChannel
 from fedbandit.client.agent.report_queue import ReportQueue
@@ -21,10 +26,6 @@ from fedbandit.protocol.clock import read_uptime_s
 from fedbandit.protocol.view import ViewVersion
 
 REFRESH_INTERVAL_S = 1.0
-BACKGROUND_TIMEOUT_S = 5.0
-MIN_BATCH_REPORT_COUNT = 16
-TARGET_BATCH_DURATION_S = 1.0
-CONFIRMATION_POLL_INTERVAL_S = 0.1
 
 
 class AgentLink:
@@ -39,15 +40,13 @@ class AgentLink:
         timeout_s: float,
         on_new_offers: Callable[[], None],
     ) -> None:
-        self._endpoint, self._queue, self._on_new_offers = endpoint, queue, on_new_offers
+        self._endpoint, self._on_new_offers = endpoint, on_new_offers
         self._headers = {api.TERMINAL_ID_HEADER: terminal_id}
         self.dated_ranking = dated_ranking
         self.error: str | None = None
         self._channel = DecisionChannel(endpoint, queue, timeout_s)
-        self._connection: HTTPConnection | None = None
+        self._connection = BackgroundConnection(endpoint)
         self._ranking_lock = threading.Lock()
-        self._next_refresh_s = 0.0
-        self._batch_report_count = MIN_BATCH_REPORT_COUNT
 
     @property
     def is_connected(self) -> bool:
@@ -71,74 +70,38 @@ class AgentLink:
             return None
         return None if receipt is None else receipt.decisions
 
-    def synchronize_agent(self, timeout_s: float = BACKGROUND_TIMEOUT_S, *, may_send_reports: bool = True) -> float:
-        """Refresh the ranking if that is due, send one batch, and return the seconds until more is due."""
+    def synchronize_agent(self, timeout_s: float = BACKGROUND_TIMEOUT_S) -> float:
+        """Refresh the ranking, renew the connection for decisions, and return the seconds until the next call."""
         start_s = read_uptime_s()
-        self._queue.collect_reports()
         try:
-            if start_s >= self._next_refresh_s:
-                self._next_refresh_s = start_s + REFRESH_INTERVAL_S
-                self._queue.confirm_deliveries(self._refresh_ranking(self._get_connection(timeout_s)).save_progress)
-                self._renew_channel(timeout_s)
-            if may_send_reports and self._queue and self._connection is not None:
-                self._send_batch(self._get_connection(timeout_s))
+            self._refresh_ranking(self._connection.ensure_open(timeout_s), self._headers)
+            self._renew_channel(timeout_s)
         except Exception as error:  # Whatever the cause, the connections' state is unknown.
-            self.error = str(error) if isinstance(error, AgentError) else f"internal error: {error!r}"
-            self._next_refresh_s, self._batch_report_count = start_s + REFRESH_INTERVAL_S, MIN_BATCH_REPORT_COUNT
-            self.close_connections()
-            self._queue.requeue_unconfirmable()
-        return 0.0 if self._queue and self._connection is not None else self._next_refresh_s - read_uptime_s()
+            self.error = describe_error(error)
+            self._close_connections()
+        return start_s + REFRESH_INTERVAL_S - read_uptime_s()
 
-    def flush_reports(self, end_s: float, needs_confirmation: Callable[[], bool]) -> None:
-        """Until the uptime `end_s` or the first failure, deliver the reports, and tell the agent to expect no more."""
-        while read_uptime_s() < end_s:
-            if self._connection is None or not self._queue:
-                self._next_refresh_s = 0.0
-            self.synchronize_agent()
-            if self._connection is None:
-                return
-            if self._queue:
-                continue
-            if not needs_confirmation() or self.dated_ranking.ranking.storage_error is not None:
-                with suppress(AgentError):  # The agent then waits for this terminal, for a limited time.
-                    connection = self._get_connection(BACKGROUND_TIMEOUT_S)
-                    self._endpoint.send_request(connection, api.DEPARTURES_PATH, {}, dict, self._headers)
-                return
-            time.sleep(CONFIRMATION_POLL_INTERVAL_S)
+    def send_departure(self) -> None:
+        """Tell the agent not to wait for this terminal, and close the connections."""
+        with suppress(AgentError):  # The agent then waits, for a limited time.
+            self._endpoint.send_request(self._connection.ensure_open(), api.DEPARTURES_PATH, {}, dict, self._headers)
+        self._close_connections()
 
-    def close_connections(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-            self._connection = None
+    def _close_connections(self) -> None:
+        self._connection.close()
         self._channel.close_connection()
 
     def _renew_channel(self, timeout_s: float) -> None:
-        """Reports need no lasting connection, so they continue without one for decisions."""
+        """Refreshes need no lasting connection, so they continue without one for decisions."""
         try:
             self._channel.renew_connection(timeout_s)
             self.error = None
         except AgentError as error:
             self.error = str(error)
 
-    def _send_batch(self, connection: HTTPConnection) -> None:
-        start_s, (reports, end_number) = read_uptime_s(), self._queue.get_batch(self._batch_report_count)
-        reply = self._endpoint.send_request(connection, api.REPORTS_PATH, api.Reports(reports), api.ReportsReply)
-        self._queue.mark_sent(end_number, reply.save_progress)
-        if read_uptime_s() - start_s > TARGET_BATCH_DURATION_S:
-            self._batch_report_count = max(MIN_BATCH_REPORT_COUNT, len(reports) // 2)
-        elif len(reports) == self._batch_report_count:
-            self._batch_report_count = min(api.MAX_REPORT_COUNT, 2 * len(reports))
-
-    def _get_connection(self, timeout_s: float) -> HTTPConnection:
-        """Open one if there is none, or if the last reply had `Connection: close`."""
-        if self._connection is None or self._connection.sock is None:
-            self._connection = self._endpoint.open_connection(timeout_s)
-        self._connection.sock.settimeout(timeout_s)
-        return self._connection
-
-    def _refresh_ranking(self, connection: HTTPConnection) -> api.Ranking:
+    def _refresh_ranking(self, connection: HTTPConnection, headers: dict[str, str] | None = None) -> api.Ranking:
         start_s, known_version = read_uptime_s(), self.dated_ranking.ranking.view_version
-        ranking = self._endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking, self._headers)
+        ranking = self._endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking, headers)
         _check_version(ranking.view_version, known_version)
         with self._ranking_lock:
             previous = self.dated_ranking.ranking

@@ -14,6 +14,7 @@ from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 T = TypeVar("T")
 
 DEFAULT_URL = f"http://{api.DEFAULT_HOST}:{api.DEFAULT_PORT}"
+BACKGROUND_TIMEOUT_S = 5.0
 
 
 class AgentError(FedbanditError):
@@ -64,3 +65,26 @@ class AgentEndpoint:
             reason = str(error) or type(error).__name__
         connection.close()
         raise AgentError(f"the request to {self._address}{path} failed: {reason}")
+
+
+class BackgroundConnection:
+    """The connection of one background thread."""
+
+    def __init__(self, endpoint: AgentEndpoint) -> None:
+        self._endpoint = endpoint
+        self._connection: http.client.HTTPConnection | None = None
+
+    def ensure_open(self, timeout_s: float = BACKGROUND_TIMEOUT_S) -> http.client.HTTPConnection:
+        """Open one if there is none, or if the last reply had `Connection: close`."""
+        if self._connection is None or self._connection.sock is None:
+            self._connection = self._endpoint.open_connection(timeout_s)
+        self._connection.sock.settimeout(timeout_s)
+        return self._connection
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+
+
+def describe_error(error: Exception) -> str:
+    return str(error) if isinstance(error, AgentError) else f"internal error: {error!r}"

@@ -6,7 +6,7 @@ Invariants:
 """
 
 import secrets
-import selectors
+import socket
 import threading
 from collections.abc import Callable
 from http.client import HTTPConnection
@@ -109,9 +109,12 @@ class DecisionChannel:
 
 
 def _is_closed_by_peer(connection: HTTPConnection) -> bool:
-    """Between requests, only the end of the stream can be read."""
+    """Between requests, only the end of the stream can be read. A selector would need a free file descriptor."""
     if connection.sock is None:
         return True
-    with selectors.DefaultSelector() as selector:
-        selector.register(connection.sock, selectors.EVENT_READ)
-        return bool(selector.select(0))
+    try:
+        connection.sock.setblocking(False)
+        socket.socket.recv(connection.sock, 1, socket.MSG_PEEK)  # `SSLSocket.recv` takes no flags.
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
+    return True

@@ -8,6 +8,7 @@ from fedbandit.client.agent import api
 from fedbandit.client.results import SaveProgress
 
 MAX_QUEUED_REPORT_COUNT = 200_000
+MAX_DELIVERY_COUNT = 1_024
 
 
 class ReportQueue:
@@ -67,12 +68,13 @@ class ReportQueue:
     def mark_sent(self, end_number: int, progress: SaveProgress | None) -> None:
         with self._lock:
             self._unsent_number = max(self._unsent_number, end_number)
+            if len(self._deliveries) >= MAX_DELIVERY_COUNT and _has_same_instance(self._deliveries[-1][0], progress):
+                self._deliveries.pop()  # The snapshot that confirms this batch also confirms that one.
             self._deliveries.append((progress, end_number))
 
     def confirm_deliveries(self, progress: SaveProgress | None) -> None:
         """Delete the reports that the agent has synced, and requeue the others if it has restarted."""
-        instance_id = progress and progress.instance_id
-        if any((earlier and earlier.instance_id) != instance_id for earlier, _ in self._deliveries):
+        if not all(_has_same_instance(earlier, progress) for earlier, _ in self._deliveries):
             self.requeue_retained()
         with self._lock:
             for earlier, end_number in list(self._deliveries):
@@ -96,3 +98,7 @@ class ReportQueue:
             del self._reports[number]
         self._retained_number = max(self._retained_number, end_number)
         self._unsent_number = max(self._unsent_number, end_number)
+
+
+def _has_same_instance(progress: SaveProgress | None, other: SaveProgress | None) -> bool:
+    return (progress and progress.instance_id) == (other and other.instance_id)

@@ -1,7 +1,7 @@
 """A checkout terminal's client of the agent.
 
 Invariants:
-- Only the network thread connects, and only the storage thread writes. No thread waits for another.
+- Only the network and report threads connect, and only the storage thread writes. No thread waits for another.
 - A checkout waits at most `timeout_s` for the agent's connection, and as long again for its reply and for the disk.
 - No decision reports a newer version than the saved ranking's, with which the terminal would restart.
 """
@@ -24,6 +24,7 @@ from fedbandit.client.agent.background_task import BackgroundTask
 from fedbandit.client.agent.connection import DEFAULT_URL, AgentEndpoint
 from fedbandit.client.agent.dated_ranking import DatedRanking
 from fedbandit.client.agent.report_queue import ReportQueue
+from fedbandit.client.agent.report_sender import ReportSender
 from fedbandit.client.agent.terminal_state import EMPTY_RANKING, TerminalStateFile
 from fedbandit.client.arguments import JSON_ENCODER, ClosedError, check_checkout, check_offer_count, check_outcome
 from fedbandit.client.blocklist import Blocklist
@@ -97,12 +98,16 @@ class TerminalClient:
         self._storage_task = BackgroundTask("terminal-storage", self._save_state, DISK_STALL_TIMEOUT_S, close_file)
         self._blocklist_task = BackgroundTask("terminal-blocklist", self._reload_blocklist, DISK_STALL_TIMEOUT_S)
         self._network_task = BackgroundTask(
-            "terminal-network", self._synchronize_agent, NETWORK_STALL_TIMEOUT_S, self._finish_network
+            "terminal-network", self._synchronize_agent, NETWORK_STALL_TIMEOUT_S, self._link.send_departure
         )
-        self._link.synchronize_agent(FIRST_ATTEMPT_TIMEOUT_S, may_send_reports=False)
+        self._sender = ReportSender(self._endpoint, self._queue)
+        self._report_task = BackgroundTask(
+            "terminal-reports", self._send_reports, NETWORK_STALL_TIMEOUT_S, self._flush_reports
+        )
+        self._link.synchronize_agent(FIRST_ATTEMPT_TIMEOUT_S)
         self._save_state()
         self._reload_blocklist()
-        for task in (self._storage_task, self._blocklist_task, self._network_task):
+        for task in (self._storage_task, self._blocklist_task, self._network_task, self._report_task):
             task.start_thread()
         self._process = ProcessHooks()
         self._process.close_at_exit(self.close)
@@ -151,15 +156,15 @@ class TerminalClient:
         self._queue.add_report(api.Report(str(decision_id), bool(redeemed)))
         self._check_open()  # A concurrent `close` may have missed the report.
         if self._link.is_connected:
-            self._network_task.request_step()
+            self._report_task.request_step()
         return None if coupon is None or store_tag in (None, coupon.store_tag) else OutcomeResult.FOREIGN
 
     def get_status(self) -> TerminalStatus:
         self._process.check_owner()
         dropped_count, agent_error = self._queue.dropped_count, self._link.dated_ranking.ranking.storage_error
         errors = (
-            self._link.error or (agent_error and f"the agent cannot save reports: {agent_error}"),
-            *(task.error for task in (self._network_task, self._storage_task, self._blocklist_task)),
+            self._link.error or self._sender.error or (agent_error and f"the agent cannot save reports: {agent_error}"),
+            *(task.error for task in (self._network_task, self._report_task, self._storage_task, self._blocklist_task)),
             None if self._state_file is None else self._state_file.error,
             None if self._blocklist is None else self._blocklist.error,
             f"the full queue has dropped {dropped_count} reports" if dropped_count else None,
@@ -174,7 +179,10 @@ class TerminalClient:
         self._is_closed = True
         self._process.cancel_exit_hook()
         self._storage_task.request_step()
-        self._network_task.stop_thread(NETWORK_CLOSE_TIMEOUT_S)
+        end_s = read_uptime_s() + NETWORK_CLOSE_TIMEOUT_S
+        self._network_task.stop_thread(0.0)  # The departure must not wait for the reports.
+        for task in (self._report_task, self._network_task):
+            task.stop_thread(end_s - read_uptime_s())
         self._blocklist_task.stop_thread(0.0)
         has_storage_ended = self._storage_task.stop_thread(STORAGE_CLOSE_TIMEOUT_S)
         if not (lost_count := self._queue.unwritten_count):
@@ -266,13 +274,16 @@ class TerminalClient:
     def _synchronize_agent(self) -> float:
         return 0.0 if self._is_closed else self._link.synchronize_agent()
 
-    def _finish_network(self) -> None:
+    def _send_reports(self) -> float:
+        return 0.0 if self._is_closed else self._sender.send_reports()
+
+    def _flush_reports(self) -> None:
         def needs_confirmation() -> bool:
             is_unsaved = self._state_file is None or self._state_file.error is not None
-            return is_unsaved and self._queue.unwritten_count > 0
+            can_agent_save = self._link.dated_ranking.ranking.storage_error is None
+            return is_unsaved and can_agent_save and self._queue.unwritten_count > 0
 
-        self._link.flush_reports(read_uptime_s() + FLUSH_TIMEOUT_S, needs_confirmation)
-        self._link.close_connections()
+        self._sender.flush_reports(read_uptime_s() + FLUSH_TIMEOUT_S, needs_confirmation)
 
     def _save_state(self) -> float:
         if self._state_file is not None:

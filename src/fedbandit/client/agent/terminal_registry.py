@@ -43,15 +43,15 @@ class TerminalRegistry:
     def record_contact(self, terminal_id: str) -> None:
         with self._lock:
             now_s = self._get_time_s()
-            if now_s - self._contact_times_s.pop(terminal_id, now_s) > SILENCE_TIMEOUT_S:
-                self._catch_up_end_s = now_s + CATCH_UP_DURATION_S
+            self._end_silence(terminal_id, now_s)
             self._contact_times_s[terminal_id] = now_s
             if len(self._contact_times_s) > MAX_TERMINAL_COUNT:
                 del self._contact_times_s[next(iter(self._contact_times_s))]
 
     def remove_terminal(self, terminal_id: str) -> None:
+        """The terminal may still be delivering its reports."""
         with self._lock:
-            self._contact_times_s.pop(terminal_id, None)
+            self._end_silence(terminal_id, self._get_time_s())
 
     def end_hold(self) -> None:
         """Forget the silent terminals, and wait for no backlog."""
@@ -81,6 +81,11 @@ class TerminalRegistry:
                     logger.warning("cannot write %s: %s", self._path, error)
                 self._has_save_failed = True
         return SAVE_INTERVAL_S
+
+    def _end_silence(self, terminal_id: str, now_s: float) -> None:
+        """Remove the terminal's last contact, and wait for its backlog if it was silent."""
+        if now_s - self._contact_times_s.pop(terminal_id, now_s) > SILENCE_TIMEOUT_S:
+            self._catch_up_end_s = now_s + CATCH_UP_DURATION_S
 
     def _end_hold(self, now_s: float) -> None:
         contacts = self._contact_times_s.items()
