@@ -3,7 +3,9 @@
 import os
 import shutil
 import threading
+import time
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given, settings
@@ -17,7 +19,8 @@ from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.state_writer import StateWriter
 from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.protocol.errors import StorageError
-from tests.client.harness import Coordinator, FakeLink, FixedPlanner, ManualClock, create_config
+from tests.client.harness import Coordinator, FakeLink, FixedPlanner, ManualClock, Store, create_config
+from tests.client.holding_link import HoldingLink
 from tests.waiting import wait_until
 
 
@@ -247,3 +250,49 @@ def test_incomplete_overflow_file_is_ignored(store, byte_count):
     os.truncate(store.directory / f"{FILE_NAME}-overflow", byte_count)
     store.restart_after_crash()
     assert store.status.last_error is None
+
+
+def test_slow_read_at_the_start_keeps_the_state(open_client, coordinator, monkeypatch):
+    def read_slowly(*arguments):
+        time.sleep(0.3)
+        return read_rows(*arguments)
+
+    read_rows = Database.read_rows
+    with open_client() as client:
+        decision_id = record_redemption(client)
+    with monkeypatch.context() as patch:
+        patch.setattr(state_writer, "DISK_TIMEOUT_S", 0.01)
+        patch.setattr(Database, "read_rows", read_slowly)
+        client = StoreClient(create_config(), client.state_directory, transport=FakeLink(coordinator, is_down=True))
+    with suppress(StorageError), client:
+        result = client.record_outcome(decision_id, True)
+    assert result is OutcomeResult.DUPLICATE
+
+
+@settings(derandomize=True, deadline=None, max_examples=10)
+@given(wait_s=st.floats(1, 25))
+def test_outcome_during_a_wait_for_the_disk_changes_no_sync_and_no_request(tmp_path_factory, wait_s):
+    """As on a slow disk, the commit after each checkpoint waits for `wait_s`, in which a heartbeat can end."""
+
+    def observe_store(has_outcomes):
+        def commit_slowly(unsaved, on_wait, **options):
+            commit_records(unsaved, on_wait, **options)
+            if options["is_durable"]:
+                sync_times_s.append(store.clock.true_s)
+            if checkpoint_log.called:
+                checkpoint_log.reset_mock()
+                if has_outcomes:
+                    store.client.record_outcome(decisions.pop().decision_id, True)
+                store.clock.advance_time(wait_s)
+                on_wait()
+
+        store = Store(Coordinator(ManualClock()), tmp_path_factory.mktemp("state"), link_class=HoldingLink)
+        with store.client:
+            decisions, sync_times_s = [store.client.select_offer(is_private=True) for _ in range(100)], []
+            writer, commit_records = store.client._writer, store.client._writer.commit_records
+            checkpoint_log = writer.checkpoint_log = Mock(wraps=writer.checkpoint_log)
+            writer.commit_records = commit_slowly
+            store.run_for(200)
+        return sync_times_s, store.link.exchanges
+
+    assert observe_store(has_outcomes=True) == observe_store(has_outcomes=False)

@@ -1,5 +1,9 @@
 """A store whose database was moved away still knows whom it has charged."""
 
+import errno
+import os
+from pathlib import Path
+
 import pytest
 
 from fedbandit.client import charge_backup
@@ -71,3 +75,18 @@ def test_period_restarts_when_the_database_is_lost(tmp_path, day_count, expected
     store.run_for(130)
     release_round(store)
     assert list_sums(store) == [1, expected_sum]
+
+
+def test_one_read_error_does_not_discard_the_backup(tmp_path, monkeypatch):
+    def fail_once(path):
+        if path.name != charge_backup.FILE_NAME:
+            return read_bytes(path)
+        monkeypatch.undo()
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    store, read_bytes = open_store(tmp_path), Path.read_bytes
+    release_round(store, "other")
+    monkeypatch.setattr(Path, "read_bytes", fail_once)
+    lose_database(store)
+    release_round(store)
+    assert (Path.read_bytes, list_sums(store)) == (read_bytes, [1, 1])

@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 from fedbandit import OutcomeResult
 from tests.client.harness import Store
 
@@ -97,6 +99,32 @@ print(index)
     assert int(run_script(script, tmp_path)) > 20
 
 
+@pytest.mark.parametrize("call", ["client.select_offer()", "client.select_offers(2)[-1]"])
+def test_decision_that_a_close_interrupts_is_saved_or_not_returned(tmp_path, call):
+    script = f"""
+import itertools
+from contextlib import suppress
+from fedbandit.client.arguments import ClosedError
+
+def close_client(frame, event, argument):
+    if next(event_indexes) == index:
+        client.close()
+
+for index in itertools.count(0, 3):
+    decision, event_indexes = None, itertools.count()
+    with suppress(ClosedError):
+        sys.setprofile(close_client)
+        decision = {call}
+    sys.setprofile(None)
+    if next(event_indexes) <= index:
+        break
+    client = open_client()
+    assert decision is None or client.record_outcome(decision.decision_id, True) == "recorded", index
+print(index)
+"""
+    assert int(run_script(script, tmp_path)) > 20
+
+
 def test_signal_handler_that_exits_during_close_loses_nothing(coordinator, tmp_path):
     script = """
 def handle_signal(frame, event, argument):
@@ -114,17 +142,20 @@ sys.exit(1)
     assert Store(coordinator, tmp_path).client.record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
 
 
-def test_multiprocessing_child_saves_after_its_last_thread(coordinator, tmp_path):
-    script = """
+@pytest.mark.parametrize("is_opened_by_thread", [False, True])
+def test_multiprocessing_child_saves_after_its_last_thread(coordinator, tmp_path, is_opened_by_thread):
+    script = f"""
 import multiprocessing, threading
 
 def record_last_outcome(client):
     threading.main_thread().join()
-    assert client.record_outcome(decision_id, True) == "recorded"
+    assert (client or open_client()).record_outcome(decision_id, True) == "recorded"
 
 client.close()
 child = multiprocessing.get_context("fork").Process(
-    target=lambda: threading.Thread(target=record_last_outcome, args=[open_client()]).start()
+    target=lambda: threading.Thread(
+        target=record_last_outcome, args=[None if {is_opened_by_thread} else open_client()]
+    ).start()
 )
 child.start()
 child.join()

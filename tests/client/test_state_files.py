@@ -1,6 +1,7 @@
 """Other programs read, copy, delete and overwrite the files of a running store. No commit is lost unnoticed."""
 
 import errno
+import itertools
 import os
 import shutil
 import sqlite3
@@ -182,3 +183,72 @@ def test_transient_read_error_at_the_start_keeps_the_state(store, tmp_path, monk
         assert getattr(module, function_name) is function
         assert client.select_offer().view_version == store.status.view_version
         assert client.record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
+
+
+def fail_read(monkeypatch, failing_index):
+    """Fail one of the next connections to a database. Return a list with an entry for each."""
+
+    def connect_database(path, **options):
+        paths.append(path)
+        if len(paths) - 1 == failing_index:
+            raise sqlite3.OperationalError("disk I/O error")
+        return connect(path, **options)
+
+    paths, connect = [], sqlite3.connect
+    monkeypatch.setattr(sqlite3, "connect", connect_database)
+    return paths
+
+
+def test_error_in_any_one_read_at_the_start_keeps_the_state(store, monkeypatch):
+    store.release_increment()
+    expected = (store.status.view_version, 1)
+    for failing_index in itertools.count():
+        store.crash_client()
+        with monkeypatch.context() as patch:
+            paths = fail_read(patch, failing_index)
+            store.client = store.create_client()
+        assert (store.status.view_version, store.status.acknowledged_sequence) == expected
+        if len(paths) <= failing_index:
+            break
+    assert failing_index > 1
+
+
+def test_read_error_after_a_touch_keeps_the_log(store, monkeypatch):
+    decision_ids = [save_outcome(store)]
+    os.utime(store.directory / FILE_NAME, (0, 0))
+    fail_read(monkeypatch, 0)
+    decision_ids.append(save_outcome(store))
+    assert (store.status.storage_error, count_lost_outcomes(store, decision_ids)) == (None, 0)
+
+
+def inject_fault_into_write(store, statement, name, fault):
+    """Apply `fault` when the store next runs `statement`. Return the IDs of outcomes from before and after."""
+
+    def apply_fault(text):
+        if text.startswith(statement) and faults:
+            FILE_FAULTS[faults.pop()](store.directory / name, backup_directory / name)
+
+    backup_directory, faults = shutil.copytree(store.directory, store.directory.with_name("backup")), [fault]
+    decision_ids = [save_outcome(store, 2 * CHECKPOINT_INTERVAL_REAL_S + 2)]
+    store.client._database._connection.set_trace_callback(apply_fault)
+    while faults:
+        decision_ids.append(save_outcome(store))
+    return [*decision_ids, save_outcome(store), save_outcome(store)]
+
+
+@pytest.mark.parametrize("statement", ["COMMIT", "PRAGMA wal_checkpoint"])
+@pytest.mark.parametrize(("name", "fault"), RECOVERABLE_FAULTS)
+def test_store_recovers_from_a_fault_during_a_write(store, statement, name, fault):
+    decision_ids = inject_fault_into_write(store, statement, name, fault)
+    assert (store.status.storage_error, count_lost_outcomes(store, decision_ids)) == (None, 0)
+    assert (store.directory / INDEX_NAME).exists()
+
+
+@pytest.mark.parametrize("fault", ["delete", "replace", "overwrite"])
+def test_file_that_changes_during_a_commit_is_reported(store, fault):
+    inject_fault_into_write(store, "COMMIT", FILE_NAME, fault)
+    with pytest.raises(StorageError, match="deleted or replaced"):
+        store.client.close()
+    store.link.is_down = True
+    store.start_client()
+    assert (store.status.storage_error, store.status.decision_count) == (None, 0)

@@ -6,11 +6,13 @@ that it lacks are charged to every customer, and a missing, damaged or outdated 
 
 import logging
 import zlib
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from fedbandit.client.database import Database
+from fedbandit.client.database_reader import convert_read_errors, retry_read
 from fedbandit.client.records import Records, Section, Table
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError, StorageError
@@ -37,7 +39,9 @@ class ChargeBackup:
         """The result is empty unless the file is intact and belongs to `store_id`."""
         records = Records()
         try:
-            checksum, content = decode_message(self._path.read_bytes(), tuple[int, bytes])
+            if (file_content := retry_read(self._read_file)) is None:
+                return records
+            checksum, content = decode_message(file_content, tuple[int, bytes])
             if checksum != zlib.crc32(content):
                 raise ProtocolError("its checksum is wrong")
             backup = decode_message(content, _Backup)
@@ -45,9 +49,7 @@ class ChargeBackup:
                 raise ProtocolError(f"it has format version {backup.format_version}; expected {FORMAT_VERSION}")
             for table, rows in backup.tables.items():
                 records.tables[table].update(rows)
-        except FileNotFoundError:
-            pass
-        except (OSError, ProtocolError) as error:
+        except (StorageError, ProtocolError) as error:
             logger.warning("ignoring %s: %s", self._path, error)
         return records if records.decode_section(Section.STORE_ID, str) == store_id else Records()
 
@@ -61,3 +63,8 @@ class ChargeBackup:
             write_atomically(self._path, encode_message((zlib.crc32(content), content)))
         except (OSError, StorageError) as error:
             logger.warning("cannot write %s: %s", self._path, error)
+
+    def _read_file(self) -> bytes | None:
+        with convert_read_errors(self._path), suppress(FileNotFoundError, NotADirectoryError):
+            return self._path.read_bytes()
+        return None

@@ -44,7 +44,7 @@ class Database:
         self._log_descriptor: int | None = None
         """Open with `_connection`. SQLite holds no lock on the log, so closing it releases none."""
         self._stamps: tuple[FileStamp | None, FileStamp | None, int | None] = (None, None, None)
-        """As of this object's last write."""
+        """Of the open files, as of this object's last write to each. A change during a write must not enter them."""
         self._checkpointed_number = self._committed_number = 0
         self._is_durable: bool | None = None
         self._lock_descriptor: int | None = None
@@ -105,6 +105,8 @@ class Database:
                 return False
             cursor = self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
             ((is_busy, frame_count, copied_count),) = cursor.fetchall()
+            if (stamp := read_file_stamp(self._path)) is not None and stamp.inode == self._inode:
+                self._stamps = (stamp, *self._stamps[1:])
             if is_busy or frame_count != copied_count:
                 return False
             self._checkpointed_number = self._committed_number
@@ -123,7 +125,11 @@ class Database:
             try:
                 self._check_files()
                 yield
-                self._stamps = self._read_stamps()
+                if self._log_descriptor is not None:
+                    self._stamps = (self._stamps[0], read_file_stamp(self._log_descriptor), self._stamps[2])
+                    self._check_files()
+                    if self._connection is None:
+                        self._connect()
             except (sqlite3.Error, OSError, StorageError) as error:
                 self._disconnect()
                 raise StorageError(f"cannot write {self._path}: {error}") from error
@@ -160,8 +166,13 @@ class Database:
 
     def _read_snapshot_number(self, mode: ReadMode) -> int:
         """Return -1 if the file is unreadable."""
-        with suppress(StorageError), reader.convert_read_errors(self._path), reader.open_reader(self._path, mode) as db:
-            return reader.read_snapshot_number(db, self._path)
+
+        def read_number() -> int:
+            with reader.convert_read_errors(self._path), reader.open_reader(self._path, mode) as connection:
+                return reader.read_snapshot_number(connection, self._path)
+
+        with suppress(StorageError):
+            return reader.retry_read(read_number)
         return -1
 
     def _check_snapshot_number(self, connection: sqlite3.Connection) -> None:
@@ -214,6 +225,10 @@ class Database:
             connection.executescript(f"BEGIN; {statements} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
         self._log_paths = reader.resolve_log_paths(self._path)
         self._log_descriptor = os.open(self._log_paths[0], os.O_WRONLY)
+        self._stamps = self._read_stamps()
+        self._check_inode()
+        if None in self._stamps:
+            raise OSError("its log or the log's index was deleted while it was being opened")
         return connection
 
     def _verify_and_disconnect(self) -> None:

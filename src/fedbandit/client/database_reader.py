@@ -9,14 +9,17 @@ import enum
 import math
 import os
 import sqlite3
+import time
 import zlib
-from collections.abc import Collection, Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Collection, Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from fedbandit.client.records import Records, Section, Table
 from fedbandit.protocol.errors import ProtocolError, StorageError
+
+T = TypeVar("T")
 
 FORMAT_VERSION = 4
 TABLES_BY_VERSION = {
@@ -26,6 +29,7 @@ TABLES_BY_VERSION = {
 }
 """Version 0 is a new file. The first write upgrades a file to `FORMAT_VERSION`."""
 MAX_READ_ATTEMPT_COUNT = 5
+READ_RETRY_DELAYS_S = (0.05, 0.25, 1.0)
 _LOG_HEADER_BYTES = 32
 _LOG_MAGIC_PREFIX = b"\x37\x7f\x06"
 """https://sqlite.org/fileformat2.html#wal_file_format"""
@@ -98,6 +102,15 @@ def read_tables(path: Path, tables: Collection[Table], mode: ReadMode) -> Record
         for table in set(tables).intersection(TABLES_BY_VERSION[version]):
             records.tables[table].update(read_rows(connection, path, table))
     return records
+
+
+def retry_read(read: Callable[[], T]) -> T:
+    """Repeat `read` after a `StorageError`. SQLite reports some I/O errors as damage, so every one is retried."""
+    for delay_s in READ_RETRY_DELAYS_S:
+        with suppress(StorageError):
+            return read()
+        time.sleep(delay_s)
+    return read()
 
 
 @contextmanager

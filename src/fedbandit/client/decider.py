@@ -129,6 +129,8 @@ class Decider:
             decision = self._decide_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
             if checkout_id is not None:
                 self._last_checkouts.add_checkout(checkout_id, [decision])
+            if self._is_closed:  # By a signal handler, whose snapshot may lack the decision.
+                raise ClosedError
             return decision
 
     def select_offers(
@@ -158,6 +160,8 @@ class Decider:
                 decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
             if checkout_id is not None:
                 self._last_checkouts.add_checkout(checkout_id, decisions)
+            if self._is_closed:
+                raise ClosedError
             return [decision for decision in decisions if decision.offer_id is not None]
 
     def withdraw_checkout(self, checkout_id: str) -> None:

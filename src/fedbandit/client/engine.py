@@ -422,12 +422,12 @@ class Engine:
         if isinstance(result.reply, TransportError):
             self.synchronizer.handle_failure(request, str(result.reply), now_s)
             return
-        status, body = result.reply
+        (status, body), change_count = result.reply, self._unsaved.change_count
         self.synchronizer.handle_reply(request, status, body, now_s)
         self._recall_offers()
         self._padding_real_s = max(self._padding_real_s, self._get_step_padding_real_s())  # For a larger catalogue.
         self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * len(body)
-        if self._unsaved.tables:
+        if self._unsaved.change_count != change_count:  # Earlier rows can be outcomes from a wait for the disk.
             self._commit_state(result.end_s, is_durable=True)
         if self._is_commit_outstanding():  # After a restart, the version of an unsaved view would go backward.
             view = self.synchronizer.view

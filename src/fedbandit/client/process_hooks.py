@@ -34,6 +34,8 @@ class ProcessHooks:
         if multiprocessing.parent_process() is not None and multiprocessing.get_start_method() != "spawn":
             # A forked child ends with `os._exit`, after these finalizers and then its non-daemon threads.
             self._finalizer = multiprocessing.util.Finalize(None, _ExitThread(close).start, exitpriority=0)
+            if multiprocessing.util.is_exiting():  # The finalizers may have run already. Each runs only once.
+                self._finalizer()
 
     def cancel_exit_hook(self) -> None:
         if self._close is not None:

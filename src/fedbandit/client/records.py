@@ -50,6 +50,8 @@ class Records:
 
     def __init__(self) -> None:
         self.tables: defaultdict[Table, dict[int, bytes | None]] = defaultdict(dict)
+        self.change_count = 0
+        """The number of calls that have put or deleted a row."""
 
     @property
     def snapshot_number(self) -> int:
@@ -59,9 +61,11 @@ class Records:
 
     def put_row(self, table: Table, row_id: int, record: object) -> None:
         self.tables[table][int(row_id)] = encode_message(record)
+        self.change_count += 1
 
     def delete_row(self, table: Table, row_id: int) -> None:
         self.tables[table][row_id] = None
+        self.change_count += 1
 
     def put_section(self, section: Section, record: object) -> None:
         self.put_row(Table.SECTIONS, section, record)

@@ -6,8 +6,9 @@ Invariants:
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import wait
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -39,9 +40,18 @@ class StateWriter:
         self._database_worker = Worker("fedbandit-database", is_threaded=is_threaded)
         self._overflow_worker = Worker("fedbandit-overflow", is_threaded=is_threaded)
         self._committed_number = self._snapshot_number = self._timeout_count = 0
-        self._has_overflow = False
+        self._has_overflow = self._is_timeout_disabled = False
         self.recovered = Records()
         """The part of `load_records` that is not committed yet."""
+
+    @contextmanager
+    def disable_timeout(self) -> Iterator[None]:
+        """For the start, at which a timeout would discard the saved state. Calls run in the caller's thread."""
+        self._is_timeout_disabled = True
+        try:
+            yield
+        finally:
+            self._is_timeout_disabled = False
 
     def load_records(self) -> Records:
         saved = self._database.load_records()
@@ -105,6 +115,8 @@ class StateWriter:
         return snapshot
 
     def _run_call(self, function: Callable[[], T], on_wait: OnWait = lambda: QUICK_IO_TIMEOUT_S) -> T:
+        if self._is_timeout_disabled:
+            return function()
         if self._database_worker.is_busy:
             on_wait()
             raise StorageError(f"cannot access {self._path}: an earlier call has not completed")

@@ -6,7 +6,7 @@ import random
 import threading
 import time
 from collections.abc import Callable, Collection
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 from types import TracebackType
 from typing import Any, Self
@@ -17,6 +17,7 @@ from fedbandit.client import blocklist
 from fedbandit.client.arguments import ClosedError, check_checkout, check_offer_count, check_outcome
 from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import FILE_NAME, Database
+from fedbandit.client.database_reader import retry_read
 from fedbandit.client.decider import Decider
 from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
@@ -38,7 +39,6 @@ from fedbandit.protocol.store_config import StoreConfig
 
 logger = logging.getLogger(__name__)
 
-LOAD_RETRY_DELAYS_S = (0.05, 0.25, 1.0)
 CLOSE_TIMEOUT_S = 60.0
 _CLOSE_POLL_INTERVAL_S = 0.002
 _REAL_TIME_CLOCK = Clock()
@@ -259,21 +259,14 @@ class StoreClient:
 
     def _load_engine(self, config: StoreConfig, state_directory: Path) -> Engine:
         try:
-            return Engine(config, self._dependencies, self._load_records(), self._writer)
+            with self._writer.disable_timeout():  # The engine reads more of the state while it is constructed.
+                return retry_read(lambda: Engine(config, self._dependencies, self._writer.load_records(), self._writer))
         except StorageError as error:
             storage_error = error
         except ProtocolError as error:
             storage_error = StorageError(f"{state_directory / FILE_NAME} is damaged: {error}")
         logger.error("%s", storage_error)
         return Engine(config, self._dependencies, Records(), storage_error)
-
-    def _load_records(self) -> Records:
-        """SQLite reports some I/O errors as damage, so every error is retried."""
-        for delay_s in LOAD_RETRY_DELAYS_S:
-            with suppress(StorageError):
-                return self._writer.load_records()
-            time.sleep(delay_s)
-        return self._writer.load_records()
 
     def _handle_wait(self) -> None:
         if self._is_closed:
