@@ -4,6 +4,7 @@ import random
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from fedbandit.coordinator.changes import ConfirmNewStores, SetBudgets
 from fedbandit.coordinator.commands import ReportSettings
@@ -178,3 +179,22 @@ def test_no_loss_of_state_on_either_side_exceeds_a_regular_customers_budget(tmp_
         for sealed, total in zip(dict.fromkeys(store.link.list_sent_bytes()), list_sums(store), strict=True)
     }
     assert 1 <= sum(sent_bytes.values()) <= 5
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_unknown_grants_spend_a_limit_that_is_raised_later(tmp_path, is_renewed):
+    """The state was restored together with an older `store.toml`, whose epsilon is lower."""
+    coordinator = Coordinator(ManualClock(), renewal_ms=RENEWAL_MS)
+    backup, store = coordinator.create_backup(), Store(coordinator, tmp_path / "lost", config=RENEWING_CONFIG)
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "copy")
+    store.start_client()
+    assert spend_budget(store) == 5
+    coordinator.restore_backup(backup)
+    old_config = replace(RENEWING_CONFIG, privacy=replace(RENEWING_CONFIG.privacy, epsilon=0.5))
+    Store(coordinator, tmp_path / "copy", config=old_config).client.close()
+    store = Store(coordinator, tmp_path / "copy", config=RENEWING_CONFIG)
+    assert (store.status.epsilon_spent, spend_budget(store)) == (1, 0)
+    store.skip_time((29 if is_renewed else 27) * DAY_S)
+    store.restart_after_crash()
+    assert spend_budget(store) == (5 if is_renewed else 0)

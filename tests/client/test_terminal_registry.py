@@ -16,6 +16,7 @@ from fedbandit.client.agent.server import AgentServer
 from fedbandit.client.agent.terminal_registry import (
     CATCH_UP_DURATION_S,
     MAX_HOLD_S,
+    MAX_TOTAL_HOLD_S,
     REPORT_LAG_S,
     SILENCE_TIMEOUT_S,
     TerminalRegistry,
@@ -144,3 +145,15 @@ def test_departure_of_a_silent_terminal_leaves_time_for_its_backlog(tmp_path, si
     assert registry.get_report_lag_s() == expected_lag_s
     clock.advance_time(CATCH_UP_DURATION_S)
     assert registry.get_report_lag_s() == REPORT_LAG_S
+
+
+@pytest.mark.parametrize(("terminal_count", "expected_hold_s"), [(2, 1_700 + MAX_HOLD_S), (5, MAX_TOTAL_HOLD_S)])
+def test_terminal_that_becomes_silent_during_a_hold_is_awaited_too(tmp_path, terminal_count, expected_hold_s):
+    clock, hold_s = ManualClock(), 0
+    registry = TerminalRegistry(tmp_path, clock.get_monotonic_s)
+    while registry.get_report_lag_s() == math.inf:
+        for index in range(math.ceil(hold_s / 1_700), terminal_count):
+            registry.record_contact(str(index))
+        clock.advance_time(1)
+        hold_s += 1
+    assert hold_s == expected_hold_s + 1

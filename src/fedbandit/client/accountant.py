@@ -48,6 +48,8 @@ class _Account(msgspec.Struct, array_like=True):
     """The highest total, with common costs, of an account that the latest increment was charged to."""
     has_unknown_charges: bool = False
     """Whether this state began, in this period, with a ledger that may lack the grants of an earlier state."""
+    unknown_grant_cost: int = 0
+    """The part of `common_cost` that stands for grants of unknown cost. If not 0, it rises with the store's limit."""
 
 
 class Accountant:
@@ -65,6 +67,9 @@ class Accountant:
             account.closed_cost = account.lifetime_cost - account.period_cost
             account.ledger_period_index = self.ledger_period_index if account.period_cost else None
             account.max_sealed_cost = self.period_cost
+        if 0 < account.unknown_grant_cost < self._own_limit:  # The other copy may have had this limit too.
+            added_cost, account.unknown_grant_cost = self._own_limit - account.unknown_grant_cost, self._own_limit
+            self._charge_common_cost(added_cost)
         self._update_budgets()
 
     @property
@@ -143,7 +148,7 @@ class Accountant:
         is_ledger_period_open = charged_index is not None and self.ledger_period_index <= charged_index
         if proven_s >= account.period_start_s + self._period_s and not is_ledger_period_open:
             account.closed_cost += self._open_cost
-            account.has_unknown_charges = False
+            account.has_unknown_charges, account.unknown_grant_cost = False, 0
             account.period_cost = account.common_cost = account.keyless_cost = account.max_key_cost = 0
             account.period_start_s, account.ledger_period_index = proven_s, None
             self.keys.clear_charges()
@@ -183,10 +188,9 @@ class Accountant:
         ):  # What exceeds this period's limit was spent in earlier ones.
             closed_cost = account.closed_cost + max(0, account.period_cost + cost - self._own_limit)
             account.closed_cost = max(account.closed_cost, min(closed_cost, self._own_limit * self.ledger_period_index))
-        cost = self._own_limit if cost is None else cost
-        account.common_cost += cost
-        account.max_sealed_cost += cost
-        self._record_charge()
+        if cost is None:
+            cost = account.unknown_grant_cost = self._own_limit
+        self._charge_common_cost(cost)
 
     def adopt_ledger(self, ledger: Ledger) -> None:
         """If a new state's first ledger may lack grants, nothing is left until one does not, or the period ends."""
@@ -199,6 +203,11 @@ class Accountant:
                 account.period_start_s, account.ledger_period_index = math.inf, ledger.period_index
             account.ledger = ledger
             self._save_account()
+
+    def _charge_common_cost(self, cost: int) -> None:
+        self._account.common_cost += cost
+        self._account.max_sealed_cost += cost
+        self._record_charge()
 
     def _record_charge(self) -> None:
         account = self._account

@@ -23,7 +23,9 @@ REPORT_LAG_S = 2 * SILENCE_TIMEOUT_S
 CATCH_UP_DURATION_S = 60.0
 """For the backlog of a terminal that returns."""
 MAX_HOLD_S = 1_800.0
-"""After so long without a seal being possible, silent terminals count as switched off."""
+"""From each terminal's first silence in a hold. After that, silent terminals count as switched off."""
+MAX_TOTAL_HOLD_S = 2 * MAX_HOLD_S
+"""For overlapping silences, which could otherwise prevent every seal."""
 MAX_TERMINAL_COUNT = 1_024
 SAVE_INTERVAL_S = 0.5
 
@@ -38,6 +40,8 @@ class TerminalRegistry:
         self._contact_times_s = dict.fromkeys(self._saved_ids, -math.inf)
         self._catch_up_end_s = get_time_s() + CATCH_UP_DURATION_S
         self._hold_start_s = math.inf
+        self._silence_starts_s: dict[str, float] = {}
+        """The last contact before each terminal's first silence in the current hold."""
         self._has_save_failed = False
 
     def record_contact(self, terminal_id: str) -> None:
@@ -61,11 +65,17 @@ class TerminalRegistry:
     def get_report_lag_s(self) -> float:
         with self._lock:
             now_s = self._get_time_s()
-            if now_s - self._hold_start_s > MAX_HOLD_S:
+            for terminal_id, time_s in self._contact_times_s.items():
+                if now_s - time_s > SILENCE_TIMEOUT_S:
+                    self._silence_starts_s.setdefault(terminal_id, time_s)
+            latest_start_s = max([self._hold_start_s, *self._silence_starts_s.values()])
+            if now_s > min(latest_start_s + MAX_HOLD_S, self._hold_start_s + MAX_TOTAL_HOLD_S):
                 self._end_hold(now_s)
             silent_s = now_s - min(self._contact_times_s.values(), default=now_s)
             is_held = silent_s > SILENCE_TIMEOUT_S or now_s < self._catch_up_end_s
             self._hold_start_s = min(self._hold_start_s, now_s) if is_held else math.inf
+            if not is_held:
+                self._silence_starts_s.clear()
             return math.inf if is_held else REPORT_LAG_S
 
     def save_ids(self) -> float:
