@@ -7,6 +7,5 @@
 - **Test.** `tests/admin/test_recovery.py`, `tests/coordinator/test_restore_histories.py` (800 further seeds found one more bug,
   in the period of a resend).
 - **Cost.** A file per replica.
-- **Open.** A change in no surviving copy has no record. A copy that arrives after new changes is merged by the stripes of the
-  conflict detection, so it is ignored for what those named (`tests/coordinator/test_restore_limits.py`). An exact merge would have to
-  keep every change of the epoch until the last replica has reported, which a lost one never does.
+- **Open.** A change in no surviving copy has no record. A copy that arrives after new changes is ignored for the fields
+  that those set ([details](n-late-copy-loses-revocation.md)).

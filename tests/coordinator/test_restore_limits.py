@@ -4,9 +4,11 @@ import shutil
 
 import pytest
 
-from fedbandit.coordinator.changes import SetExcluded, SetStoreToken
+from fedbandit.coordinator.changes import RotateStoreTokens, SetStoreToken
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.uploads import authenticate_store
+from fedbandit.server.http import hash_token
 from tests.aggregator.harness import InMemoryDriver
 from tests.aggregator.test_restores import create_parties, merge_increments, set_checkpoint_interval
 from tests.client.harness import Coordinator, ManualClock, SnapshotClient, Store
@@ -17,15 +19,15 @@ from tests.coordinator.harness import InMemoryCoordinator
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 
 
-def test_revocation_survives_if_its_copy_arrives_after_a_new_change_of_the_same_store():
+def test_replaced_token_stays_invalid_if_its_copy_arrives_after_a_new_rotation():
     coordinator = InMemoryCoordinator()
     backup = coordinator.create_backup()
-    coordinator.apply_change(SetStoreToken("a", None))
+    coordinator.apply_change(SetStoreToken("a", hash_token("second")))
     settings = capture_settings(coordinator.state)
     coordinator.restore_backup(backup)
-    coordinator.apply_change(SetExcluded("a", is_excluded=True))
+    coordinator.apply_change(RotateStoreTokens({"a": hash_token("third")}))
     coordinator.apply(ReportSettings("replica-3", 3, settings))
-    assert coordinator.state.accounts["a"].token_hash is None
+    assert authenticate_store(coordinator.state, "a", hash_token("a")) is None
 
 
 def test_snapshot_spends_nothing_if_no_copy_of_the_settings_shows_later_grants(tmp_path):

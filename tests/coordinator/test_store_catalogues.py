@@ -1,5 +1,7 @@
 """What each store is told to serve."""
 
+import random
+
 import msgspec
 import pytest
 
@@ -85,3 +87,18 @@ def test_holdout_serves_the_other_offers_once_its_own_is_unavailable(fields):
 
     assert list_active_ids([Offer("tea", end_s=100.0)], 99) == list_active_ids([Offer("tea")], 100) == ["tea"]
     assert list_active_ids([] if fields is None else [Offer("tea", **fields)], 100) == ["coffee"]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_holdout_serves_the_other_offers_exactly_while_no_fixed_offer_is_active(seed):
+    source, coordinator = random.Random(seed), InMemoryCoordinator()
+    coordinator.apply_change(SetHoldout(("a",), ("tea", "cocoa")))
+    for offer_id in ("tea", "cocoa"):
+        start_s, end_s = (START_S + each for each in sorted(source.sample(range(-3, 18), 2)))
+        coordinator.apply_change(UpsertOffers((Offer(offer_id, start_s=start_s, end_s=end_s),)))
+    for _ in range(20):
+        section = coordinator.state.get_store_catalogue(coordinator.state.accounts["a"])
+        offers = msgspec.msgpack.decode(section.encoded, type=Catalogue).offers
+        active_ids = [offer.offer_id for offer in offers if offer.is_active(coordinator.time_s)]
+        assert active_ids == ["coffee"] or (active_ids and "coffee" not in active_ids)
+        coordinator.advance_time(1)

@@ -31,6 +31,8 @@ from fedbandit.coordinator.enrolment import (
     get_store_config_path,
     write_store_files,
 )
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.messages import FIRST_CLIENT_VERSION
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.http import generate_token, hash_token
 
@@ -163,8 +165,13 @@ def _write_configs(
             if has_config_file(session, store_id):
                 hashes[store_id] = hash_token(revoked_tokens[-1].token)
     issued_tokens = session.tokens.find_tokens(hashes)
-    specialize = functools.cache(session.client.get_catalogue().specialize)
-    holdout_offer_ids = session.client.get_status().holdout_offer_ids
+    chain_catalogue, status = session.client.get_catalogue(), session.client.get_status()
+
+    @functools.cache
+    def build_catalogue(segment: str, is_holdout: bool, is_first_release: bool) -> Catalogue:
+        catalogue = chain_catalogue.specialize(segment, status.holdout_offer_ids if is_holdout else None, status.time_s)
+        return catalogue.convert_for_first_release() if is_first_release else catalogue
+
     plain_configs: list[StoreConfig] = []
     edited_configs: list[StoreConfig] = []
     unknown_ids = []
@@ -172,7 +179,7 @@ def _write_configs(
         if (issued := issued_tokens.get(hashes[store.store_id])) is None:
             unknown_ids.append(store.store_id)
             continue
-        catalogue = specialize(store.segment, holdout_offer_ids if store.is_holdout else None)
+        catalogue = build_catalogue(store.segment, store.is_holdout, _may_run_first_release(store))
         plain = build_store_config(session.client.config, store.store_id, issued.token, catalogue)
         plain = replace(plain, privacy=issued.privacy)
         path = get_store_config_path(session.stores_directory, store.store_id)
@@ -187,3 +194,8 @@ def _write_configs(
 
 def _get_token_hashes(stores: Sequence[StoreRecord]) -> dict[str, bytes]:
     return {store.store_id: bytes.fromhex(store.token_hash) for store in stores if store.token_hash is not None}
+
+
+def _may_run_first_release(store: StoreRecord) -> bool:
+    """A coordinator of that release recorded contacts without a version."""
+    return store.last_contact_s is not None and store.client_version in (None, FIRST_CLIENT_VERSION)

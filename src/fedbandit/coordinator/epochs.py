@@ -2,16 +2,17 @@
 
 Invariants:
 - The settings are those of the copy with the latest change, in whichever order the copies are merged. One that
-  arrives after changes of the current epoch is adopted for the offers, stores and settings that those did not name.
+  arrives after changes of the current epoch is adopted for the fields that those did not write.
 - An account has `recovery` unless it is known to have lost no grant, so a store without its own state spends nothing.
 """
 
 from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import Account, AccountRecovery
-from fedbandit.coordinator.change_conflicts import keep_current_changes
+from fedbandit.coordinator.change_conflicts import record_stripes
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.late_settings import is_confirmed_as_new, keep_current_changes
 from fedbandit.coordinator.operator_commands import Plan, write_plan
 from fedbandit.coordinator.settings import Settings
 from fedbandit.coordinator.state import CoordinatorState, Recovery
@@ -62,7 +63,7 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     state.resend_allowance += 1
     # A store can have received another catalogue since this state's time.
     state.contacts = {key: replace(contact, catalogue_tag=b"") for key, contact in state.contacts.items()}
-    _merge_ledgers(state, settings)
+    _merge_ledgers(state, state.recovery, settings)
     return state.recovery
 
 
@@ -83,7 +84,7 @@ def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settin
     for account in list(state.accounts.values()):
         if account.previous_token_hash is not None and (account.store_id, account.token_hash) in sole_tokens:
             state.accounts[account.store_id] = replace(account, previous_token_hash=None)
-    _merge_ledgers(state, settings)
+    _merge_ledgers(state, recovery, settings)
 
 
 def record_reporter(state: CoordinatorState, recovery: Recovery, replica_name: str, replica_count: int) -> None:
@@ -107,12 +108,13 @@ def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> N
 
 
 def _adopt_late_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
-    merged = keep_current_changes(state, capture_settings(state), settings)
+    merged = keep_current_changes(recovery, capture_settings(state), settings)
     _write_settings(state, merged)
     if settings.admin_token_epoch >= recovery.admin_token_epoch:
         state.admin_token_hash = merged.admin_token_hash
     # The result counts as a change of this epoch, so that it supersedes the copies of both.
     state.change_count = max(state.change_count, settings.last_change.number) + 1
+    record_stripes(state, None)
     recovery.change_counts = settings.change_counts
 
 
@@ -137,7 +139,7 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
     )
 
 
-def _merge_ledgers(state: CoordinatorState, settings: Settings) -> None:
+def _merge_ledgers(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
     contacted_ids = set(settings.contacted_store_ids)
     for source in settings.accounts:
         if (account := state.accounts.get(source.store_id)) is not None:
@@ -146,4 +148,5 @@ def _merge_ledgers(state: CoordinatorState, settings: Settings) -> None:
             shown = AccountRecovery(may_have_connected, (source.granted_sequence, digest), source.merged_count)
             known = [each for each in (shown, source.recovery, account.recovery) if each is not None]
             merged = AccountRecovery(*map(max, zip(*known, strict=True)))
-            state.accounts[source.store_id] = replace(account, recovery=merged)
+            if merged.highest_grant[0] or not is_confirmed_as_new(recovery, source.store_id):
+                state.accounts[source.store_id] = replace(account, recovery=merged)

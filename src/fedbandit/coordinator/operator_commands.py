@@ -12,6 +12,7 @@ from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.change_conflicts import has_conflict, record_stripes
 from fedbandit.coordinator.changes import Change, ChangeReceipt, ChangeSummary, Enrolment, compute_change_digest
 from fedbandit.coordinator.commands import ApplyChange
+from fedbandit.coordinator.late_settings import record_writes
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, Offer, SegmentLimit
 from fedbandit.protocol.errors import InputError
@@ -46,6 +47,7 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, lim
         return
     if has_conflict(state, command.change, command.base_position):
         return
+    previous_catalogue = state.catalogue
     try:
         if limits_empty_segments and isinstance(command.change, changes.UpsertStores):
             names = state.segments.keys() | {enrolment.segment for enrolment in command.change.stores}
@@ -55,6 +57,8 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, lim
         record_outcome(state, command.command_id, str(error), None)
     else:
         record_stripes(state, command.change)
+        if state.recovery is not None:
+            record_writes(state.recovery, command.change, previous_catalogue)
         digest = compute_change_digest(command.change)
         receipt = ChangeReceipt(state.version.epoch, state.change_count, state.time_ms, digest)
         record_outcome(state, command.command_id, summary, receipt)

@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import msgspec
-from msgspec.structs import replace
 
 from fedbandit.coordinator import evidence
 from fedbandit.coordinator.accounts import Account
@@ -47,7 +46,7 @@ def _encode_released_catalogue(catalogue: Catalogue, epoch: int) -> bytes:
 
     The MessagePack map therefore starts with `epoch` under a key that it repeats. The last value of a key counts.
     """
-    offers = tuple(replace(offer, max_view_age_s=None, prior_rate=None) for offer in catalogue.offers)
+    offers = catalogue.convert_for_first_release().offers
     start_s, end_s = catalogue.campaign_start_s, catalogue.campaign_end_s
     items = ("campaign_end_s", epoch % 2**31, "offers", offers, "campaign_start_s", start_s, "campaign_end_s", end_s)
     return _FOUR_ENTRY_MAP_HEADER + b"".join(map(encode_message, items))
@@ -174,6 +173,8 @@ class Recovery(msgspec.Struct):
     """A store index from this one on meant another store in the earlier epochs."""
     reporter_names: tuple[str, ...] = ()
     """The replicas whose copies of the settings it includes."""
+    written_ids: dict[str, dict[str, None]] = {}
+    """For each group of fields in `late_settings`, the ordered set of the IDs that this epoch's changes have set."""
 
 
 class CoordinatorState(msgspec.Struct, kw_only=True):
@@ -235,7 +236,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
     row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
     """The rows that `flushed_evidence` and the segments' `flushed_totals` lack. The checksums include them."""
-    store_catalogues: dict[tuple[str, bool, bool, int], Section] = {}
+    store_catalogues: dict[tuple[str, bool, bool, int, float], Section] = {}
     """The cache of `get_store_catalogue`."""
 
     @property
@@ -283,9 +284,11 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return self.aggregation.replayed_epoch < self.version.epoch
 
     def get_store_catalogue(self, account: Account, is_released_format: bool = False) -> Section:
-        key = (account.segment, account.is_holdout, is_released_format, self.version.epoch)
+        fixed_ids = self.holdout_offer_ids if account.is_holdout else None
+        start_s = self.catalogue.find_latest_start(fixed_ids, self.time_ms / 1000) if fixed_ids else 0.0
+        key = (account.segment, account.is_holdout, is_released_format, self.version.epoch, start_s)
         if key not in self.store_catalogues:
-            catalogue = self.catalogue.specialize(account.segment, self.holdout_offer_ids if key[1] else None)
+            catalogue = self.catalogue.specialize(account.segment, fixed_ids, start_s)
             encoded = _encode_released_catalogue(catalogue, key[3]) if is_released_format else encode_message(catalogue)
             self.store_catalogues[key] = Section.from_bytes(encoded)
         return self.store_catalogues[key]

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Annotated, NamedTuple, Self
 
 import msgspec
@@ -86,17 +86,39 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
         offers = tuple(offer.limit_period(self.campaign_start_s, self.campaign_end_s) for offer in self.offers)
         return replace(self, offers=offers, limits_offers=False)
 
-    def specialize(self, segment: str, holdout_offer_ids: Collection[str] | None = None) -> Self:
+    def specialize(self, segment: str, holdout_offer_ids: Collection[str] | None = None, time_s: float = 0.0) -> Self:
         """Return what a store of `segment` receives. An offer that it must not serve is paused.
 
         `holdout_offer_ids` is None unless the store is in the holdout. It is empty if the holdout serves every offer.
-        Otherwise the other offers start once all of these have ended, are paused or are not served in `segment`.
+        Otherwise the other offers get the first period from `time_s` on in which `segment` serves none of these.
         """
         offers = [
             replace(offer, segments=(), is_paused=offer.is_paused or not offer.is_in_segment(segment))
             for offer in self.limit_to_campaign().offers
         ]
         fixed_ids = set(holdout_offer_ids or ())
-        if ends_s := [each.end_s or math.inf for each in offers if each.offer_id in fixed_ids and not each.is_paused]:
-            offers = [each if each.offer_id in fixed_ids else each.limit_period(max(ends_s), None) for each in offers]
+        if fixed_offers := [each for each in offers if each.offer_id in fixed_ids and not each.is_paused]:
+            period = _find_uncovered_period(fixed_offers, time_s)
+            offers = [each if each.offer_id in fixed_ids else each.limit_period(*period) for each in offers]
         return replace(self, offers=tuple(offers), limits_offers=False, is_holdout=holdout_offer_ids is not None)
+
+    def find_latest_start(self, offer_ids: Collection[str], time_s: float) -> float:
+        """Return the last time up to `time_s` at which the result of `specialize` for this holdout may have changed."""
+        ids = set(offer_ids)
+        starts_s = [self.campaign_start_s, *(offer.start_s for offer in self.offers if offer.offer_id in ids)]
+        return max((start_s for start_s in starts_s if start_s <= time_s), default=0.0)
+
+    def convert_for_first_release(self) -> Self:
+        """Return the result of `specialize` without the fields that release 0.1.0 refuses."""
+        offers = tuple(replace(offer, max_view_age_s=None, prior_rate=None) for offer in self.offers)
+        return replace(self, offers=offers, is_holdout=False)
+
+
+def _find_uncovered_period(offers: Iterable[Offer], time_s: float) -> tuple[float, float | None]:
+    """Return the first period outside the dates of all `offers` that ends after `time_s`. It may start at infinity."""
+    start_s = 0.0
+    for offer in sorted(offers, key=lambda offer: offer.start_s):
+        if offer.start_s > max(start_s, time_s):
+            return start_s, offer.start_s
+        start_s = max(start_s, offer.end_s or math.inf)
+    return start_s, None

@@ -32,6 +32,7 @@ OUTDATED_PATH_PREFIX = "/v2/"
 
 PENDING_HOLD_S = 4.0
 """A replica may hold a masked upload this long for its cohort, which saves the store a second connection."""
+FIRST_CLIENT_VERSION = "0.1.0"
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -77,7 +78,7 @@ class Hold(Message, frozen=True):
 class ViewRequest(Message, frozen=True):
     store_id: Identifier
     known: KnownSections
-    client_version: Version = "0.1.0"
+    client_version: Version = FIRST_CLIENT_VERSION
     """That version does not send it."""
     hold: Hold | None = None
     is_budget_exhausted: bool = False

@@ -1,0 +1,104 @@
+"""A replica's copy of the settings arrives after the restored epoch has made changes."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.coordinator import changes
+from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.genesis import decode_state
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.server.http import hash_token
+from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+from tests.coordinator.test_change_conflicts import build_command
+
+
+def restore_with_late_copy(coordinator, backup, new_changes):
+    """Return the report of the copy, which is not yet applied."""
+    settings = capture_settings(coordinator.state)
+    coordinator.restore_backup(backup)
+    for change in new_changes:
+        coordinator.apply_change(change)
+    coordinator.machine = CoordinatorMachine(decode_state(coordinator.create_backup()))
+    return ReportSettings("replica-3", 3, settings)
+
+
+def apply_around_restore(lost_changes, new_changes):
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    for change in lost_changes:
+        coordinator.apply_change(change)
+    coordinator.apply(restore_with_late_copy(coordinator, backup, new_changes))
+    return coordinator.state
+
+
+def draw_change(source):
+    store_id, offer_id, flag = source.choice("ab"), source.choice(["tea", "coffee"]), source.random() < 0.5
+    return source.choice(
+        [
+            changes.SetStoreToken(store_id, source.randbytes(32) if flag else None),
+            changes.RevokePreviousTokens(),
+            changes.SetExcluded(store_id, flag),
+            changes.SetBudgets(("a", "b"), period_limit=source.randint(1, 9)),
+            changes.SetBudgets((store_id,), max_increment_count=source.randint(1, 9)),
+            changes.UpsertStores((changes.Enrolment(store_id, "city" if flag else "rural", None, None),)),
+            changes.SetHoldout((store_id,)),
+            changes.UpdateOffers((offer_id,), is_paused=flag),
+            changes.UpdateOffers((offer_id,), value=source.randint(1, 9)),
+            changes.RetireOffers((offer_id,)),
+        ]
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_result_equals_that_of_all_changes_without_a_restore(seed):
+    source, reference = random.Random(seed), InMemoryCoordinator()
+    drawn = [draw_change(source) for _ in range(12)]
+    for change in drawn:
+        reference.apply_change(change)
+    state = apply_around_restore(drawn[:6], drawn[6:])
+    assert state.catalogue == reference.state.catalogue
+    assert {key: replace(each, recovery=None) for key, each in state.accounts.items()} == reference.state.accounts
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        changes.RevokePreviousTokens(),
+        changes.SetExcluded("a", is_excluded=True),
+        changes.ConfirmNewStores(("a", "b", "c")),
+        changes.RotateStoreTokens({"a": hash_token("new")}),
+    ],
+)
+def test_revocation_survives_another_change_of_its_store(change):
+    assert apply_around_restore([changes.SetStoreToken("a", None)], [change]).accounts["a"].token_hash is None
+
+
+@pytest.mark.parametrize("retires_others", [False, True])
+def test_recalls_survive_an_import_of_prices(retires_others):
+    recalls = [changes.UpdateOffers(("tea",), is_paused=True), changes.RetireOffers(("coffee",))]
+    prices = changes.UpsertOffers(tuple(Offer(each, value=2) for each in ("tea", "coffee", "new")), retires_others)
+    state = apply_around_restore([*recalls, changes.UpsertOffers((Offer("lost"),))], [prices])
+    expected = {"tea": (2, True), "new": (2, False)}
+    expected |= {} if retires_others else {"cocoa": (1, False), "lost": (1, False)}
+    assert {offer.offer_id: (offer.value, offer.is_paused) for offer in state.catalogue.offers} == expected
+
+
+def test_command_that_was_planned_before_the_copy_does_not_undo_its_recall():
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    coordinator.apply_change(changes.UpdateOffers(("tea",), is_paused=True))
+    report = restore_with_late_copy(coordinator, backup, [changes.SetExcluded("a", is_excluded=True)])
+    coordinator.apply(report, build_command(coordinator, "import", changes.UpsertOffers((Offer("tea", value=2),))))
+    assert coordinator.state.catalogue.offers[0].is_paused
+
+
+def test_confirmation_of_a_new_store_holds_unless_the_copy_shows_a_grant():
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    coordinator.reserve(seal_increment("b", 1))
+    coordinator.apply(restore_with_late_copy(coordinator, backup, [changes.ConfirmNewStores(("a", "b"))]))
+    assert [account.recovery is None for account in coordinator.state.accounts.values()] == [True, False, False]
