@@ -6,3 +6,4 @@
   because a state from 0.2 cannot tell whether it has merged them.
 - **Test.** `test_aggregator_is_replaced_without_its_key`, and the lost key in `tests/aggregator/test_processes.py`.
 - **Cost.** In that case, the operator's machine must reach the aggregator.
+- **Also.** Until its replay, a restored chain took its aggregator as unused. A change then needs `--replace` too.

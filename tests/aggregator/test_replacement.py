@@ -3,11 +3,12 @@
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from fedbandit.coordinator.change_api import check_new_change
 from fedbandit.coordinator.changes import SetAggregator
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.privacy.masking import create_mask
-from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.errors import InputError, ProtocolError
 from fedbandit.protocol.refusals import RefusalCode
 from tests.aggregator.harness import PUBLIC_KEY, InMemoryAggregator, InMemoryDriver, close_batch
 from tests.aggregator.test_cohorts import TEA, get_totals, upload_masked
@@ -99,3 +100,13 @@ def test_aggregator_is_replaced_without_its_key(is_key_recorded):
     assert coordinator.apply_change(SetAggregator(None, NEW_KEY, is_forced=True)).updated_count == 1
     merge_with_new_aggregator(coordinator, [3])
     assert coordinator.state.merged_count == get_totals(coordinator)[TEA][0] == 3
+
+
+def test_restored_chain_does_not_take_its_aggregator_as_unused_before_the_replay():
+    (coordinator, aggregator), change = create_parties(), SetAggregator(PUBLIC_KEY, NEW_KEY)
+    coordinator.restore_backup(coordinator.create_backup())
+    with pytest.raises(InputError, match="--replace"):
+        check_new_change(coordinator.state, change)
+    check_new_change(coordinator.state, SetAggregator(PUBLIC_KEY, NEW_KEY, is_forced=True))
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    check_new_change(coordinator.state, change)

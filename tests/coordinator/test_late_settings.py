@@ -102,3 +102,20 @@ def test_confirmation_of_a_new_store_holds_unless_the_copy_shows_a_grant():
     coordinator.reserve(seal_increment("b", 1))
     coordinator.apply(restore_with_late_copy(coordinator, backup, [changes.ConfirmNewStores(("a", "b"))]))
     assert [account.recovery is None for account in coordinator.state.accounts.values()] == [True, False, False]
+
+
+@pytest.mark.parametrize("is_finished, expected_previous", [(False, "replaced"), (True, "first")])
+def test_rotation_keeps_the_token_that_the_store_has_and_not_a_replaced_one(is_finished, expected_previous):
+    first, second = (changes.RotateStoreTokens({"a": hash_token(token)}) for token in ("first", "second"))
+    new_changes = [first, changes.RevokePreviousTokens(), second] if is_finished else [first, second]
+    account = apply_around_restore([changes.SetStoreToken("a", hash_token("replaced"))], new_changes).accounts["a"]
+    assert (account.token_hash, account.previous_token_hash) == (hash_token("second"), hash_token(expected_previous))
+
+
+def test_repeated_command_of_the_copy_does_not_undo_a_new_recall():
+    coordinator, resume = InMemoryCoordinator(), changes.UpdateOffers(("tea",), is_paused=False)
+    backup = coordinator.create_backup()
+    coordinator.apply_change(resume, "resume")
+    coordinator.apply(restore_with_late_copy(coordinator, backup, [changes.UpdateOffers(("tea",), is_paused=True)]))
+    coordinator.apply_change(resume, "resume")
+    assert coordinator.state.catalogue.offers[0].is_paused

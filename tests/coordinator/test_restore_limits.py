@@ -4,30 +4,21 @@ import shutil
 
 import pytest
 
-from fedbandit.coordinator.changes import RotateStoreTokens, SetStoreToken
-from fedbandit.coordinator.commands import ReportSettings
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.uploads import authenticate_store
-from fedbandit.server.http import hash_token
+from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.protocol.catalogue import Offer
 from tests.aggregator.harness import InMemoryDriver
 from tests.aggregator.test_restores import create_parties, merge_increments, set_checkpoint_interval
 from tests.client.harness import Coordinator, ManualClock, SnapshotClient, Store
 from tests.client.test_budget import spend_budget
 from tests.client.test_customer_filter import list_sums, open_store, release_round
-from tests.coordinator.harness import InMemoryCoordinator
+from tests.coordinator.test_late_settings import apply_around_restore
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 
 
-def test_replaced_token_stays_invalid_if_its_copy_arrives_after_a_new_rotation():
-    coordinator = InMemoryCoordinator()
-    backup = coordinator.create_backup()
-    coordinator.apply_change(SetStoreToken("a", hash_token("second")))
-    settings = capture_settings(coordinator.state)
-    coordinator.restore_backup(backup)
-    coordinator.apply_change(RotateStoreTokens({"a": hash_token("third")}))
-    coordinator.apply(ReportSettings("replica-3", 3, settings))
-    assert authenticate_store(coordinator.state, "a", hash_token("a")) is None
+def test_end_date_survives_if_its_copy_arrives_after_a_new_import_of_the_same_offer():
+    state = apply_around_restore([UpsertOffers((Offer("tea", end_s=9),))], [UpsertOffers((Offer("tea", value=2),))])
+    assert state.catalogue.offers[0].end_s == 9
 
 
 def test_snapshot_spends_nothing_if_no_copy_of_the_settings_shows_later_grants(tmp_path):

@@ -31,6 +31,13 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
             _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
     elif isinstance(change, changes.SetHoldout) and change.offer_ids:
         _check_holdout(state, change)
+    elif isinstance(change, changes.SetAggregator) and not change.is_forced:
+        is_unread = state.recovery is not None and state.is_replaying_batches
+        if is_unread and change.public_key != state.aggregation.current_key:
+            raise InputError(
+                "the chain has not read its aggregator since the restore, and stores may have used it; "
+                "if that aggregator is lost, add --replace"
+            )
 
 
 def build_change_reply(state: CoordinatorState, command: ApplyChange) -> changes.ChangeReply:

@@ -13,7 +13,7 @@ from fedbandit.coordinator.change_conflicts import record_stripes
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.late_settings import is_confirmed_as_new, keep_current_changes
-from fedbandit.coordinator.operator_commands import Plan, write_plan
+from fedbandit.coordinator.operator_commands import Plan, record_outcome, write_plan
 from fedbandit.coordinator.settings import Settings
 from fedbandit.coordinator.state import CoordinatorState, Recovery
 from fedbandit.protocol.view import ViewVersion
@@ -112,6 +112,12 @@ def _adopt_late_settings(state: CoordinatorState, recovery: Recovery, settings: 
     _write_settings(state, merged)
     if settings.admin_token_epoch >= recovery.admin_token_epoch:
         state.admin_token_hash = merged.admin_token_hash
+    outcomes = settings.change_outcomes | state.change_outcomes
+    receipts = {key: each for key, each in settings.change_receipts.items() if key not in state.change_outcomes}
+    receipts |= state.change_receipts
+    state.change_outcomes, state.change_receipts = {}, {}
+    for command_id, outcome in outcomes.items():
+        record_outcome(state, command_id, outcome, receipts.get(command_id))
     # The result counts as a change of this epoch, so that it supersedes the copies of both.
     state.change_count = max(state.change_count, settings.last_change.number) + 1
     record_stripes(state, None)

@@ -77,13 +77,16 @@ def _merge_offers(recovery: Recovery, current: Catalogue, earlier: Catalogue) ->
 
 
 def _merge_accounts(recovery: Recovery, current: Iterable[Account], earlier: Iterable[Account]) -> Iterable[Account]:
-    """A rotation does not apply to a store that `earlier` has revoked."""
+    """A rotation does not apply to a store that `earlier` has revoked, and overlaps with the token of `earlier`."""
     accounts = {account.store_id: account for account in earlier}
     for account in current:
         store_id = account.store_id
         merged = accounts.get(store_id, account)
         if merged.token_hash is not None and _is_written(recovery, "rotation", store_id):
-            merged = replace(merged, token_hash=account.token_hash, previous_token_hash=account.previous_token_hash)
+            previous_hash = account.previous_token_hash
+            if previous_hash is not None and not _is_written(recovery, "rotated_token", previous_hash.hex()):
+                previous_hash = merged.previous_token_hash or merged.token_hash
+            merged = replace(merged, token_hash=account.token_hash, previous_token_hash=previous_hash)
         accounts[store_id] = _copy_written_fields(recovery, store_id, account, merged, _STORE_FIELDS)
     return accounts.values()
 
@@ -122,6 +125,7 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
             yield "token", [change.store_id]
         case changes.RotateStoreTokens():
             yield "rotation", change.token_hashes
+            yield "rotated_token", [token_hash.hex() for token_hash in change.token_hashes.values()]
         case changes.RevokePreviousTokens():
             pass  # `merge_settings` ends each overlap that any copy shows as ended.
         case changes.SetExcluded():
