@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import click
@@ -21,7 +21,7 @@ from mabwiser.mab import MAB, LearningPolicy
 from river.bandit import UCB
 from vowpalwabbit import Workspace
 
-from fedbandit import StoreClient, TerminalClient
+from fedbandit import StorageError, StoreClient, TerminalClient
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.learning.store.planner import Seal, SharingStatus, StorePlanner
@@ -200,7 +200,8 @@ def measure_scenarios(
             raise click.ClickException(f"the scenarios did not take place: {client.get_status()}")
         cluster.resume_replica(0)
     latencies["empty call"] = measure_latency_us(lambda: None, duration_s)
-    with start_agent(paths["agent"]) as (process, url), TerminalClient(url) as terminal:
+    # Closing the terminal reports the outcomes that the killed agent never received.
+    with suppress(StorageError), start_agent(paths["agent"]) as (process, url), TerminalClient(url) as terminal:
         latencies["through the agent"] = measure_latency_us(create_fedbandit_checkout(terminal), duration_s)
         process.send_signal(signal.SIGSTOP)
         latencies["frozen agent"] = measure_latency_us(create_fedbandit_checkout(terminal), duration_s / 3)
