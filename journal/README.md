@@ -3,6 +3,9 @@
 One file per design decision, with what was tried and what failed. Figures are those of the commit that each entry names;
 `docs/` has the current ones.
 
+The files named `k*`, `t*` and `n-*`, which are not listed here, each describe one bug or a few related ones: who found it, its symptom, cause, fix and test.
+`k` and a number is a known bug of the product, `t` and a number one of the tests, and `n-` one found later. Search for a number, such as `K76`, to find its file.
+
 ## Learner
 
 - [One model and a per-customer budget](learner.md)

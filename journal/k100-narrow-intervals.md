@@ -1,4 +1,4 @@
-# Intervals excluded the truth
+# K100: Intervals excluded the truth
 
 - **Found by:** An independent tester (a model) of campaigns.
 - **Symptom:** Offers without any redemption showed 0.8% to 4.7%. In one process, a true 0.03% that had waited a day

@@ -1,4 +1,4 @@
-# 10,000 offers took 8.5 GB
+# K101: 10,000 offers took 8.5 GB
 
 - **Found by:** An independent tester (a model) of campaigns.
 - **Symptom:** Twenty increments stalled the estimator for minutes.

@@ -1,4 +1,4 @@
-# A moved store's view lacked its increments
+# K102: A moved store's view lacked its increments
 
 - **Found by:** An independent tester (a model) of operations.
 - **Symptom:** After `stores import` moved a store, its view's checksum had no rows.

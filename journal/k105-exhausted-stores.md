@@ -1,4 +1,4 @@
-# "Out of budget" omitted stores with customer keys
+# K105: "Out of budget" omitted stores with customer keys
 
 - **Found by:** An independent tester (a model) of the dashboard.
 - **Symptom:** A store whose `reached_limit` was `all_customers` showed a full budget.

@@ -1,4 +1,4 @@
-# Faulty stores moved regret and rates too far (partly fixed)
+# K107: Faulty stores moved regret and rates too far (partly fixed)
 
 - **Found by:** The benchmark of faulty stores, run by a model.
 - **Symptom:** 1% of the stores raised the others' regret by 32% on `similar-stores`. Among stores on 0.1 they moved a

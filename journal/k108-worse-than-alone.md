@@ -1,4 +1,4 @@
-# Some chains do worse than their stores alone (open)
+# K108: Some chains do worse than their stores alone (open)
 
 - **Found by:** The regret benchmark, run by a model.
 - **Symptom:** Three of 48 random chains do worse than their stores alone, by up to 1.25. With 100 stores of four

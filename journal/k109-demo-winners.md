@@ -1,4 +1,4 @@
-# A short demo named opposite winners
+# K109: A short demo named opposite winners
 
 - **Found by:** An independent tester (a model) of the dashboard.
 - **Symptom:** The headline and the tiles of a 15-second demo disagreed. The aggregator ignored `--port`.

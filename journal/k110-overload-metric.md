@@ -1,4 +1,4 @@
-# `overloaded` refusals were in no metric
+# K110: `overloaded` refusals were in no metric
 
 - **Found by:** An independent tester (a model) of operations.
 - **Symptom:** Most of 30 concurrent downloads got 503, and `fedbandit_responses_total` did not change.

@@ -1,4 +1,4 @@
-# Small errors of the dashboard
+# K111: Small errors of the dashboard
 
 - **Found by:** An independent tester (a model) of the dashboard.
 - **Symptom:** "<1%: too close to call" after many offers were added, a gain of ±17% with one offer, no result for a

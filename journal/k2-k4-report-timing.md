@@ -1,4 +1,4 @@
-# K2 to K4, K7 and T5: the timing of reports misled stores
+# K2, K3, K4, K7 and T5: the timing of reports misled stores
 
 **Found.** An independent tester (a model) of campaigns saw stores serve bad offers with nightly imports, and with one slow offer. No simulation showed it, because the simulator skipped the delay model.
 

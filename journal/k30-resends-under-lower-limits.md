@@ -1,4 +1,4 @@
-# Resends under lower limits
+# K30: Resends under lower limits
 
 - **Found by** an independent tester (a model) of the operator's tools. After `set-budget` lowered a limit, a restore refused acknowledged increments for good.
 - **Cause.** Resends were checked against the restored state's limits, and the store gave up a refused one.

@@ -1,4 +1,4 @@
-# Renewal on a lower period index
+# K31: Renewal on a lower period index
 
 - **Found by** an independent tester (a model) of privacy. After a restore, customers lost twice the limit.
 - **Cause.** The store took any different period index for the end of a period.

@@ -1,4 +1,4 @@
-# Resends of a later period
+# K32: Resends of a later period
 
 - **Found by** an independent tester (a model) of the operator's tools. After a restore, resends got `too_early` for a whole budget period.
 - **Cause.** The restored period index was lower than the one that the resend named.

@@ -1,4 +1,4 @@
-# Uncounted masked resends
+# K33: Uncounted masked resends
 
 - **Found by** an independent tester (a model) of privacy. After a rollback of the aggregator and a restore, a resend was acknowledged but not counted.
 - **Cause.** The coordinator took the store's word that a batch held it.

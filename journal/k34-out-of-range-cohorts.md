@@ -1,4 +1,4 @@
-# Out-of-range cohorts
+# K34: Out-of-range cohorts
 
 - **Found by** an independent tester (a model) of privacy. Their members were acknowledged, but their values were dropped.
 - **Cause.** A merged batch acknowledged every member.

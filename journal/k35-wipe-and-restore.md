@@ -1,4 +1,4 @@
-# A wiped store and a restored coordinator charged customers twice
+# K35: A wiped store and a restored coordinator charged customers twice
 
 - **Found by** an independent tester (a model) of privacy. Each had lost the same grants, and the store spent a second budget.
 - **Cause.** A new state trusted a ledger that a restore had rewound.

@@ -1,4 +1,4 @@
-# A second restore lowered the epoch
+# K36: A second restore lowered the epoch
 
 - **Found by** an independent tester (a model) of the operator's tools. After a restore with a clock ahead, stores rejected every
   reply of the next one.

@@ -1,4 +1,4 @@
-# A restore skipped a change that overlapped the backup
+# K38: A restore skipped a change that overlapped the backup
 
 - **Found by** an independent tester (a model) of the operator's tools. A confirmed recall or revocation was lost.
 - **Cause.** A record held the change count that the command had read, not the one that it got.

@@ -1,4 +1,4 @@
-# A restore omitted changes from the API, and applied failed commands
+# K39: A restore omitted changes from the API, and applied failed commands
 
 - **Found by** an independent tester (a model) of the operator's tools. Revoked tokens worked again.
 - **Cause.** The only source was the operator's list of requests, written before their outcome was known.

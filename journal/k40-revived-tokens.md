@@ -1,4 +1,4 @@
-# A restore revived replaced tokens
+# K40: A restore revived replaced tokens
 
 - **Found by** an independent tester (a model) of the operator's tools. A lost admin token worked after a second restore, and a
   rotated store token after one.

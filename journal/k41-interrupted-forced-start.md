@@ -1,4 +1,4 @@
-# An interrupted forced start
+# K41: An interrupted forced start
 
 - **Found by** an independent tester (a model) of the operator's tools. The repeated command called the data directory empty.
 - **Cause.** The log was archived before the genesis was written.

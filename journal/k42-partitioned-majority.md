@@ -1,4 +1,4 @@
-# A forced start took a partitioned majority as stopped
+# K42: A forced start took a partitioned majority as stopped
 
 - **Found by** an independent tester (a model) of the operator's tools. Two epochs acknowledged uploads. A restore into the
   operator's copy of a directory also reported success.

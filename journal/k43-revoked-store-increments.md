@@ -1,4 +1,4 @@
-# A restore silently lost a revoked store's increments
+# K43: A restore silently lost a revoked store's increments
 
 - **Found by** an independent tester (a model) of the operator's tools. Its ledger was empty, and nothing reported it.
 - **Cause.** The restored state includes the revocation, so the store cannot resend.

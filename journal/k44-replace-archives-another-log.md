@@ -1,4 +1,4 @@
-# `replicas replace` archived another replica's log
+# K44: `replicas replace` archived another replica's log
 
 Found by an independent tester (a model) of the operator's tools. With one absolute `data_directory` for all replicas,
 `replace` moved away the last log, on the operator's host.

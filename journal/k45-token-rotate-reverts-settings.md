@@ -1,4 +1,4 @@
-# A repeated `token rotate` reverted admin.toml
+# K45: A repeated `token rotate` reverted admin.toml
 
 Found by an independent tester (a model) of the operator's tools. After a failed run and a rotation of the authority,
 new store files trusted the retired authority.

@@ -1,4 +1,4 @@
-# `set-privacy` did not switch, and `write-configs` reverted an edit
+# K46: `set-privacy` did not switch, and `write-configs` reverted an edit
 
 Found by independent testers (models) of privacy and of the operator's tools. Both happened after `aggregator_key` was
 edited in a store.toml.

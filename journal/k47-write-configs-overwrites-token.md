@@ -1,4 +1,4 @@
-# `write-configs` overwrote a rotated token
+# K47: `write-configs` overwrote a rotated token
 
 Found by an independent tester (a model) of the operator's tools. A store whose token was rotated during `write-configs`
 got 401 with its new file.

@@ -1,4 +1,4 @@
-# A repeated import kept a truncated store.toml
+# K48: A repeated import kept a truncated store.toml
 
 Found by an independent tester (a model) of the operator's tools. The disk filled during `stores import`, and the repeat
 took a partial file as complete.

@@ -1,4 +1,4 @@
-# An interrupted `replicas add` could not be repeated
+# K49: An interrupted `replicas add` could not be repeated
 
 Found by an independent tester (a model) of the operator's tools. The repeat refused a deployment of four replicas.
 

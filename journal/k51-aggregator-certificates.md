@@ -1,4 +1,4 @@
-# The aggregator's certificates could not be renewed
+# K51: The aggregator's certificates could not be renewed
 
 Found by an independent tester (a model) of platforms. An aggregator that was created 830 days earlier did not serve,
 and no command renewed it.

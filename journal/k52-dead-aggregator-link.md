@@ -1,4 +1,4 @@
-# A dead aggregator could not be replaced
+# K52: A dead aggregator could not be replaced
 
 - **Found by** an independent tester (a model) of privacy. `aggregator connect` took the link of a discarded aggregator, and then refused the
   right one. A lost log or `memo_key` also stopped masked stores for good.

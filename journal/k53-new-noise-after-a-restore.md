@@ -1,4 +1,4 @@
-# New draws of the coordinator's noise after a restore
+# K53: New draws of the coordinator's noise after a restore
 
 - **Found by** a review (by a model) of privacy. After each restore, a dishonest aggregator could have an increment merged again, from
   an unused memo or by denying its batch, and average the coordinator's noise.

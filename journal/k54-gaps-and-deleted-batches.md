@@ -1,4 +1,4 @@
-# Resends beyond 64 gaps, and backups from before the retained batches
+# K54: Resends beyond 64 gaps, and backups from before the retained batches
 
 - **Found by** a review (by a model) of [restores](restores.md).
 - **Cause.** An account kept 64 gaps. A wiped store reused sequence numbers below the aggregator's watermark. A checkpoint holds totals, but no rows.

@@ -1,4 +1,4 @@
-# A long non-ASCII store ID exceeded the file name limit
+# K58: A long non-ASCII store ID exceeded the file name limit
 
 Found by independent testers (models) of platforms and of the operator's tools. `stores import`, `write-configs` and
 `coupons split` failed with "File name too long".

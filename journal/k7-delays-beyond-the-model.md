@@ -1,4 +1,4 @@
-# Delays could exceed the longest that a store could model
+# K7: Delays could exceed the longest that a store could model
 
 - **Found by:** an independent reviewer (a model), as a lead.
 - **Symptom:** Windows go to 180 days, but the longest median delay was 12. A delay of 600 s raised the loss of a small

@@ -1,4 +1,4 @@
-# A store never shared again after its damaged file was moved away
+# K90: A store never shared again after its damaged file was moved away
 
 - **Found by** an independent tester (a model) of the clients. After the documented recovery, every account was spent.
 - **Cause.** The charged keys were only in that file, so the ledger's cost had to count against every customer.

@@ -1,4 +1,4 @@
-# One upload had unbounded weight
+# K92: One upload had unbounded weight
 
 - **Found by:** An independent tester (a model) of privacy.
 - **Symptom:** An upload with reversed times made the best offer the worst, and two crashed the estimator.

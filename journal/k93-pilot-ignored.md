@@ -1,4 +1,4 @@
-# A small pilot was ignored
+# K93: A small pilot was ignored
 
 - **Found by:** An independent tester (a model) of campaigns.
 - **Symptom:** 100 running stores of 4,000 got the weight 0, and `offers rank` showed the prior with a fresh evidence

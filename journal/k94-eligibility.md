@@ -1,4 +1,4 @@
-# An offer that few stores sell got five times its rate
+# K94: An offer that few stores sell got five times its rate
 
 - **Found by:** An independent tester (a model) of campaigns.
 - **Symptom:** A true 12% was ranked above 20%.

@@ -1,4 +1,4 @@
-# Retiring offers discarded the others' evidence
+# K95: Retiring offers discarded the others' evidence
 
 - **Found by:** An independent tester (a model) of campaigns.
 - **Symptom:** The two remaining offers of 60 returned to the prior.

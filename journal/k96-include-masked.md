@@ -1,4 +1,4 @@
-# `include` did not restore masked evidence
+# K96: `include` did not restore masked evidence
 
 - **Found by:** An independent tester (a model) of operations.
 - **Symptom:** Increments merged during an exclusion never counted.

@@ -1,4 +1,4 @@
-# A row of an unknown store crashed the estimator
+# K97: A row of an unknown store crashed the estimator
 
 - **Found by:** An independent tester (a model) of operations.
 - **Symptom:** After a restore, every run raised IndexError.

@@ -1,4 +1,4 @@
-# A tiny budget published an undecodable model
+# K98: A tiny budget published an undecodable model
 
 - **Found by:** An independent tester (a model) of privacy.
 - **Symptom:** With `period_limit` 1, stores rejected every view.

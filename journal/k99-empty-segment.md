@@ -1,4 +1,4 @@
-# A segment without uploads lowered the rates
+# K99: A segment without uploads lowered the rates
 
 - **Found by:** An independent tester (a model) of the dashboard.
 - **Symptom:** A true 11.7% showed as 3.9% in that segment. In one process, 600 warm passes gave 0.4 to 0.8 of the

@@ -1,4 +1,4 @@
-# `centralized` missed an offer that became the best
+# T1: `centralized` missed an offer that became the best
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** A poor offer rises to 1.5 times the best rate in 1,500 stores. In 3 of 4 fresh seeds (100 to 103), the

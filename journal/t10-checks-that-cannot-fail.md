@@ -1,4 +1,4 @@
-# The demo's audit missed overcharged customers, and the upgrade run hid an error
+# T10: The demo's audit missed overcharged customers, and the upgrade run hid an error
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** The audit passed however often one customer key was charged. The upgrade run caught every `ProtocolError` of 0.1.0's operator.

@@ -1,4 +1,4 @@
-# The exactly-once checker read only the checksum
+# T2: The exactly-once checker read only the checksum
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** With every evidence row written twice, the fault runs passed.

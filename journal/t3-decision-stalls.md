@@ -1,4 +1,4 @@
-# No check saw a decision that stalled for seconds
+# T3: No check saw a decision that stalled for seconds
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** `check_decisions_never_wait` and the demo's audit passed while decisions waited between two requests.

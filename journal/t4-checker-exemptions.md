@@ -1,4 +1,4 @@
-# The fault checkers exempted a copied store for the whole run
+# T4: The fault checkers exempted a copied store for the whole run
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** After one wipe, restore or clone, three checkers ignored that store. No run combined a copy with a restore

@@ -1,4 +1,4 @@
-# The simulator skipped the stores' delay model
+# T5: The simulator skipped the stores' delay model
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** The published regret omitted K1 to K4, and the equality test patched the model out.

@@ -1,4 +1,4 @@
-# The conformance test hardly checked regret
+# T6: The conformance test hardly checked regret
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** `test_uploads_and_regret_agree` allowed 0.15 plus three standard errors, which was ±0.49 to ±0.79.

@@ -1,4 +1,4 @@
-# Stores upload before any redemption can arrive (open)
+# T7: Stores upload before any redemption can arrive (open)
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** With every redemption one hour late, 400 stores make 1.1 uploads each in that hour, and spend 71% of their keyless accounts.

@@ -1,4 +1,4 @@
-# Tests of pacing, calibration and small chains had been deleted (partly open)
+# T8: Tests of pacing, calibration and small chains had been deleted (partly open)
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** The rebuilt learner had no test of budget pacing, calibrated variances, small chains or unrelated stores.

@@ -1,4 +1,4 @@
-# The test of a planted factor had been moved to a larger chain
+# T9: The test of a planted factor had been moved to a larger chain
 
 - **Found by:** an independent reviewer (a model) of the tests.
 - **Symptom:** At 600 stores, `centralized` found a factor of 0.3 at 0.205, outside the test's 30%, and the test was moved to 2,000 stores.
