@@ -310,7 +310,7 @@ def test_reports_reach_an_agent_with_an_older_view(store, agent, open_terminal):
 
 @pytest.fixture(params=["blocked", "refused"])
 def failing_reports(request, agent):
-    """Fails each batch that has a report. Yields the paths of the requests with a `Terminal-Id` since the first."""
+    """Fails each batch that has a report. Yields the paths of those, of later refreshes and of the departure."""
     paths, may_continue = [], threading.Event()
 
     def fail_batch(handler):
@@ -319,10 +319,11 @@ def failing_reports(request, agent):
             if request.param == "blocked":
                 may_continue.wait()
             raise ConnectionResetError
-        if paths and api.TERMINAL_ID_HEADER in handler.headers:
-            paths.append(handler.path)
         if handler.path == api.DEPARTURES_PATH:
+            paths.append(handler.path)
             may_continue.set()
+        elif paths and api.TERMINAL_ID_HEADER in handler.headers:
+            paths.append(handler.path)
 
     agent.on_request = fail_batch
     yield paths
