@@ -13,8 +13,11 @@ from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult, StoreClient
 from fedbandit.client import blocklist, engine, state_writer, store_client
+from fedbandit.client.audit import read_releases
 from fedbandit.client.copy_detector import CopyDetector
+from fedbandit.client.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.database import FILE_NAME, Database
+from fedbandit.client.kept_outcomes import read_kept_outcomes
 from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.state_writer import StateWriter
 from fedbandit.coordinator.changes import UpdateOffers
@@ -296,3 +299,21 @@ def test_outcome_during_a_wait_for_the_disk_changes_no_sync_and_no_request(tmp_p
         return sync_times_s, store.link.exchanges
 
     assert observe_store(has_outcomes=True) == observe_store(has_outcomes=False)
+
+
+def test_export_and_audit_include_the_overflow_file_and_keep_it(store):
+    def time_out_at_the_seal(unsaved, on_wait, **options):
+        if Table.RELEASES not in unsaved.tables:
+            return commit_records(unsaved, on_wait, **options)
+        store.client.record_outcome(foreign_code, True)
+        on_wait()
+        raise StorageError("timeout")
+
+    foreign_code = Coupon(compute_store_tag("other") + "0" * 10, False, 0).code
+    commit_records, store.client._writer.commit_records = store.client._writer.commit_records, time_out_at_the_seal
+    store.release_increment()
+    store.crash_client()
+    for _ in range(2):
+        assert [each.coupon_code for each in read_kept_outcomes(store.directory)] == [foreign_code]
+        assert [each.sequence for each in read_releases(store.directory)] == [1]
+    store.start_client()

@@ -6,7 +6,7 @@ import msgspec
 
 from fedbandit.client.accountant import Accountant
 from fedbandit.client.database import FILE_NAME
-from fedbandit.client.database_reader import read_records
+from fedbandit.client.overflow_file import read_saved_records
 from fedbandit.client.records import Records, Table
 from fedbandit.client.releases import Release, ReleaseState
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
@@ -70,14 +70,14 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
 
 def read_releases(state_directory: Path) -> list[Release]:
     """Return every increment that the store has sealed, in ascending order of sequence number."""
-    return list(read_records(state_directory / FILE_NAME, [Table.RELEASES]).decode_rows(Table.RELEASES, Release))
+    return list(read_saved_records(state_directory, [Table.RELEASES]).decode_rows(Table.RELEASES, Release))
 
 
 def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditReport:
     path = state_directory / FILE_NAME
     if not path.exists():
         raise StorageError(f"{path} does not exist, so store {config.store_id} has never run with this state directory")
-    records = read_records(path, [Table.SECTIONS, Table.RELEASES, Table.KEY_CHARGES])
+    records = read_saved_records(state_directory, [Table.SECTIONS, Table.RELEASES, Table.KEY_CHARGES])
     accountant = Accountant(config.privacy, records, Records())
     releases = [_describe_release(release) for release in records.decode_rows(Table.RELEASES, Release)]
     return AuditReport(

@@ -8,8 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedbandit.client.database import FILE_NAME
-from fedbandit.client.database_reader import read_records
+from fedbandit.client.overflow_file import read_saved_records
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
 
@@ -66,5 +65,5 @@ class KeptOutcomes:
 
 def read_kept_outcomes(state_directory: Path) -> list[KeptOutcome]:
     """Return them oldest first. The store may be running."""
-    records = read_records(state_directory / FILE_NAME, [Table.KEPT_OUTCOMES])
+    records = read_saved_records(state_directory, [Table.KEPT_OUTCOMES])
     return list(records.decode_rows(Table.KEPT_OUTCOMES, KeptOutcome))

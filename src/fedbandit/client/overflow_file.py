@@ -4,6 +4,7 @@ Invariant: it is applied only to a state that has every earlier change and no la
 """
 
 import zlib
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -11,7 +12,7 @@ from typing import Literal
 import msgspec
 
 from fedbandit.client.database import FILE_NAME
-from fedbandit.client.database_reader import convert_read_errors
+from fedbandit.client.database_reader import convert_read_errors, read_records
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.files import write_private_file
@@ -36,6 +37,13 @@ class OverflowFile:
         write_private_file(self._path, _compute_checksum(body) + body)
 
     def load_records(self, committed_number: int) -> Records:
+        """Like `read_changes`, for the owner of the state directory."""
+        records = self.read_changes(committed_number)
+        if not records.tables:
+            self.delete_file()  # The snapshots of a restored state would reach its numbers.
+        return records
+
+    def read_changes(self, committed_number: int) -> Records:
         """Return the changes that the snapshot `committed_number` lacks, or raise `StorageError`."""
         records = Records()
         with convert_read_errors(self._path), suppress(FileNotFoundError, NotADirectoryError):
@@ -45,13 +53,18 @@ class OverflowFile:
                 overflow = decode_message(body, _Overflow)
                 if overflow.base_number <= committed_number < overflow.snapshot_number:
                     records.tables.update(overflow.tables)
-                    return records
-            self.delete_file()  # The snapshots of a restored state would reach its numbers.
         return records
 
     def delete_file(self) -> None:
         with suppress(OSError):  # `load_records` ignores a file that a commit has superseded.
             self._path.unlink()
+
+
+def read_saved_records(directory: Path, tables: Collection[Table]) -> Records:
+    """Return `tables` as a restart would load them, or raise `StorageError`. The store may be running."""
+    records = read_records(directory / FILE_NAME, {Table.SECTIONS, *tables})
+    records.apply_changes(OverflowFile(directory).read_changes(records.snapshot_number))
+    return records
 
 
 def _compute_checksum(body: bytes) -> bytes:
