@@ -21,11 +21,12 @@ from mabwiser.mab import MAB, LearningPolicy
 from river.bandit import UCB
 from vowpalwabbit import Workspace
 
-from fedbandit import StorageError, StoreClient, TerminalClient
+from fedbandit import StoreClient, TerminalClient
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.learning.store.planner import Seal, SharingStatus, StorePlanner
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.local_cluster import LocalCluster
 
