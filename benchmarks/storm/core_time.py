@@ -33,6 +33,11 @@ EXCHANGES_PER_ROUND = 300
 SEQUENCE_COUNT = 4
 
 
+class ReadyCoordinator(Coordinator):
+    is_ready = True
+    """No `ClockReporter` runs here to confirm the logged time."""
+
+
 def time_requests(coordinator: Coordinator, queue: list, requests: list[StoreRequest], times_s: Counter[str]) -> None:
     """Every command is applied, and a third of the requests are also received and answered."""
     machine, decode_requests = coordinator.group_commit.replicated.machine, msgspec.msgpack.Decoder(list[StoreRequest])
@@ -54,7 +59,7 @@ def time_requests(coordinator: Coordinator, queue: list, requests: list[StoreReq
             receive=received_s - start_s, apply=applied_s - received_s, answer=time.process_time() - applied_s
         )
         if {response.status for response in responses} != {200}:
-            raise AssertionError(f"a request was refused: {responses}")
+            raise AssertionError(f"a request was refused: {next(each for each in responses if each.status != 200)}")
 
 
 @click.command(help=__doc__)
@@ -65,14 +70,13 @@ def main(store_count: int) -> None:
     queue, random_source, machine = [], random.Random(0), CoordinatorMachine()
     group_commit = SimpleNamespace(
         replicated=SimpleNamespace(machine=machine),
-        is_available=True,
         enqueue=lambda command, callback: queue.append((command, callback)),
     )
     with tempfile.TemporaryDirectory() as directory:
         options = DeploymentOptions(catalogue=catalogue)
         deployment = create_deployment(Path(directory), options, stores, write_store_files=False)
         config, configs = load_replica_config(deployment.replica_config_paths[0]), deployment.store_configs.values()
-        coordinator = Coordinator(config, group_commit, config.clock, {})
+        coordinator = ReadyCoordinator(config, group_commit, config.clock, {})
     state = machine.state = genesis.create_state(
         time_s=time.time() + DAY_S,  # Without ticks, logged time must not fall behind the clock.
         admin_token_hash=b"",
