@@ -8,3 +8,4 @@
 - **Test.** `test_checkpoint_acknowledges_only_its_members_through_two_restores`, and one in `tests/aggregator/test_replacement.py`.
 - **Cost.** One request and log command per 1,000 stores in such a replay, and the ranges in both states. The aggregator's snapshot has
   a trailing field that 0.2 ignores. Gaps below a store's 16 highest ranges count as included.
+- **Open.** Those gaps, and what 0.2 deleted (`tests/coordinator/test_restore_limits.py`). An exact record would grow without a bound.

@@ -5,8 +5,10 @@ import shutil
 import pytest
 
 from fedbandit.coordinator.changes import UpsertOffers
-from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.refusals import Refusal
 from tests.aggregator.harness import InMemoryDriver
+from tests.aggregator.test_cohorts import upload_masked
 from tests.aggregator.test_restores import create_parties, merge_increments, set_checkpoint_interval
 from tests.client.harness import Coordinator, ManualClock, SnapshotClient, Store
 from tests.client.test_budget import spend_budget
@@ -49,3 +51,21 @@ def test_backup_from_before_the_retained_batches_recovers_all_evidence():
     coordinator.restore_backup(backup)
     InMemoryDriver(coordinator, aggregator).run_steps()
     assert len(coordinator.state.evidence) == expected_byte_count
+
+
+@set_checkpoint_interval(1)
+def test_resend_of_a_lost_batch_is_refused_below_many_gaps_in_its_stores_sequence_numbers():
+    coordinator, aggregator = create_parties()
+    backup = coordinator.create_backup()
+    merge_increments(coordinator, aggregator, [1])
+    lost = upload_masked(coordinator, "a", 2)
+    coordinator.restore_backup(backup)
+    merge_increments(coordinator, aggregator, range(3, 45, 2))
+    coordinator.restore_backup(backup)
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert isinstance(coordinator.resend(lost), Refusal)
+
+
+def test_offline_holdout_serves_other_offers_after_the_end_of_a_postponed_fixed_offer():
+    catalogue = Catalogue((Offer("tea", start_s=10, end_s=20), Offer("coffee"))).specialize("city", ("tea",), 5)
+    assert any(offer.is_active(25) for offer in catalogue.offers)
