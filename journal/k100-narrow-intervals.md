@@ -11,3 +11,5 @@
   100%.
 - **Test:** `tests/learning/test_summary.py`.
 - **Cost:** Offers with few rows have wider intervals than the model gives them.
+- **Open:** The stores' model shows 1.2% to 4.6% for a true 0.03% whose 30 s window closed a day ago (three seeds).
+  `test_assumed_delay_does_not_overrule_finished_evidence_in_the_stores_model` is expected to fail.

@@ -9,3 +9,5 @@
 - **Cost.** A file per replica.
 - **Open.** A change in no surviving copy has no record. A copy that arrives after new changes is ignored for the fields
   that those set ([details](n-late-copy-loses-revocation.md)).
+  No fix can recover a change without a record, so `test_restore_keeps_a_change_of_the_api_that_is_in_no_copy_of_the_settings`
+  is expected to fail.

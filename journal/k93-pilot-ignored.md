@@ -11,3 +11,5 @@
   rolled out stays without weight, because its contacts have no first time.
 - **Test:** `tests/coordinator/test_estimates.py` and `tests/learning/test_changing_chain.py`.
 - **Cost:** Each publication logs 11 more bytes per offer and segment.
+- **Open:** The pilot that 0.2.0 had rolled out.
+  `test_pilot_keeps_its_weight_if_the_other_stores_connected_before_the_upgrade` is expected to fail.

@@ -12,3 +12,6 @@
 - **Test:** `tests/learning/test_changing_chain.py`.
 - **Cost:** Regret is 0.94 ± 0.04 of the earlier on ten random chains of 1,500 stores without stock-outs. After a
   lasting fall of the eligible share to a half, new rows count a quarter until the older ones are evicted.
+- **Open:** A stock-out within a launch's first 40 s gives 9% to 12% for a true 18% for some minutes. In one process, 20
+  short runs before it and 40 during it give 0.55 times the truth, as the mean of 12 seeds.
+  `test_stock_out_after_the_first_runs_of_a_launch_keeps_the_rate` is expected to fail with the stock-out, and passes without it.

@@ -196,6 +196,15 @@ def test_status_copies_changes_of_the_api_for_a_restore(tmp_path):
         assert chain.admin.get_store("003").token_hash is None
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="no surviving file has a record of the change")
+def test_restore_keeps_a_change_of_the_api_that_is_in_no_copy_of_the_settings(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        chain.admin.submit_change(SetStoreToken("003", None))
+        restore_after_loss(chain, backup_path, ["data", "settings.*"])
+        assert chain.admin.get_store("003").token_hash is None
+
+
 def test_restore_repeats_the_recorded_commands_if_the_operators_copy_is_damaged(tmp_path):
     with run_chain(tmp_path / "chain") as chain:
         chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")

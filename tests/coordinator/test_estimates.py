@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from fedbandit.coordinator.admin.dashboard import describe_campaign
 from fedbandit.coordinator.admin.offer_reports import rank_offers
@@ -81,6 +82,15 @@ def test_tiny_budget_or_value_gives_a_model_that_decodes(change):
 def test_pilot_keeps_its_weight_when_the_other_stores_connect():
     coordinator = create_pilot(4000)
     connect_stores(coordinator, 4000)
+    assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the contacts of 0.2.0 have no first time")
+def test_pilot_keeps_its_weight_if_the_other_stores_connected_before_the_upgrade():
+    coordinator = create_pilot(4000)
+    connect_stores(coordinator, 4000)
+    contacts = coordinator.state.contacts
+    contacts.update({store_id: replace(contact, first_time_ms=0) for store_id, contact in contacts.items()})
     assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
 
 

@@ -167,6 +167,20 @@ def test_short_runs_before_a_stock_out_keep_their_rate():
     assert ratios == pytest.approx([1] * 8, abs=0.45)
 
 
+@pytest.mark.parametrize(
+    "stocked_share",
+    [1, pytest.param(0, marks=pytest.mark.xfail(raises=AssertionError, reason="few short runs hide a stock-out"))],
+)
+def test_stock_out_after_the_first_runs_of_a_launch_keeps_the_rate(stocked_share):
+    """20 stores finish a run of 10 decisions per offer, and then 40 others do, with or without the first offer."""
+    chain, ratios = describe_chain(60, 4, START_S + 3 * HOUR_S), []
+    for rng in map(np.random.default_rng, range(12)):
+        launch, later = draw_rounds(chain, (1, stocked_share), rng, 10)
+        table = np.concatenate([launch[:80], later[80:]])
+        ratios.append(estimate_models(table, chain, None).models[0].prior.mean_rate[0] / RESTOCKED_RATES[0])
+    assert np.mean(ratios) == pytest.approx(1, abs=0.2)
+
+
 def test_offer_that_was_never_eligible_has_no_evidence(rng):
     chain = describe_chain(150, 4, START_S + 5 * HOUR_S)
     estimate = estimate_models(np.concatenate(draw_rounds(chain, (0, 0, 0), rng, 100)), chain, None)

@@ -6,7 +6,7 @@ from scipy import stats
 
 from fedbandit.learning.estimator import estimate_models, summarize_estimate
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.learning.samples import START_S, describe_chain, draw_evidence
+from tests.learning.samples import START_S, describe_chain, draw_evidence, estimate_prior
 
 STORE_COUNT, OFFER_COUNT = 200, 6
 
@@ -47,6 +47,14 @@ def test_offer_without_redemptions_reaches_zero_beside_offers_with_narrow_interv
 @pytest.mark.parametrize("rate", [0.0, 0.0003])
 def test_assumed_delay_does_not_overrule_finished_evidence(rate):
     assert summarize_rates(np.full(OFFER_COUNT, rate), DAY_S, np.random.default_rng(0)).rate.max() < 0.002
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the stores' model explains missing redemptions by a long delay")
+def test_assumed_delay_does_not_overrule_finished_evidence_in_the_stores_model():
+    chain = describe_chain(STORE_COUNT, OFFER_COUNT, START_S + 3 * HOUR_S, outcome_window_s=30.0)
+    rates, waits_s = np.full((STORE_COUNT, OFFER_COUNT), 0.0003), DAY_S * np.geomspace(0.7, 1.4, STORE_COUNT)
+    table = draw_evidence(chain, rates, START_S + HOUR_S, np.random.default_rng(0), wait_s=waits_s)
+    assert estimate_prior(table, chain).mean_rate.max() < 0.002
 
 
 def test_interval_includes_the_error_of_the_eligible_share():
