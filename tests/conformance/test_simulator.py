@@ -18,7 +18,7 @@ Each length gives another sample with the same lottery, at a twentieth of the re
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "conditions", [{}, {"redemption_delay_s": 300.0}, {"keyed_share": 0.0}], ids=["at once", "delayed", "keyless"]
+    "conditions", [{}, {"redemption_delay_s": 600.0}, {"keyed_share": 0.0}], ids=["at once", "delayed", "keyless"]
 )
 def test_uploads_and_regret_agree(conditions):
     figures = []
