@@ -20,4 +20,6 @@ If every follower is damaged, a returning member copies the log, because resumin
 `test_damage_that_etcd_has_copied_is_repaired_while_a_quorum_remains`,
 `test_damaged_members_stop_one_at_a_time_and_leave_a_quorum`.
 
+**Open:** The flip after the last check. `test_damage_after_the_leaders_last_scrub_is_not_copied` is expected to fail.
+
 **Cost:** Up to 5% of the leader's time while a voter is absent.

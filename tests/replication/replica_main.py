@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import signal
 import socket
 import sys
@@ -13,6 +14,7 @@ import uvloop
 from fedbandit.replication.configuration import ReplicationConfiguration
 from fedbandit.replication.lifecycle import open_log
 from fedbandit.replication.log import LogUnavailableError, Snapshot
+from fedbandit.replication.supervisor import verification
 
 
 class Replica:
@@ -84,4 +86,6 @@ async def serve(configuration_path, socket_name):
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     logging.getLogger("fedbandit.replication.etcd").setLevel(logging.DEBUG)
+    if interval_s := os.environ.get("TEST_SCRUB_INTERVAL_S"):
+        verification.MIN_SCRUB_INTERVAL_S = verification.MIN_SOURCE_SCRUB_INTERVAL_S = float(interval_s)
     uvloop.run(serve(Path(sys.argv[1]), sys.argv[2]))

@@ -269,6 +269,23 @@ def test_damage_that_etcd_has_copied_is_repaired_while_a_quorum_remains(create_c
     assert not any("voters with a log are required" in cluster.read_output(name) for name in "abc")
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="etcd has no hook before it sends its database")
+def test_damage_after_the_leaders_last_scrub_is_not_copied(create_cluster, monkeypatch):
+    def read_copied_records():
+        with contextlib.suppress(FileNotFoundError):
+            return set(re.findall(re.escape(record), get_database_path(cluster, "c").read_bytes(), re.IGNORECASE))
+
+    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "3600")  # No periodic scrub runs between the damage and the transfer.
+    cluster = create_cluster(3)
+    with pause_replica(cluster, "c"):
+        commit_more_than_etcd_retains(cluster, "a")
+        cluster.append("a")
+        record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+        replace_in_place(get_database_path(cluster, cluster.wait_for_leader()), record, record.upper())
+    copied_records = wait_until(read_copied_records, cluster.describe)
+    assert copied_records == {record} and "damaged" not in cluster.read_output("c")
+
+
 def test_lagging_member_joins_although_the_only_follower_is_damaged(create_cluster):
     cluster = create_cluster(3)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
