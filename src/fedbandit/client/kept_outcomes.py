@@ -55,11 +55,7 @@ class KeptOutcomes:
         return outcome
 
     def save_state(self, unsaved: Records) -> None:
-        for row_id, outcome in self._unsaved.items():
-            if outcome is None:
-                unsaved.delete_row(Table.KEPT_OUTCOMES, row_id)
-            else:
-                unsaved.put_row(Table.KEPT_OUTCOMES, row_id, outcome)
+        unsaved.update_rows(Table.KEPT_OUTCOMES, self._unsaved)
         self._unsaved.clear()
 
 

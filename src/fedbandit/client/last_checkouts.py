@@ -70,11 +70,7 @@ class LastCheckouts:
         return last.decision_ids if last.checkout_id == checkout_id else []
 
     def save_state(self, unsaved: Records) -> None:
-        for row_id, checkout in self._unsaved.items():
-            if checkout is None:
-                unsaved.delete_row(Table.SECTIONS, row_id)
-            else:
-                unsaved.put_row(Table.SECTIONS, row_id, checkout)
+        unsaved.update_rows(Table.SECTIONS, self._unsaved)
         self._unsaved.clear()
 
 

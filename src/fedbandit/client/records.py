@@ -2,7 +2,7 @@
 
 import enum
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import TypeVar
 
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -66,6 +66,14 @@ class Records:
     def delete_row(self, table: Table, row_id: int) -> None:
         self.tables[table][row_id] = None
         self.change_count += 1
+
+    def update_rows(self, table: Table, records_by_row_id: Mapping[int, object | None]) -> None:
+        """A record of `None` deletes its row."""
+        for row_id, record in records_by_row_id.items():
+            if record is None:
+                self.delete_row(table, row_id)
+            else:
+                self.put_row(table, row_id, record)
 
     def put_section(self, section: Section, record: object) -> None:
         self.put_row(Table.SECTIONS, section, record)
