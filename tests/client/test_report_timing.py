@@ -44,8 +44,8 @@ def test_weekends_with_higher_rates_do_not_erase_the_evidence_of_weekdays(tmp_pa
     assert run_store(case, tmp_path)[-14:].mean() > 0.93 * rates.max() * np.mean(factors) * case.checkouts_per_day
 
 
-COUNTEREXAMPLE_SEEDS = [50010, 50031, 50068]
-"""Cases with weekly reports that have failed."""
+COUNTEREXAMPLE_SEEDS = [50010, 50031, 50068, 90194]
+"""Cases that have failed: three with weekly reports, and a busy store without redemptions at its launch."""
 LATE_OUTAGE = pytest.mark.xfail(raises=AssertionError, reason="recovery from an outage takes three delays of reports")
 
 

@@ -108,7 +108,10 @@ def discount_outages(
         older_redeemed = np.maximum(older_redeemed - redeemed, 0.0)
         older_exposure = np.maximum(older_exposure - exposure, 0.0)
         later_ratio = compute_stratified_ratio(redeemed, exposure, later_redeemed, later_exposure, size)
-        older_ratio = compute_stratified_ratio(redeemed, exposure, older_redeemed, older_exposure, size)
+        older_ratio = min(
+            compute_stratified_ratio(redeemed, exposure, older_redeemed, older_exposure, size),
+            (redeemed.sum() + size) / (constants.min_plausible_rate * exposure.sum() + size),  # Also at a launch.
+        )
         stratified_ratio = min(later_ratio, max(older_ratio, constants.outage_selection_gain * crude_ratio))
         # An outage may have started in any earlier bucket.
         min_stratified_ratio = min(min_stratified_ratio, max(crude_ratio, stratified_ratio))
