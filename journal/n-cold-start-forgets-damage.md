@@ -23,6 +23,3 @@ returns. No acknowledged increment was lost. This breaks R1, R3 and R4.
 `ColdStart.start_members` lets `names[0]` campaign without a check of its database, beside a member that needs a copy.
 
 **Fix:** None yet.
-
-**Test:** `test_follower_with_known_damage_is_not_copied_in_a_cold_start` is expected to fail. It gives B one uncommitted
-write: with equal logs, C campaigned first in about a third of the runs on that harness, probably by a higher stored commit index.

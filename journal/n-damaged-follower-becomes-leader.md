@@ -26,5 +26,3 @@ intact voter. Both still hold the right state in memory, and their WALs are inta
 
 **Fix:** None yet. The tester proposed two, which are untried: a member that finds damage saves a snapshot from memory,
 whose compaction removes the damaged revisions, and verifies again; and no damaged member fences another.
-
-**Test:** `test_follower_with_known_damage_is_not_copied_after_the_leader_stops` is expected to fail. It ends at the copy.

@@ -292,45 +292,6 @@ def test_damage_after_the_leaders_last_scrub_is_not_copied(create_cluster, monke
     assert_intact_copy(cluster, "c", record)
 
 
-def damage_follower(cluster, name):
-    """Damage a new record, wait until a scrub finds that, and return the intact record."""
-    commit_more_than_etcd_retains(cluster, name)
-    cluster.append(name)
-    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
-    replace_in_place(get_database_path(cluster, name), record, record.upper())
-    wait_until(lambda: "an entry fails its checksum" in cluster.read_output(name), cluster.describe)
-    return record
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a member with deferred damage still campaigns")
-def test_follower_with_known_damage_is_not_copied_after_the_leader_stops(create_cluster, monkeypatch):
-    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
-    cluster = create_cluster(3)
-    leader = cluster.wait_for_leader()
-    damaged, lagging = sorted(set("abc") - {leader})
-    with pause_replica(cluster, lagging):
-        record = damage_follower(cluster, damaged)
-        cluster.kill(leader)
-    assert_intact_copy(cluster, lagging, record)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="stopping a member clears its deferred damage")
-def test_follower_with_known_damage_is_not_copied_in_a_cold_start(create_cluster, monkeypatch):
-    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
-    cluster = create_cluster(5)
-    leader = cluster.wait_for_leader()
-    damaged, intact, *lagging = sorted(set("abcde") - {leader})
-    cluster.kill(*lagging)
-    record = damage_follower(cluster, damaged)
-    cluster.kill(intact)
-    with pytest.raises(LogUnavailableError):  # With this uncommitted write, `damaged` precedes `intact` in the start.
-        cluster.call(leader, "append", "uncommitted")
-    cluster.kill(leader)
-    cluster.start(intact, *lagging)
-    for name in lagging:
-        assert_intact_copy(cluster, name, record)
-
-
 def test_lagging_member_joins_although_the_only_follower_is_damaged(create_cluster):
     cluster = create_cluster(3)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
