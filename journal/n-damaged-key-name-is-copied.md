@@ -25,3 +25,5 @@ through its index in memory and `_load_snapshot` ignores the returned key. C reb
 sees that "the voters' databases differ", but A is not told. `verify_against_wal` finds the damage once A compares.
 
 **Fix:** None yet.
+
+**Test:** `test_damaged_key_name_is_not_copied` is expected to fail. It ends at the copy.

@@ -292,6 +292,20 @@ def test_damage_after_the_leaders_last_scrub_is_not_copied(create_cluster, monke
     assert_intact_copy(cluster, "c", record)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the checksums do not cover the names of keys")
+def test_damaged_key_name_is_not_copied(create_cluster, monkeypatch):
+    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
+    cluster = create_cluster(3)
+    with pause_replica(cluster, "c"):
+        commit_more_than_etcd_retains(cluster, "a")
+        cluster.save_snapshot("a")
+        path = get_database_path(cluster, cluster.wait_for_leader())
+        key = wait_until(lambda: re.search(rb"1/chunk/\d{20}/[0-9a-f]{16}/0", path.read_bytes()))[0]
+        replace_in_place(path, key, key.upper())
+        commit_more_than_etcd_retains(cluster, "a")  # The leader scrubs meanwhile.
+    assert_intact_copy(cluster, "c", key)
+
+
 def test_lagging_member_joins_although_the_only_follower_is_damaged(create_cluster):
     cluster = create_cluster(3)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
