@@ -269,27 +269,33 @@ def test_damage_that_etcd_has_copied_is_repaired_while_a_quorum_remains(create_c
     assert not any("voters with a log are required" in cluster.read_output(name) for name in "abc")
 
 
-def assert_intact_copy(cluster, name, record):
-    """Wait until the database of `name` has `record`, which must not be in upper case."""
+def assert_intact_copy(cluster, name, damaged_content):
+    """Wait until `name` has caught up. Its database must never have had `damaged_content`."""
 
-    def read_copied_records():
+    def read_current_database():
         with contextlib.suppress(FileNotFoundError):
-            return set(re.findall(re.escape(record), get_database_path(cluster, name).read_bytes(), re.IGNORECASE))
+            content = get_database_path(cluster, name).read_bytes()
+            return content if cluster.acknowledged[max(cluster.acknowledged)].encode() in content else None
 
-    assert wait_until(read_copied_records, cluster.describe) == {record}
-    assert "an entry fails its checksum" not in cluster.read_output(name)
+    def has_reported_damage():
+        return f"{name}: the disk is damaged" in cluster.read_output(name)
+
+    content = wait_until(lambda: has_reported_damage() or read_current_database(), cluster.describe)
+    is_damaged = has_reported_damage() or damaged_content in content
+    assert not is_damaged
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="etcd has no hook before it sends its database")
 def test_damage_after_the_leaders_last_scrub_is_not_copied(create_cluster, monkeypatch):
     monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "3600")  # No periodic scrub runs between the damage and the transfer.
     cluster = create_cluster(3)
+    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
     with pause_replica(cluster, "c"):
+        cluster.append("a")
+        replace_in_place(get_database_path(cluster, cluster.wait_for_leader()), record, record.upper())
         commit_more_than_etcd_retains(cluster, "a")
         cluster.append("a")
-        record = cluster.acknowledged[max(cluster.acknowledged)].encode()
-        replace_in_place(get_database_path(cluster, cluster.wait_for_leader()), record, record.upper())
-    assert_intact_copy(cluster, "c", record)
+    assert_intact_copy(cluster, "c", record.upper())
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the checksums do not cover the names of keys")
@@ -297,13 +303,13 @@ def test_damaged_key_name_is_not_copied(create_cluster, monkeypatch):
     monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
     cluster = create_cluster(3)
     with pause_replica(cluster, "c"):
-        commit_more_than_etcd_retains(cluster, "a")
-        cluster.save_snapshot("a")
+        cluster.append("a")
         path = get_database_path(cluster, cluster.wait_for_leader())
         key = wait_until(lambda: re.search(rb"1/chunk/\d{20}/[0-9a-f]{16}/0", path.read_bytes()))[0]
         replace_in_place(path, key, key.upper())
         commit_more_than_etcd_retains(cluster, "a")  # The leader scrubs meanwhile.
-    assert_intact_copy(cluster, "c", key)
+        cluster.append("a")
+    assert_intact_copy(cluster, "c", key.upper())
 
 
 def test_lagging_member_joins_although_the_only_follower_is_damaged(create_cluster):
