@@ -8,7 +8,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -72,8 +72,15 @@ class DataDirectory:
 
     def read_identity(self, cluster_id: str) -> Identity | None:
         """Return None if both files are missing or damaged. Raise if it is of another cluster or format version."""
-        content = next(filter(None, map(_read_verified, self._identity_paths)), None)
+        content = read_error = None
+        for path in self._identity_paths:
+            try:
+                content = content or _read_verified(path)
+            except OSError as error:
+                read_error = OSError(error.errno, error.strerror, str(path))
         if content is None:
+            if read_error:  # It may be transient, and a missing identity would archive the log.
+                raise read_error
             return None
         identity = msgspec.json.decode(content, type=Identity)
         if identity.format_version != FORMAT_VERSION:
@@ -90,8 +97,10 @@ class DataDirectory:
         """Write only the files that differ."""
         content = msgspec.json.encode(identity)
         for path in self._identity_paths:
-            if _read_verified(path) != content:
-                write_atomically(path, add_checksum(content))
+            with suppress(OSError):  # A new file also replaces an unreadable one.
+                if _read_verified(path) == content:
+                    continue
+            write_atomically(path, add_checksum(content))
 
     def read_marker(self) -> BootstrapMarker | None:
         content = _read_verified(self._marker_path)

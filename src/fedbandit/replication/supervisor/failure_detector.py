@@ -71,6 +71,8 @@ class FailureDetector:
             local.suspected_leader_id = leader_id if overdue_s >= 0 else 0
             if overdue_s < 0:
                 has_campaigned = False
+            elif local.deferred_damage:  # It could win the election, and etcd would then copy its database.
+                local.record_failure(client, local.deferred_damage, is_damage=True)
             elif overdue_s >= rank * self._timeout_s and not has_campaigned:
                 with suppress(LogUnavailableError):
                     has_campaigned = await self._start_campaign(client, leader_id, rank)

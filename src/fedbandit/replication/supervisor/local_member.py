@@ -320,6 +320,8 @@ class LocalMember:
             self._host_problem = "etcd is stopping"
             self._process = self.client = self._wal_signature = None
             self._is_verified = self._must_stop = False
+            if self.deferred_damage and not self._is_damaged:
+                self._count_failure(self.deferred_damage, is_damage=True)
             self.deferred_damage = ""
             await asyncio.gather(process.kill(), client.close())
 

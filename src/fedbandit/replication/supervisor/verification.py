@@ -51,8 +51,7 @@ class Verifier:
             await self._compare_with_majority(client)
         if not await store.has_snapshot(client):
             raise LogUnavailableError("waiting for the replica that has the genesis to store it")
-        if directory.replaced_directory.exists():
-            await self._verify_checksums(client)
+        await self._verify_checksums(client)  # A majority can agree on damage that etcd has copied.
         await asyncio.to_thread(directory.remove_genesis)
         await self._local.mark_verified(client)
 
@@ -87,7 +86,10 @@ class Verifier:
                 duration_s = await self._run_scrub(self._verify_checksums)
 
     async def retire_damaged_member(self) -> None:
-        """A member with `deferred_damage` serves from memory and votes, since its WAL is intact. It must not lead."""
+        """A member with `deferred_damage` serves from memory and votes, since its WAL is intact. It must not lead.
+
+        It stops if no follower is intact either, so that no commit depends on damaged disks alone.
+        """
         local = self._local
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -95,8 +97,11 @@ class Verifier:
                 if client.is_leader:
                     with suppress(LogUnavailableError):
                         await transfer_leadership(local, self._peers, messages.VerifySource(0))
-                if self._can_spare_member(await self._collect_reports()):
-                    local.record_failure(client, local.deferred_damage, is_damage=True)
+                cause, reports = local.deferred_damage, await self._collect_reports()
+                voters = [report for report in reports if report.voter_id]
+                are_all_damaged = client.is_leader and voters and all(report.is_damaged for report in voters)
+                if cause and (are_all_damaged or self._can_spare_member(reports)):
+                    local.record_failure(client, cause, is_damage=True)
 
     async def _run_scrub(self, verify: Callable[[EtcdClient], Awaitable[None]]) -> float:
         """Return its duration."""

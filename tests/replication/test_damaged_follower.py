@@ -1,0 +1,57 @@
+"""A member that knows of its damage keeps its vote only for as long as an intact leader needs it."""
+
+import errno
+from pathlib import Path
+
+import pytest
+
+from fedbandit.replication.data_directory import DataDirectory, Identity
+from tests.replication.test_damage import (
+    commit_more_than_etcd_retains,
+    get_database_path,
+    pause_replica,
+    replace_in_place,
+)
+from tests.waiting import wait_until
+
+
+@pytest.mark.slow
+def test_damaged_follower_does_not_overwrite_a_lagging_member_when_the_leader_stops(create_cluster, monkeypatch):
+    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
+    cluster = create_cluster(3)
+    with pause_replica(cluster, "c"):
+        cluster.append("a", 3)
+        record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+        commit_more_than_etcd_retains(cluster, "a")
+        leader = cluster.wait_for_leader()
+        (follower,) = {"a", "b"} - {leader}
+        replace_in_place(get_database_path(cluster, follower), record, record.upper())
+        wait_until(lambda: "is damaged" in cluster.read_output(follower), cluster.describe)
+        cluster.kill(leader)
+
+    def has_damaged_copy():
+        return record.upper() in get_database_path(cluster, "c").read_bytes()
+
+    wait_until(lambda: has_damaged_copy() or not cluster.get_etcd_processes(follower), cluster.describe)
+    assert not has_damaged_copy()
+    cluster.start(leader)
+    cluster.assert_acknowledged_records()
+    assert "is damaged" not in cluster.read_output("c")
+
+
+def test_unreadable_identity_file_is_read_from_its_copy(tmp_path, monkeypatch):
+    directory, identity = DataDirectory(tmp_path), Identity(cluster_id="chain", epoch=2, name="a")
+    directory.write_identity(identity)
+    read_bytes, unreadable_names = Path.read_bytes, {"identity"}
+
+    def read_or_fail(path):
+        if path.name in unreadable_names:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(path)
+
+    monkeypatch.setattr(Path, "read_bytes", read_or_fail)
+    assert directory.read_identity("chain") == identity
+    directory.write_identity(identity)
+    unreadable_names.add("identity.copy")
+    with pytest.raises(OSError, match="identity"):
+        directory.read_identity("chain")
