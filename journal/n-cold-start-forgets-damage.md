@@ -1,4 +1,4 @@
-# A cold start forgets known damage, and the damaged member overwrites two intact ones (open)
+# A cold start forgets known damage, and the damaged member overwrites two intact ones
 
 **Found by:** an independent tester (a model) of the core.
 
@@ -22,4 +22,5 @@ returns. No acknowledged increment was lost. This breaks R1, R3 and R4.
 **Cause:** `LocalMember._stop_process` clears `deferred_damage`, so B's report after `Stop` has `is_damaged = False`.
 `ColdStart.start_members` lets `names[0]` campaign without a check of its database, beside a member that needs a copy.
 
-**Fix:** None yet.
+**Fix:** Stopping the process records the damage as a failure. See n-damaged-follower-becomes-leader.md for the rest of
+the mechanism and its test.

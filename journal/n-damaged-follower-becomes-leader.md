@@ -1,4 +1,4 @@
-# A follower with known damage becomes the leader, and acknowledged increments are lost (open)
+# A follower with known damage becomes the leader, and acknowledged increments are lost
 
 **Found by:** an independent tester (a model) of the core.
 
@@ -24,5 +24,9 @@ and C, and A's log lacks everything since step 4. This breaks D1, B1, R2 and R3.
 `_verify_checksums` refuses every admission, `can_spare_member` is false for both, and the fence has removed the only
 intact voter. Both still hold the right state in memory, and their WALs are intact.
 
-**Fix:** None yet. The tester proposed two, which are untried: a member that finds damage saves a snapshot from memory,
-whose compaction removes the damaged revisions, and verifies again; and no damaged member fences another.
+**Fix:** A member with known damage stops as soon as it suspects its leader, and a damaged leader stops if all of its
+followers are damaged. Every start verifies the checksums, because a majority can agree on a copy.
+
+**Test:** `test_damaged_follower_does_not_overwrite_a_lagging_member_when_the_leader_stops`.
+
+**Cost:** One pass over the log at each start. A quorum that needs the damaged vote waits for its former leader.
