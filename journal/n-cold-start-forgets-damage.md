@@ -1,4 +1,4 @@
-# A cold start forgets known damage, and the damaged member overwrites two intact ones
+# A cold start forgets known damage, and the damaged member overwrites two intact ones (partly fixed)
 
 **Found by:** an independent tester (a model) of the core.
 
@@ -24,3 +24,6 @@ returns. No acknowledged increment was lost. This breaks R1, R3 and R4.
 
 **Fix:** Stopping the process records the damage as a failure. See n-damaged-follower-becomes-leader.md for the rest of
 the mechanism and its test.
+
+**Open:** The start now leaves B out, but cannot bring D and E up to date without it, so it waits for A. After
+`FAILURE_MEMORY_S`, B is tried again, and overwrote one of them in the rerun. No test shows this yet.
