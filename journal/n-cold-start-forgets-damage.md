@@ -26,4 +26,5 @@ returns. No acknowledged increment was lost. This breaks R1, R3 and R4.
 the mechanism and its test.
 
 **Open:** The start now leaves B out, but cannot bring D and E up to date without it, so it waits for A. After
-`FAILURE_MEMORY_S`, B is tried again, and overwrote one of them in the rerun. No test shows this yet.
+`FAILURE_MEMORY_S`, B is tried again, and overwrote one of them in the rerun.
+`test_four_of_five_start_although_one_is_damaged_and_two_lag` is expected to fail.

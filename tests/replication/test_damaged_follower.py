@@ -1,6 +1,7 @@
 """A member that knows of its damage keeps its vote only for as long as an intact leader needs it."""
 
 import errno
+import re
 from pathlib import Path
 
 import pytest
@@ -55,3 +56,26 @@ def test_unreadable_identity_file_is_read_from_its_copy(tmp_path, monkeypatch):
     unreadable_names.add("identity.copy")
     with pytest.raises(OSError, match="identity"):
         directory.read_identity("chain")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="a start cannot bring members up to date that lag this far")
+def test_four_of_five_start_although_one_is_damaged_and_two_lag(create_cluster, monkeypatch):
+    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
+    cluster = create_cluster(5)
+    cluster.kill("d", "e")
+    cluster.append("a", 3)
+    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+    commit_more_than_etcd_retains(cluster, "a")
+    leader = cluster.wait_for_leader()
+    follower = min({"a", "b", "c"} - {leader})
+    replace_in_place(get_database_path(cluster, follower), record, record.upper())
+    wait_until(lambda: "is damaged" in cluster.read_output(follower), cluster.describe)
+    cluster.kill(leader)
+    offset = len(cluster.read_output("d"))
+    cluster.start("d", "e")
+
+    def find_result():
+        return re.search("the log is available|has records that no voter has", cluster.read_output("d")[offset:])
+
+    assert wait_until(find_result, cluster.describe)[0] == "the log is available"
