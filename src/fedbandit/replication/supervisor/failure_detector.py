@@ -72,20 +72,24 @@ class FailureDetector:
             if overdue_s < 0:
                 has_campaigned = False
             elif local.deferred_damage:
-                await self._stop_member_without_leader(client, local.deferred_damage)
+                await self._stop_member_without_leader(client, leader_id, local.deferred_damage)
             elif overdue_s >= rank * self._timeout_s and not has_campaigned:
                 with suppress(LogUnavailableError):
                     has_campaigned = await self._start_campaign(client, leader_id, rank)
             await asyncio.sleep(self._interval_s / 2 if overdue_s >= 0 else self._interval_s)
 
-    async def _stop_member_without_leader(self, client: EtcdClient, damage: str) -> None:
+    async def _stop_member_without_leader(self, client: EtcdClient, leader_id: int, damage: str) -> None:
         """A damaged member could win an election, and etcd would then copy its database to a lagging one."""
 
         def has_leader(reports: list[Report]) -> bool:
             return any(item.is_leader and item.epoch == self._local.epoch for item in reports)
 
-        if not has_leader(await self._peers.collect_replies(GetReport(), Report, has_leader)):
-            self._local.record_failure(client, damage, is_damage=True)
+        await asyncio.sleep(self._timeout_s)  # A leader may have stopped right after it has handed over.
+        reports = await self._peers.collect_replies(GetReport(), Report, has_leader)
+        with suppress(LogUnavailableError):
+            await client.refresh_status()
+        if client.leader_id in (0, leader_id, client.member_id) and not has_leader(reports):
+            self._local.record_failure(client, f"{damage}, and it has lost its leader", is_damage=True)
 
     def _get_overdue_s(self) -> float:
         return time.monotonic() - min(self._deadline_s, self._core_deadline_s)
