@@ -6,6 +6,8 @@ One file per design decision, with what was tried and what failed. Figures are t
 The files named `k*`, `t*` and `n-*`, which are not listed here, each describe one bug or a few related ones: who found it, its symptom, cause, fix and test.
 `k` and a number is a known bug of the product, `t` and a number one of the tests, and `n-` one found later. Search for a number, such as `K76`, to find its file.
 
+[Leads](open-leads.md) lists suspected bugs that nobody has reproduced.
+
 ## Learner
 
 - [One model and a per-customer budget](learner.md)

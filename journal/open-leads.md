@@ -1,0 +1,43 @@
+# Leads that nobody has reproduced
+
+Independent testers and developers (all models) read these in the code, or saw them once.
+
+## Replication
+
+- `deferred_damage` stays set after a new snapshot has removed the damaged revisions.
+- A follower whose damage is newer than its last scrub can be elected and copied. What the pair acknowledges until the
+  next scrub may need a forced start and resends.
+- If a leader's damage also changes its fingerprint, `VerifySource(0)` may stop the intact follower of a fenced pair.
+- `LearnerTimeout._running_timeout_s` has no limit and no reset.
+- With three voters of five members, there is no fence, and `can_spare_member` replaces no damaged member.
+- A crashing follower repeatedly moves the leadership.
+- Never run: etcd 3.5 to 3.7, arm64, partitions during growth, and the admission rule under overload.
+
+## Restores and privacy
+
+- A wiped store whose enrolment a restore has lost, and which is imported again, may charge its customers again.
+- An increment that stays pending across the store's renewal is sent in the next period, which then carries two budgets.
+- Restoring an older and then a newer backup may charge a store's own refused increment as foreign, and end its sharing.
+- A copied state that has never connected spends its budget on any restored chain, and `confirm-new` does not undo that.
+- A copy of the settings from two epochs back is ignored. If most copies are rolled back, a wiped store can pass for new.
+- A delayed retry of an interrupted recall can land after a later resume.
+- A stolen token can take the highest sequence number, which may stop its store.
+- After a way back and a forced start, replicas logged that operator changes were lost although all had been repeated.
+
+## Clients
+
+- Reports share the link and the agent's CPU with checkouts, so a large batch could change an increment's time or counts.
+- A redemption makes a terminal notice a dead connection up to 1 s earlier, which changes the checkouts that the agent counts.
+- A suspend of the agent counts towards its wait for terminals.
+- With fsyncs over 7.5 s, `close()` can report a loss that the overflow file prevents, or leave the directory locked.
+- `touch` on the database during a partial checkpoint may truncate a valid log.
+- On a loaded machine, ended offers were served for 0.7 s, and a blocklist took 1.3 s.
+- The stalls of decisions in a storm of 4,000 stores have not been measured since their fix.
+
+## Learning
+
+- A best offer that cannot be redeemed in its first three days is found only after up to two weeks.
+- A valuable offer that is never redeemed, alone in a 30-day window class, takes all checkouts for three days.
+- With a fixed delay of 7 days, or half of the reports monthly, a store can drop its best offer for days.
+- After an upgrade from 0.2, an ended offer with 4 increments went from 13.8% to 5.8%, against a true 9%.
+- No tester has read `estimation/availability.py`.
