@@ -185,6 +185,8 @@ def test_stores_that_never_ran_are_reported_and_share_once_they_are_confirmed(tm
         assert "stores confirm-new" not in chain.run_command("status")
         with chain.open_store("002") as store:
             upload_increments(store, 1)
+        csv_path = chain.write_file("new.csv", "id,segment\n004,city\n")
+        assert "stores confirm-new" in chain.run_command("stores", "import", csv_path)
 
 
 def test_status_copies_changes_of_the_api_for_a_restore(tmp_path):

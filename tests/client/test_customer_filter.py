@@ -23,7 +23,7 @@ from fedbandit.coordinator.changes import SetBudgets
 from fedbandit.learning.store.planner import Seal
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.messages import RESERVE_PATH
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
 from fedbandit.protocol.store_config import PrivacyConfig
 from tests.client.harness import (
     BUDGET,
@@ -432,3 +432,17 @@ def test_checkout_rate_is_coarse_and_unbiased_from_the_start(duration_s):
         ratios.append(traffic.checkouts_per_day / (count * DAY_S / duration_s))
     assert len(reported_rates) <= 10
     assert sum(ratios) / len(ratios) == pytest.approx(1, abs=0.02)
+
+
+@pytest.mark.parametrize("failing_path", [RESERVE_PATH, UPLOAD_PATH])
+def test_period_lasts_until_its_pending_increment_is_settled(tmp_path, failing_path):
+    store = open_store(tmp_path, Coordinator(ManualClock(), renewal_ms=RENEWAL_MS), config=RENEWING_CONFIG)
+    store.link.lost_reply_paths = {failing_path}
+    release_round(store)
+    store.skip_time(40 * DAY_S)
+    assert (store.status.pending_sequence, store.status.epsilon_spent) == (1, 1)
+    store.link.lost_reply_paths = set()
+    for _ in range(9):
+        store.skip_time(3 * DAY_S)
+        release_round(store)
+    assert sum(list_sums(store)) == 2

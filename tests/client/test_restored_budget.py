@@ -1,17 +1,32 @@
 """A store's budget after a restore of the coordinator."""
 
+import bisect
+import copy
+import functools
 import random
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.coordinator.changes import ConfirmNewStores, SetBudgets
+from fedbandit.coordinator.changes import ConfirmNewStores, Enrolment, SetBudgets, UpsertStores
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.messages import UPLOAD_PATH
-from tests.client.harness import STORE_ID, Coordinator, ManualClock, SnapshotClient, Store
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, ReserveRequest
+from fedbandit.server.http import hash_token
+from tests.client.harness import (
+    BUDGET,
+    INCREMENT_COST,
+    STORE_ID,
+    TOKEN,
+    Coordinator,
+    FakeLink,
+    ManualClock,
+    SnapshotClient,
+    Store,
+)
 from tests.client.test_budget import RENEWING_CONFIG, spend_budget
 from tests.client.test_customer_filter import list_sums, release_round
 
@@ -198,3 +213,91 @@ def test_unknown_grants_spend_a_limit_that_is_raised_later(tmp_path, is_renewed)
     store.skip_time((29 if is_renewed else 27) * DAY_S)
     store.restart_after_crash()
     assert spend_budget(store) == (5 if is_renewed else 0)
+
+
+def enrol_store(coordinator):
+    coordinator.apply_change(UpsertStores((Enrolment(STORE_ID, "all", hash_token(TOKEN), BUDGET),)))
+
+
+@pytest.mark.parametrize("is_restored_again", [False, True])
+def test_wiped_store_whose_enrolment_was_lost_spends_nothing(tmp_path, is_restored_again):
+    coordinator = Coordinator(ManualClock(), segments={"other": "all"})
+    backup = coordinator.create_backup()
+    enrol_store(coordinator)
+    assert spend_budget(Store(coordinator, tmp_path / "lost")) == 5
+    coordinator.restore_backup(backup)
+    if is_restored_again:
+        coordinator.apply_change(ConfirmNewStores(("other",)))
+        settings = capture_settings(coordinator.machine.state)
+        coordinator.restore_backup(backup)
+        coordinator.apply_command(ReportSettings("replica", 1, settings))
+    enrol_store(coordinator)
+    assert spend_budget(Store(coordinator, tmp_path / "new")) == 0
+
+
+@pytest.mark.parametrize("event", ["earlier report", "later report", "confirmation"])
+def test_new_store_that_is_enrolled_after_a_restore_shares(tmp_path, event):
+    coordinator = Coordinator(ManualClock(), segments={"other": "all"})
+    report = ReportSettings("replica", 1, capture_settings(coordinator.machine.state))
+    coordinator.restore_backup(coordinator.create_backup())
+    if event == "earlier report":
+        coordinator.apply_command(report)
+    enrol_store(coordinator)
+    store = Store(coordinator, tmp_path)
+    if event == "later report":
+        coordinator.apply_command(report)
+    elif event == "confirmation":
+        coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
+    assert spend_budget(store) == 5
+
+
+def test_copy_of_a_state_that_never_connected_counts_as_a_new_state(coordinator, tmp_path):
+    Store(coordinator, tmp_path / "image", link_class=functools.partial(FakeLink, is_down=True)).client.close()
+    coordinator.restore_backup(coordinator.create_backup())
+    store = Store(coordinator, shutil.copytree(tmp_path / "image", tmp_path / "copy"))
+    assert spend_budget(store) == 0
+    coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
+    assert spend_budget(store) == 5
+
+
+def reserve_sequence(coordinator, sequence, cost):
+    """Return whether another holder of the store's token got the grant."""
+    request = ReserveRequest(STORE_ID, sequence, sequence.to_bytes(32), cost)
+    return coordinator.answer_request(RESERVE_PATH, encode_message(request))[0] == 200
+
+
+def release_refused_increment(store):
+    """The coordinator grants the increment, and refuses its upload because it names an unknown offer."""
+    state = store.coordinator.machine.state
+    offer_numbers, state.offer_numbers = state.offer_numbers, {}
+    store.release_increment()
+    state.offer_numbers = offer_numbers
+    assert (store.status.pending_sequence, store.coordinator.account.lifetime_cost) == (None, INCREMENT_COST)
+
+
+def test_own_refused_grant_is_not_charged_again_when_a_newer_backup_returns_it(store, coordinator):
+    backups = [coordinator.create_backup()]
+    release_refused_increment(store)
+    for backup in [*backups, coordinator.create_backup()] * 2:
+        coordinator.restore_backup(backup)
+        store.run_for(130)
+    assert store.status.period_cost == store.status.lifetime_cost == INCREMENT_COST
+
+
+@pytest.mark.parametrize("has_seen_restore", [False, True])
+def test_lost_grant_hides_no_part_of_a_foreign_one(store, coordinator, has_seen_restore):
+    backup = coordinator.create_backup()
+    release_refused_increment(store)
+    coordinator.restore_backup(backup)
+    store.run_for(130 if has_seen_restore else 0)
+    assert reserve_sequence(coordinator, 2, 2 * INCREMENT_COST)
+    store.run_for(130)
+    assert store.status.period_cost == (3 * INCREMENT_COST if has_seen_restore else BUDGET)
+
+
+def test_store_shares_after_another_client_took_the_highest_sequence_number_that_it_could(store, coordinator):
+    def is_refused(sequence):
+        return not reserve_sequence(copy.deepcopy(coordinator), sequence, 1)
+
+    assert reserve_sequence(coordinator, bisect.bisect(range(1, 2**31), False, key=is_refused), 1)
+    assert spend_budget(store) == 4

@@ -104,6 +104,10 @@ class Accountant:
         return 0 if self._account.ledger is None else self._account.ledger.period_index
 
     @property
+    def ledger_cost(self) -> int:
+        return 0 if self._account.ledger is None else self._account.ledger.lifetime_cost
+
+    @property
     def sequence_bound(self) -> int:
         return 0 if self._account.ledger is None else self._account.ledger.sequence_bound
 

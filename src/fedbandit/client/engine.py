@@ -290,10 +290,15 @@ class Engine:
     def _start_slot(self, now_s: float) -> None:
         self._next_persist_s = self._find_snapshot_after_s(now_s)
         self._timeline.follow_wall_clock()
-        self._accountant.renew_budget(self._timeline.get_proven_s())
+        self._renew_budget()
         self._blocklist_task.run_unless_busy()
         if self._blocklist_task.is_blocked and self._dependencies.blocklist.mark_unreadable("the read does not return"):
             self.decider.apply_blocklist()
+
+    def _renew_budget(self) -> None:
+        """A period lasts until its pending increment is settled, or the next one would carry two budgets."""
+        if self._uploader.pending is None:
+            self._accountant.renew_budget(self._timeline.get_proven_s())
 
     def _reload_blocklist(self) -> None:
         if self._dependencies.blocklist.reload_file():
@@ -446,6 +451,7 @@ class Engine:
 
     def _seal_increment(self, seal: Seal, decisions: list[SharedDecision], now_s: float) -> None:
         """A budget can fall and a cost can rise during a plan, so each account is checked again."""
+        self._renew_budget()  # An increment can be pending at the start of every slot.
         accountant, cost = self._accountant, seal.count_cost + seal.sum_cost
         evidence = sum_evidence(decisions, seal.offer_ids, lambda key: accountant.get_budget_left(key) >= cost)
         if evidence is None or cost < accountant.min_cost:

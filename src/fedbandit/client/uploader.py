@@ -53,6 +53,8 @@ class _Progress(msgspec.Struct, array_like=True):
     """The current epoch began with every increment up to this one."""
     skips_sequences: bool = False
     """Until the next seal, if a restore may have lost grants to another copy, which that copy will send again."""
+    lost_cost: int = 0
+    """What the store has charged and the current epoch's ledger lacks. The restore of a newer backup can return it."""
 
 
 class Uploader:
@@ -177,14 +179,17 @@ class Uploader:
             settled_sequence = 0 if has_gap else ledger.merged_sequence
             self.resends = self._read_resends(settled_sequence, version.epoch)
             progress.settled_sequence, self._granted = settled_sequence, None
+            progress.explained_cost, progress.lost_cost = progress.explained_cost + progress.lost_cost, 0
         elif self.resends:
             self.resends = self._read_resends(self.resends[0].sequence - 1, version.epoch)
+        may_lack_grants = progress.explained_cost > (0 if is_restored else self._accountant.ledger_cost)
         self._accountant.adopt_ledger(ledger)
-        if progress.is_copy and is_restored:  # The ledger may have lost the other copy's grants.
+        # The ledger may have lost the other copy's grants. `adopt_ledger` covers a state that has never had a reply.
+        if progress.is_copy and is_restored and self.epoch > 0:
             self._accountant.charge_foreign_grants(None)
         may_have_copy = progress.is_copy or self.epoch == 0 or progress.adopted_digest != b""
         progress.version, progress.is_copy = version, False
-        has_foreign_grant = self._charge_foreign_grants(ledger, own)
+        has_foreign_grant = self._charge_foreign_grants(ledger, own, may_lack_grants)
         has_lost_grant = self._charge_lost_grant(ledger)
         progress.skips_sequences |= has_lost_grant or (is_restored and may_have_copy)
         self._save_progress()
@@ -228,7 +233,7 @@ class Uploader:
             release = self._releases.find_release(ledger.granted_sequence)
         return release if release is not None and release.digest == ledger.granted_digest else None
 
-    def _charge_foreign_grants(self, ledger: Ledger, own: Release | None) -> bool:
+    def _charge_foreign_grants(self, ledger: Ledger, own: Release | None, may_lack_grants: bool) -> bool:
         """Return True if `ledger` shows a grant to another copy of this store that no earlier one showed."""
         progress = self._progress
         if own is not None:
@@ -240,10 +245,11 @@ class Uploader:
         foreign_cost = ledger.lifetime_cost - progress.explained_cost
         if foreign_cost > 0:
             self._accountant.charge_foreign_grants(foreign_cost)
-        elif is_foreign and is_new:  # A restored ledger lacks earlier grants, which hides this one's cost.
+        if is_foreign and is_new and (may_lack_grants or foreign_cost <= 0):  # Lost grants hide this one's cost.
             self._accountant.charge_foreign_grants(None)
         if foreign_cost > 0 or self.current is None:  # Otherwise a restored ledger may still regain own grants.
             progress.explained_cost = ledger.lifetime_cost
+            progress.lost_cost += max(0, -foreign_cost)
         progress.explained_sequence = max(progress.explained_sequence, ledger.granted_sequence)
         if is_foreign:
             progress.last_sequence = max(progress.last_sequence, ledger.granted_sequence)

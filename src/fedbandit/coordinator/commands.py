@@ -32,6 +32,8 @@ class Reserve(LoggedCommand, frozen=True, tag=1):
     """None in log format 2, whose reservations are all keyless and are replayed under that format's limits."""
     waives_resend_limits: bool = False
     """False before log format 4, whose resends are replayed under the limits and periods of new increments."""
+    limits_sequence: bool = False
+    """False before log format 4, which granted any higher `sequence`."""
 
 
 @final

@@ -51,6 +51,7 @@ def capture_settings(state: CoordinatorState) -> Settings:
         contacted_store_ids=list(state.contacts),
         reporter_names=() if state.recovery is None else state.recovery.reporter_names,
         aggregator_keys=state.aggregation.aggregator_keys,
+        may_lack_stores=state.may_lack_stores,
     )
 
 
@@ -59,7 +60,9 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
         state.aggregation.unclaimed_row_count = sum(segment.row_count for segment in state.segments.values())
     state.version = ViewVersion(epoch, 0)
-    state.recovery = Recovery(settings.change_counts, settings.admin_token_epoch, len(state.accounts))
+    state.recovery = Recovery(
+        settings.change_counts, settings.admin_token_epoch, len(state.accounts), may_lack_stores=True
+    )
     state.resend_allowance += 1
     # A store can have received another catalogue since this state's time.
     state.contacts = {key: replace(contact, catalogue_tag=b"") for key, contact in state.contacts.items()}
@@ -92,6 +95,7 @@ def record_reporter(state: CoordinatorState, recovery: Recovery, replica_name: s
     if replica_name not in recovery.reporter_names:
         recovery.reporter_names += (replica_name,)
     if len(recovery.reporter_names) > replica_count // 2:
+        recovery.may_lack_stores = False
         for account in list(state.accounts.values()):
             if account.recovery is not None and not account.recovery.may_have_connected:
                 state.accounts[account.store_id] = replace(account, recovery=None)
@@ -154,5 +158,6 @@ def _merge_ledgers(state: CoordinatorState, recovery: Recovery, settings: Settin
             shown = AccountRecovery(may_have_connected, (source.granted_sequence, digest), source.merged_count)
             known = [each for each in (shown, source.recovery, account.recovery) if each is not None]
             merged = AccountRecovery(*map(max, zip(*known, strict=True)))
-            if merged.highest_grant[0] or not is_confirmed_as_new(recovery, source.store_id):
+            may_have_grants = merged.may_have_connected or recovery.may_lack_stores
+            if merged.highest_grant[0] or (may_have_grants and not is_confirmed_as_new(recovery, source.store_id)):
                 state.accounts[source.store_id] = replace(account, recovery=merged)

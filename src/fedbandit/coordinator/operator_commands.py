@@ -8,7 +8,7 @@ from typing import TypeVar, assert_never
 from msgspec.structs import replace
 
 from fedbandit.coordinator import changes
-from fedbandit.coordinator.accounts import Account
+from fedbandit.coordinator.accounts import Account, AccountRecovery
 from fedbandit.coordinator.change_conflicts import has_conflict, record_stripes
 from fedbandit.coordinator.changes import Change, ChangeReceipt, ChangeSummary, Enrolment, compute_change_digest
 from fedbandit.coordinator.commands import ApplyChange
@@ -218,6 +218,7 @@ def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int) -
         enrolment.period_limit,
         enrolment.renewal_ms,
         state.count_renewals(enrolment.renewal_ms),
+        recovery=AccountRecovery() if state.may_lack_stores else None,
     )
 
 

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from fedbandit.coordinator import changes
-from fedbandit.coordinator.accounts import AccountRecovery
 from fedbandit.coordinator.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
 from fedbandit.coordinator.epochs import merge_settings, record_reporter
 from fedbandit.coordinator.genesis import start_epoch
@@ -100,8 +99,6 @@ def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRe
         report.skipped.append((record, str(error)))
     state.logged_time, state.change_count = logged_time, number
     recovery.change_counts = recovery.change_counts | {epoch: number}
-    for account in list(state.accounts.values())[recovery.store_count :]:
-        state.accounts[account.store_id] = replace(account, recovery=AccountRecovery())
     recovery.store_count = len(state.accounts)
 
 

@@ -33,6 +33,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     contacted_store_ids: list[str]
     reporter_names: tuple[str, ...] = ()
     aggregator_keys: tuple[str, ...] = ()
+    may_lack_stores: bool = False
 
     @property
     def last_change(self) -> ChangePosition:
@@ -40,7 +41,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     def has_all_contacts(self, replica_name: str) -> bool:
         """Return whether this copy of a replica covers the earlier epochs too, which a replacement's does not."""
-        return replica_name in self.reporter_names or not any(account.is_unconfirmed for account in self.accounts)
+        return replica_name in self.reporter_names or not self.may_lack_stores
 
 
 class _SettingsFile(msgspec.Struct, frozen=True, array_like=True):

@@ -175,6 +175,8 @@ class Recovery(msgspec.Struct):
     """The replicas whose copies of the settings it includes."""
     written_ids: dict[str, dict[str, None]] = {}
     """For each group of fields in `late_settings`, the ordered set of the IDs that this epoch's changes have set."""
+    may_lack_stores: bool = False
+    """Until `reporter_names` is a majority. A store that is enrolled meanwhile may have had grants under its ID."""
 
 
 class CoordinatorState(msgspec.Struct, kw_only=True):
@@ -246,6 +248,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     @property
     def last_change(self) -> ChangePosition:
         return ChangePosition(*max(self.get_change_counts().items()))
+
+    @property
+    def may_lack_stores(self) -> bool:
+        return self.recovery is not None and self.recovery.may_lack_stores
 
     def get_change_counts(self) -> dict[int, int]:
         """Return `Recovery.change_counts`, with this epoch if it has made a change."""
@@ -373,10 +379,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             account.period_increment_count if is_current else 0,
             account.max_increment_count,
             None if account.recovery is None else account.recovery.highest_grant,
-            0 if account.recovery is None else self._compute_sequence_bound(),
+            0 if account.recovery is None else self.compute_sequence_bound(),
         )
 
-    def _compute_sequence_bound(self) -> int:
+    def compute_sequence_bound(self) -> int:
         """It rises at least as fast as the sequence numbers of a store, even one that skipped to an earlier bound."""
         step_ms = min(max(1, self.upload_interval_ms), 1_000)
         return min((self.time_ms - self.created_ms) // step_ms + 1, MAX_SEQUENCE_BOUND)

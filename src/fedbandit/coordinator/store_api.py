@@ -83,6 +83,7 @@ def parse_reserve_request(token_hash: bytes, body: bytes) -> StoreRequest:
         request.granted_epoch,
         request.has_keyless,
         waives_resend_limits=True,
+        limits_sequence=True,
     )
     return StoreRequest(request.store_id, token_hash, command, None)
 
@@ -108,6 +109,7 @@ def parse_resend_request(token_hash: bytes, body: bytes) -> StoreRequest:
             resent.granted_epoch,
             merge.keyless_count != 0,
             waives_resend_limits=True,
+            limits_sequence=True,
         )
         commands.append((reserve, merge))
     if any(earlier.sequence >= later.sequence for (earlier, _), (later, _) in itertools.pairwise(commands)):

@@ -17,6 +17,8 @@ from fedbandit.protocol.sequence_ranges import contains_sequence
 from fedbandit.protocol.view import compute_checksum
 
 MAX_LIFETIME_COST = 2**53
+MAX_SEQUENCE_SKIP = 2**29
+"""Above the sequence bound. It leaves a store enough numbers after any that a faulty client has taken."""
 MAX_UNLISTED_OFFER_COUNT = 2_000
 MAX_UNLISTED_OFFERS_PER_STORE = 100
 MAX_PENDING_PER_STORE = 2
@@ -54,6 +56,13 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
             return _build_conflict_refusal(state, account, sequence)
         if not (is_resend and account.is_in_gap(sequence)):
             return _build_superseded_refusal(state, account, sequence)
+    elif (
+        sequence > MAX_SEQUENCE_SKIP
+        and command.limits_sequence
+        and sequence > max(account.granted_sequence + 1, state.compute_sequence_bound() + MAX_SEQUENCE_SKIP)
+    ):
+        message = f"sequence {sequence} is too far above the highest grant, {account.granted_sequence}"
+        return _build_refusal(state, account, RefusalCode.TOO_EARLY, message, MAX_RETRY_MS)
 
     current_period_index, time_ms = state.get_period_index(account), state.logged_time.time_ms
     is_exempt = is_resend and account.has_resend_allowance(state.resend_allowance)

@@ -11,6 +11,7 @@ from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
+from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_store
 from fedbandit.coordinator.changes import (
@@ -78,7 +79,10 @@ def import_stores(
     if not is_dry_run:
         store_ids = {each for each in segments if each in plan.added or not stores.has_config_file(session, each)}
         if store_ids:
-            _write_configs(session, [record for record in session.client.get_stores() if record.store_id in store_ids])
+            records = [record for record in session.client.get_stores() if record.store_id in store_ids]
+            _write_configs(session, records)
+            if unconfirmed_count := sum(record.is_unconfirmed for record in records):
+                click.echo(describe_unconfirmed_stores(unconfirmed_count), err=True)
 
 
 @command.command("list")
