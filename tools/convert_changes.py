@@ -34,7 +34,7 @@ def split_change(change: dict[str, Any]) -> Iterator[dict[str, Any]]:
     """Yield the supported parts of `change`. An old release skips a whole change if one of its IDs is unknown."""
     if change["type"] == "upsert_offers":
         offers = [offer for offer in change["offers"] if check_support({"type": change["type"], "offers": [offer]})]
-        yield change | {"offers": offers}
+        yield {name: value for name, value in change.items() if name != "copied_fields"} | {"offers": offers}
         for offer in change["offers"]:
             if offer.get("is_paused") and offer not in offers:
                 yield {"type": "update_offers", "offer_ids": [offer["offer_id"]], "is_paused": True}

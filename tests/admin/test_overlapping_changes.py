@@ -9,7 +9,7 @@ from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.coordinator.admin.schema import CHANGES_PATH
 from fedbandit.coordinator.changes import SetBudgets, SetHoldout, UpdateOffers
 from fedbandit.coordinator.settings import SETTINGS_PATH, decode_settings
-from fedbandit.protocol.refusals import RefusedError
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from tests.admin.harness import run_chain
 
 SEND_REQUEST = AdminClient.send_request
@@ -134,3 +134,29 @@ def test_recall_succeeds_although_every_attempt_follows_a_concurrent_change(chai
     offer, store = chain.admin.get_catalogue().offers[0], chain.admin.get_store("001")
     effects = [offer.is_paused, offer.offer_id != "apple", store.token_hash is None, store.is_excluded]
     assert effects == [verb in command for verb in ("pause", "retire", "revoke", "exclude")]
+
+
+@pytest.mark.parametrize(
+    "recall, reinstatement",
+    [
+        ("offers pause apple", "offers resume apple"),
+        ("offers retire apple", "offers add apple --name Apple --value 1"),
+        ("stores revoke-token 001", "stores rotate-token 001"),
+        ("stores exclude 001", "stores include 001"),
+    ],
+)
+def test_delayed_retry_of_a_recall_does_not_follow_a_reinstatement(chain, monkeypatch, recall, reinstatement):
+    def send_request(client, path, body=None):
+        if body is None:
+            return SEND_REQUEST(client, path)
+        bodies.append(body)
+        raise UnavailableError("timed out") if bodies[1:] else RefusedError(Refusal(RefusalCode.CONFLICT, "conflict"))
+
+    bodies = []
+    monkeypatch.setattr(AdminClient, "send_request", send_request)
+    chain.run_command(*recall.split(), exit_code=1)
+    monkeypatch.undo()
+    for command in (recall, reinstatement):
+        chain.run_command(*command.split())
+    with pytest.raises(RefusedError, match="conflicts"):
+        chain.admin.send_request(CHANGES_PATH, bodies[1])

@@ -10,7 +10,8 @@ from unittest import mock
 import pytest
 
 from fedbandit.admin import recovery
-from fedbandit.coordinator.changes import SetStoreToken
+from fedbandit.coordinator.changes import SetStoreToken, UpsertOffers
+from fedbandit.protocol.catalogue import Offer
 from tests.admin.harness import (
     Chain,
     list_ledgers,
@@ -240,3 +241,34 @@ def test_forced_start_is_refused_on_another_host(tmp_path):
     arguments = ("replicas", "force-start", path, "--changes", chain.write_file("empty", ""))
     assert "not an address of this machine" in chain.run_command(*arguments, exit_code=1)
     chain.run_command(*arguments, "--assume-local")
+
+
+def test_copy_from_two_epochs_back_adds_its_changes_to_a_later_import(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        settings_path = chain.cluster.config_paths[0].with_name("settings.backup")
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        chain.admin.submit_change(SetStoreToken("003", None))
+        chain.admin.submit_change(UpsertOffers((Offer("apple", name="Last apples", end_s=9),)))
+        wait_until(lambda: settings_path.exists() and b"Last apples" in settings_path.read_bytes())
+        late_copy = settings_path.read_bytes()
+        for value in (2, 3):
+            restore_after_loss(chain, backup_path, ["data", "settings.*"])
+            chain.run_command("offers", "import", chain.write_file("prices.csv", f"id,value\napple,{value}\n"))
+        chain.cluster.stop_replica(0)
+        settings_path.write_bytes(late_copy)
+        chain.cluster.start_replica(0)
+        chain.cluster.wait_until_ready([0])
+        offer = chain.admin.get_catalogue().offers[0]
+        assert (offer.value, offer.end_s, chain.admin.get_store("003").token_hash) == (3, 9, None)
+
+
+def test_status_warns_while_a_replica_cannot_write_its_copy_of_the_settings(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        settings_path = chain.cluster.config_paths[0].with_name("settings.backup")
+        wait_until(settings_path.exists)
+        assert "settings_path" not in chain.run_command("status")
+        chain.cluster.stop_replica(0)
+        settings_path.unlink()
+        settings_path.mkdir()
+        chain.cluster.start_replica(0)
+        wait_until(lambda: "replica-1 cannot write settings_path" in chain.run_command("status", "--wait", 120))

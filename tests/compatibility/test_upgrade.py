@@ -118,7 +118,9 @@ def test_converted_changes_have_format_2_and_their_confirmed_order(tmp_path):
 
 def test_converted_recall_does_not_depend_on_the_other_ids_of_its_change(tmp_path):
     records, output_path = ChangeRecords(tmp_path / "changes.sqlite"), tmp_path / "converted.sqlite"
-    upsert = UpsertOffers((Offer("tea"), Offer("promo", is_paused=True, prior_rate=0.1)), retires_others=True)
+    upsert = UpsertOffers(
+        (Offer("tea"), Offer("promo", is_paused=True, prior_rate=0.1)), retires_others=True, copied_fields=("name",)
+    )
     for number, change in enumerate((upsert, RetireOffers(("tea", "promo"))), 1):
         records.add_change(str(number), ChangePosition(1, number), change)
         records.confirm_change(str(number), ChangeReceipt(1, number, 0))

@@ -10,6 +10,7 @@ from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.coordinator.genesis import decode_state
 from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.restoration import RestoreSources, restore_state
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
@@ -119,3 +120,50 @@ def test_repeated_command_of_the_copy_does_not_undo_a_new_recall():
     coordinator.apply(restore_with_late_copy(coordinator, backup, [changes.UpdateOffers(("tea",), is_paused=True)]))
     coordinator.apply_change(resume, "resume")
     assert coordinator.state.catalogue.offers[0].is_paused
+
+
+def describe_settings(state):
+    return state.catalogue, [replace(each, recovery=None) for each in state.accounts.values()]
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_copies_of_several_epochs_give_all_changes_in_any_order(seed):
+    source, coordinator, reference = random.Random(seed), InMemoryCoordinator(), InMemoryCoordinator()
+    backups, copies = [coordinator.create_backup()], []
+    for step in [*source.choices(["change", "backup", "restore", "report"], [5, 2, 2, 1], k=30), "restore"]:
+        copies.append(capture_settings(coordinator.state))
+        if step == "change":
+            coordinator.apply_change(change := draw_change(source))
+            reference.apply_change(change)
+        elif step == "backup":
+            backups.append(coordinator.create_backup())
+        elif step == "restore":
+            coordinator.advance_time(1)
+            coordinator.restore_backup(source.choice(backups))
+        elif (settings := source.choice(copies)).version.epoch != coordinator.state.version.epoch:
+            coordinator.apply(ReportSettings("replica-3", 3, settings))
+    source.shuffle(copies)
+    coordinator.apply(*(ReportSettings("replica-3", 3, settings) for settings in copies))
+    assert describe_settings(coordinator.state) == describe_settings(reference.state)
+
+    coordinator.machine = CoordinatorMachine(decode_state(source.choice(backups)))
+    restore_state(coordinator.state, RestoreSources(settings=copies), coordinator.time_s)
+    assert describe_settings(coordinator.state) == describe_settings(reference.state)
+    coordinator.apply(build_command(coordinator, "next", changes.RetireOffers(("cocoa",))))
+    assert "next" in coordinator.state.change_receipts
+
+
+@pytest.mark.parametrize("is_retired_first", [False, True])
+def test_import_keeps_the_recovered_fields_that_it_only_copied(is_retired_first):
+    prices = changes.UpsertOffers((Offer("tea", value=1),), copied_fields=("end_s",))
+    new_changes = [changes.RetireOffers(("tea",))] * is_retired_first + [prices]
+    offer = apply_around_restore(
+        [changes.UpsertOffers((Offer("tea", value=2, end_s=9),))], new_changes
+    ).catalogue.offers[0]
+    assert (offer.value, offer.end_s) == (1, None if is_retired_first else 9)
+
+
+def test_offer_is_paused_if_a_recovered_end_precedes_its_new_start():
+    postponement = changes.UpsertOffers((Offer("tea", start_s=10),), copied_fields=("end_s",))
+    state = apply_around_restore([changes.UpsertOffers((Offer("tea", end_s=9),))], [postponement])
+    assert state.catalogue.offers[0].is_paused

@@ -292,3 +292,22 @@ def test_replayed_rows_of_a_lost_store_belong_to_no_other(tmp_path):
     history.submit_change("other", changes.UpsertStores(enrolments[1:]))
     history.advance_time()
     assert describe_state(history.restored.state)["evidence"] == [(-1, 0, 10)]
+
+
+@pytest.mark.parametrize("source", ["copy", "records", "new changes"])
+@pytest.mark.parametrize("segments", [["port"], ["port", "rural"], ["port", "city"]])
+def test_view_of_a_moved_store_includes_its_masked_increments_after_a_restore(tmp_path, source, segments):
+    history = History(tmp_path, 0)
+    increments = [seal_increment("a", index + 1, mask=MASK) for index in range(len(segments))]
+    for increment, segment in zip(increments, segments, strict=True):
+        history.restored.exchange(increment)
+        history.advance_time()
+        if source == "new changes":
+            history.restore_backup()
+        history.start_command(changes.UpsertStores((changes.Enrolment("a", segment, None, None),)))
+        history.finish_command()
+    if source == "copy":
+        history.record_settings()
+    history.restore_backup()
+    history.advance_time()
+    assert history.restored.resend(*increments).view.checksum.row_count == len(segments)

@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.refusals import Refusal
 from tests.aggregator.harness import InMemoryDriver
@@ -13,14 +14,17 @@ from tests.aggregator.test_restores import create_parties, merge_increments, set
 from tests.client.harness import Coordinator, ManualClock, SnapshotClient, Store
 from tests.client.test_budget import spend_budget
 from tests.client.test_customer_filter import list_sums, open_store, release_round
-from tests.coordinator.test_late_settings import apply_around_restore
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 
 
-def test_end_date_survives_if_its_copy_arrives_after_a_new_import_of_the_same_offer():
-    state = apply_around_restore([UpsertOffers((Offer("tea", end_s=9),))], [UpsertOffers((Offer("tea", value=2),))])
-    assert state.catalogue.offers[0].end_s == 9
+def test_wiped_store_spends_nothing_if_most_copies_of_the_settings_are_from_before_its_first_contact(tmp_path):
+    coordinator = Coordinator(ManualClock())
+    backup, settings = coordinator.create_backup(), capture_settings(coordinator.machine.state)
+    spend_budget(Store(coordinator, tmp_path / "lost"))
+    coordinator.restore_backup(backup)
+    coordinator.apply_command(ReportSettings("replica", 1, settings))
+    assert spend_budget(Store(coordinator, tmp_path / "new")) == 0
 
 
 def test_snapshot_spends_nothing_if_no_copy_of_the_settings_shows_later_grants(tmp_path):

@@ -161,8 +161,10 @@ class AdminClient(ServiceClient[AdminConfig]):
         request = schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run)
         return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeSummary)
 
-    def submit_command(self, command_id: str, change: Change, base_position: ChangePosition | None) -> ChangeReply:
-        request = schema.ChangeRequest(command_id, change, base_position=base_position)
+    def submit_command(
+        self, command_id: str, change: Change, base_position: ChangePosition | None, is_retry: bool = False
+    ) -> ChangeReply:
+        request = schema.ChangeRequest(command_id, change, base_position=base_position, is_retry=is_retry)
         return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeReply)
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from fedbandit.admin.client import AdminClient
 from fedbandit.coordinator.admin.schema import ChainStatus
-from fedbandit.coordinator.changes import Change, ChangePosition, ChangeSummary, is_recall
+from fedbandit.coordinator.changes import Change, ChangePosition, ChangeSummary
 from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME
 from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.coordinator.settings import SETTINGS_PATH
@@ -35,8 +35,7 @@ class AdminSession:
     def run_transaction(self, plan_change: Callable[[ChainStatus], Change | None]) -> ChangeSummary:
         """Apply the result of `plan_change`, unless it is None. `plan_change` runs again after a conflict.
 
-        It must itself read all that its result depends on. A request that arrives late never undoes a newer change,
-        except a recall after a conflict: it is repeated without a base position, so that no other client can starve it.
+        It must itself read all that its result depends on. A request that arrives late never undoes a newer change.
         """
         for attempt_index in range(MAX_ATTEMPT_COUNT):
             status = self.client.get_status()
@@ -44,19 +43,19 @@ class AdminSession:
                 return ChangeSummary()
             try:
                 position = ChangePosition(status.epoch, status.change_count)
-                return self._submit_change(change, position, is_conditional=not (attempt_index and is_recall(change)))
+                return self._submit_change(change, position, is_retry=attempt_index > 0)
             except RefusedError as error:
                 if error.refusal.code is not RefusalCode.CONFLICT:
                     raise
             logger.warning("a concurrent change conflicts with this one, which is planned again")
         raise InputError(f"nothing was changed, because concurrent changes conflicted {MAX_ATTEMPT_COUNT} times")
 
-    def _submit_change(self, change: Change, base_position: ChangePosition, *, is_conditional: bool) -> ChangeSummary:
+    def _submit_change(self, change: Change, base_position: ChangePosition, *, is_retry: bool) -> ChangeSummary:
         """Record `change` for a later restore, apply it, and record the cluster's confirmation."""
         command_id = secrets.token_hex(16)
         self.changes.add_change(command_id, ChangePosition(base_position.epoch, base_position.number + 1), change)
         try:
-            reply = self.client.submit_command(command_id, change, base_position if is_conditional else None)
+            reply = self.client.submit_command(command_id, change, base_position, is_retry)
         except RefusedError:
             self.changes.remove_change(command_id)
             raise

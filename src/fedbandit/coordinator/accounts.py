@@ -7,7 +7,7 @@ grant is retained and unmerged. Between `forgotten_sequence` and the highest gra
 
 import operator
 from collections.abc import Iterable
-from typing import NamedTuple, final
+from typing import NamedTuple, Self, final
 
 import msgspec
 
@@ -120,6 +120,10 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
             return 1.0
         keyless_fraction = 0.0 if self.has_customer_keys else self.period_cost / max(1, self.period_limit)
         return max(0.0, 1 - max(keyless_fraction, self.period_increment_count / self.max_increment_count))
+
+    def add_past_segments(self, names: Iterable[str]) -> Self:
+        past_segments = tuple(name for name in dict.fromkeys((*self.past_segments, *names)) if name != self.segment)
+        return msgspec.structs.replace(self, past_segments=past_segments)
 
     def find_grant(self, sequence: int) -> RetainedGrant | None:
         for grant in self.grants:

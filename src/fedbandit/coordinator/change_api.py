@@ -17,7 +17,7 @@ _CONFLICT = Refusal(RefusalCode.CONFLICT, "a change or a restore since base_posi
 
 
 def check_new_command(state: CoordinatorState, command: ApplyChange) -> None:
-    if has_conflict(state, command.change, command.base_position):
+    if has_conflict(state, command):
         raise RefusedError(_CONFLICT)
     check_new_change(state, command.change)
 

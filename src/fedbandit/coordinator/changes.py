@@ -63,11 +63,13 @@ class SetBudgets(OperatorChange, frozen=True, tag="set_budgets"):
     max_increment_count: Annotated[int, Meta(ge=1, le=2**31 - 1)] | None = None
 
 
-class UpsertOffers(OperatorChange, frozen=True, tag="upsert_offers"):
+class UpsertOffers(OperatorChange, frozen=True, tag="upsert_offers", omit_defaults=True):
     """Adds or replaces offers, ignoring their `number`. A retired offer returns with its evidence."""
 
     offers: Annotated[tuple[Offer, ...], Meta(max_length=MAX_OFFER_COUNT)]
     retires_others: bool = False
+    copied_fields: Annotated[tuple[Identifier, ...], Meta(max_length=len(Offer.__struct_fields__))] = ()
+    """The fields that the client only copied from the catalogue. A late copy of the settings can replace them."""
 
 
 class UpdateOffers(OperatorChange, frozen=True, tag="update_offers"):
@@ -137,7 +139,7 @@ Change = (
 
 
 def is_recall(change: Change) -> bool:
-    """Return whether `change` only stops an offer, a token or a store's influence, and so is safe at any position."""
+    """Return whether `change` only stops an offer, a token or a store's influence."""
     match change:
         case UpdateOffers(is_paused=True, value=None) | RetireOffers():
             return True

@@ -178,6 +178,8 @@ class ApplyChange(LoggedCommand, frozen=True, tag=5):
     """False before log format 4, which counted a new renewal period from the chain's creation."""
     base_position: ChangePosition | None = None
     """The last change before the operator read the state. None applies `change` at any position."""
+    is_retry: bool = False
+    """Whether an earlier attempt had a conflict."""
 
 
 class ReportSettings(LoggedCommand, frozen=True, tag=13):

@@ -1,8 +1,7 @@
 """Begins an epoch, and merges into it the copies of the settings that have survived the earlier ones.
 
 Invariants:
-- The settings are those of the copy with the latest change, in whichever order the copies are merged. One that
-  arrives after changes of the current epoch is adopted for the fields that those did not write.
+- The settings include the changes of every copy, in whichever order and epoch the copies are merged.
 - An account has `recovery` unless it is known to have lost no grant, so a store without its own state spends nothing.
 """
 
@@ -12,7 +11,7 @@ from fedbandit.coordinator.accounts import Account, AccountRecovery
 from fedbandit.coordinator.change_conflicts import record_stripes
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import ReportSettings
-from fedbandit.coordinator.late_settings import is_confirmed_as_new, keep_current_changes
+from fedbandit.coordinator.late_settings import combine_settings, is_confirmed_as_new, select_admin_token
 from fedbandit.coordinator.operator_commands import Plan, record_outcome, write_plan
 from fedbandit.coordinator.settings import Settings
 from fedbandit.coordinator.state import CoordinatorState, Recovery
@@ -52,6 +51,7 @@ def capture_settings(state: CoordinatorState) -> Settings:
         reporter_names=() if state.recovery is None else state.recovery.reporter_names,
         aggregator_keys=state.aggregation.aggregator_keys,
         may_lack_stores=state.may_lack_stores,
+        write_epochs={} if state.recovery is None else _copy_write_epochs(state.recovery),
     )
 
 
@@ -61,7 +61,11 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
         state.aggregation.unclaimed_row_count = sum(segment.row_count for segment in state.segments.values())
     state.version = ViewVersion(epoch, 0)
     state.recovery = Recovery(
-        settings.change_counts, settings.admin_token_epoch, len(state.accounts), may_lack_stores=True
+        settings.change_counts,
+        settings.admin_token_epoch,
+        len(state.accounts),
+        write_epochs=settings.write_epochs,
+        may_lack_stores=True,
     )
     state.resend_allowance += 1
     # A store can have received another catalogue since this state's time.
@@ -71,19 +75,18 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
 
 
 def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
-    last_change = state.last_change
-    if (settings.admin_token_epoch, settings.last_change) >= (recovery.admin_token_epoch, last_change):
-        state.admin_token_hash, recovery.admin_token_epoch = settings.admin_token_hash, settings.admin_token_epoch
+    current = capture_settings(state)
+    state.admin_token_hash, recovery.admin_token_epoch = select_admin_token(settings, current)
     # A store ends the overlap of a rotation without an operator change, so any copy can be the one that shows it.
     accounts = [*state.accounts.values(), *settings.accounts]
     sole_tokens = {(each.store_id, each.token_hash) for each in accounts if each.previous_token_hash is None}
-    if settings.last_change >= last_change:
+    if settings.includes_changes(current):
         _write_settings(state, settings)
         state.change_outcomes, state.change_receipts = settings.change_outcomes.copy(), settings.change_receipts.copy()
         state.change_count, recovery.change_counts = settings.last_change.number, settings.change_counts
-        recovery.store_count = len(state.accounts)
-    elif last_change.epoch == state.version.epoch and settings.last_change > max(recovery.change_counts.items()):
-        _adopt_late_settings(state, recovery, settings)
+        recovery.store_count, recovery.write_epochs = len(state.accounts), _copy_write_epochs(settings)
+    elif not current.includes_changes(settings):
+        _adopt_late_settings(state, recovery, combine_settings(settings, current))
     for account in list(state.accounts.values()):
         if account.previous_token_hash is not None and (account.store_id, account.token_hash) in sole_tokens:
             state.accounts[account.store_id] = replace(account, previous_token_hash=None)
@@ -112,20 +115,23 @@ def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> N
 
 
 def _adopt_late_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
-    merged = keep_current_changes(recovery, capture_settings(state), settings)
-    _write_settings(state, merged)
-    if settings.admin_token_epoch >= recovery.admin_token_epoch:
-        state.admin_token_hash = merged.admin_token_hash
+    _write_settings(state, settings)
     outcomes = settings.change_outcomes | state.change_outcomes
     receipts = {key: each for key, each in settings.change_receipts.items() if key not in state.change_outcomes}
     receipts |= state.change_receipts
     state.change_outcomes, state.change_receipts = {}, {}
     for command_id, outcome in outcomes.items():
         record_outcome(state, command_id, outcome, receipts.get(command_id))
-    # The result counts as a change of this epoch, so that it supersedes the copies of both.
-    state.change_count = max(state.change_count, settings.last_change.number) + 1
-    record_stripes(state, None)
-    recovery.change_counts = settings.change_counts
+    # The result counts as a change of this epoch, so that it conflicts with the commands planned before it.
+    state.change_count = max(settings.change_counts.values()) + 1
+    record_stripes(state, None, state.catalogue)
+    counts = settings.change_counts.items()
+    recovery.change_counts = {epoch: count for epoch, count in counts if epoch != state.version.epoch}
+    recovery.write_epochs = settings.write_epochs
+
+
+def _copy_write_epochs(source: Recovery | Settings) -> dict[str, dict[str, int]]:
+    return {group: epochs.copy() for group, epochs in source.write_epochs.items()}
 
 
 def _write_settings(state: CoordinatorState, settings: Settings) -> None:
@@ -153,11 +159,14 @@ def _merge_ledgers(state: CoordinatorState, recovery: Recovery, settings: Settin
     contacted_ids = set(settings.contacted_store_ids)
     for source in settings.accounts:
         if (account := state.accounts.get(source.store_id)) is not None:
+            names = (*source.past_segments, source.segment) if source.grants else source.past_segments
+            account = account.add_past_segments(name for name in names if name in state.segments)
+            state.accounts[source.store_id] = account
             may_have_connected = source.store_id in contacted_ids or bool(source.grants)
             digest = source.grants[-1].digest if source.grants else b""
             shown = AccountRecovery(may_have_connected, (source.granted_sequence, digest), source.merged_count)
             known = [each for each in (shown, source.recovery, account.recovery) if each is not None]
             merged = AccountRecovery(*map(max, zip(*known, strict=True)))
             may_have_grants = merged.may_have_connected or recovery.may_lack_stores
-            if merged.highest_grant[0] or (may_have_grants and not is_confirmed_as_new(recovery, source.store_id)):
+            if merged.highest_grant[0] or (may_have_grants and not is_confirmed_as_new(state, source.store_id)):
                 state.accounts[source.store_id] = replace(account, recovery=merged)

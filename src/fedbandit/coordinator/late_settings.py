@@ -1,7 +1,8 @@
-"""Combines a copy of an earlier epoch's settings with the changes that the current epoch has made before it arrived.
+"""Combines two copies of the settings, each of which has changes that the other lacks.
 
-Invariant: each field has the value of the copy, unless a change of the current epoch has written that field of that
-offer or store. An import that leaves an offer listed and active does not write either fact, so it undoes no recall.
+Invariant: each field of each offer and store has the value of the copy that wrote it in the later epoch, or else of the
+one with more of that epoch's changes. A field without a recorded write is from the copy's first epoch. An import that
+leaves an offer listed and active does not write either fact, so it undoes no recall.
 """
 
 from collections.abc import Iterable, Iterator
@@ -12,92 +13,134 @@ from msgspec.structs import replace
 from fedbandit.coordinator import changes
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.settings import Settings
-from fedbandit.coordinator.state import Recovery
+from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
 
-T = TypeVar("T", Account, Offer)
+K = TypeVar("K")
 
 _CHAIN_ID = ""
 _STORE_FIELDS = {
     "segment": ("segment",),
-    "token": ("token_hash", "previous_token_hash"),
     "period_limit": ("period_limit",),
     "renewal": ("renewal_ms", "period_offset", "period_origin_ms"),
     "max_increment_count": ("max_increment_count",),
     "exclusion": ("is_excluded",),
 }
-_OFFER_FIELDS = {
-    "pause": ("is_paused",),
-    "value": ("value",),
-    "definition": tuple(name for name in Offer.__struct_fields__ if name != "is_paused"),
-}
-"""The fields of each group. The groups' names are stored in `Recovery.written_ids`."""
+"""The fields of each group. Each field of an offer is a group too. The names are stored in `Recovery.write_epochs`."""
+
+_Copies = tuple[Settings, Settings]
 
 
-def record_writes(recovery: Recovery, change: changes.Change, previous_catalogue: Catalogue) -> None:
-    """Call it after `change` took effect."""
+def record_writes(state: CoordinatorState, change: changes.Change, previous_catalogue: Catalogue, epoch: int) -> None:
+    """Call it after `change`, which was made in `epoch`, took effect."""
+    if state.recovery is None:
+        return
+    write_epochs = state.recovery.write_epochs
     for group, ids in _list_writes(change, previous_catalogue):
-        recovery.written_ids.setdefault(group, {}).update(dict.fromkeys(ids))
+        write_epochs.setdefault(group, {}).update(dict.fromkeys(ids, epoch))
+    if isinstance(change, changes.RotateStoreTokens):
+        pairs = ((account.token_hash, account.previous_token_hash) for account in state.accounts.values())
+        valid_keys = {token_hash.hex() for pair in pairs for token_hash in pair if token_hash}
+        epochs = write_epochs["rotated_token"]
+        write_epochs["rotated_token"] = {key: epochs[key] for key in epochs if key in valid_keys}
 
 
-def is_confirmed_as_new(recovery: Recovery, store_id: str) -> bool:
-    return _is_written(recovery, "confirmation", store_id)
+def is_confirmed_as_new(state: CoordinatorState, store_id: str) -> bool:
+    epochs = {} if state.recovery is None else state.recovery.write_epochs.get("confirmation", {})
+    return epochs.get(store_id) == state.version.epoch
 
 
-def keep_current_changes(recovery: Recovery, current: Settings, earlier: Settings) -> Settings:
-    """Return `earlier` with the values of `current` in every field that a change of this epoch has written."""
+def select_admin_token(*copies: Settings) -> tuple[bytes, int]:
+    """Return the newest `admin_token_hash` and its `admin_token_epoch`."""
+    newest = max(copies, key=lambda each: (each.admin_token_epoch, _get_position(each, _CHAIN_ID, "admin_token")))
+    return newest.admin_token_hash, newest.admin_token_epoch
 
-    def select_settings(group: str) -> Settings:
-        return current if _is_written(recovery, group, _CHAIN_ID) else earlier
 
-    holdout, offers = select_settings("holdout"), _merge_offers(recovery, current.catalogue, earlier.catalogue)
+def combine_settings(late: Settings, current: Settings) -> Settings:
+    """Return `late` with the newer values of `current`, except the admin token and the outcomes of commands."""
+    copies = (late, current)
+
+    def select_copy(group: str) -> Settings:
+        return copies[_find_newer_index(copies, _CHAIN_ID, group)]
+
+    holdout, offers = select_copy("holdout"), tuple(_merge_offers(copies))
     holdout_ids = {account.store_id for account in holdout.accounts if account.is_holdout}
-    accounts = _merge_accounts(recovery, current.accounts, earlier.accounts)
+    first_epoch = max(min(each.change_counts) for each in copies)
+    counts = _merge_maxima(late.change_counts, current.change_counts)
     return replace(
-        earlier,
-        catalogue=replace(select_settings("campaign").catalogue, offers=tuple(offers)[:MAX_OFFER_COUNT]),
-        accounts=[replace(account, is_holdout=account.store_id in holdout_ids) for account in accounts],
+        late,
+        change_counts={epoch: count for epoch, count in counts.items() if epoch >= first_epoch},
+        write_epochs={
+            group: _merge_maxima(late.write_epochs.get(group, {}), current.write_epochs.get(group, {}))
+            for group in late.write_epochs | current.write_epochs
+        },
+        catalogue=replace(select_copy("campaign").catalogue, offers=offers[:MAX_OFFER_COUNT]),
+        accounts=[replace(account, is_holdout=account.store_id in holdout_ids) for account in _merge_accounts(copies)],
         holdout_offer_ids=holdout.holdout_offer_ids,
-        admin_token_hash=select_settings("admin_token").admin_token_hash,
-        aggregator_keys=select_settings("aggregator").aggregator_keys,
+        aggregator_keys=select_copy("aggregator").aggregator_keys,
     )
 
 
-def _merge_offers(recovery: Recovery, current: Catalogue, earlier: Catalogue) -> Iterator[Offer]:
-    current_offers, earlier_offers = ({offer.offer_id: offer for offer in each.offers} for each in (current, earlier))
-    has_retired_others = _is_written(recovery, "other_offers", _CHAIN_ID)
-    for offer_id, offer in (current_offers | earlier_offers).items():
-        is_listing_written = _is_written(recovery, "listing", offer_id)
-        if offer_id not in current_offers:
-            if not (is_listing_written or has_retired_others):
+def _merge_maxima(first: dict[K, int], second: dict[K, int]) -> dict[K, int]:
+    return first | {key: max(value, first.get(key, 0)) for key, value in second.items()}
+
+
+def _merge_offers(copies: _Copies) -> Iterator[Offer]:
+    offers = [{offer.offer_id: offer for offer in each.catalogue.offers} for each in copies]
+    for offer_id, offer in (offers[1] | offers[0]).items():
+        if all(offer_id in each for each in offers):
+            fields = {
+                name: getattr(offers[_find_newer_index(copies, offer_id, name)][offer_id], name)
+                for name in Offer.__struct_fields__
+            }
+            period = fields.pop("start_s"), fields.pop("end_s")
+            yield Offer(**fields, end_s=period[1]).limit_period(*period)  # It is paused if the period is empty.
+        else:
+            listing, other = copies if offer_id in offers[0] else copies[::-1]
+            retirement = max(_get_position(other, offer_id, "listing"), _get_position(other, _CHAIN_ID, "other_offers"))
+            if _get_position(listing, offer_id, "listing") > retirement:
                 yield offer
-        elif is_listing_written or offer_id in earlier_offers:
-            yield _copy_written_fields(recovery, offer_id, current_offers[offer_id], offer, _OFFER_FIELDS)
 
 
-def _merge_accounts(recovery: Recovery, current: Iterable[Account], earlier: Iterable[Account]) -> Iterable[Account]:
-    """A rotation does not apply to a store that `earlier` has revoked, and overlaps with the token of `earlier`."""
-    accounts = {account.store_id: account for account in earlier}
-    for account in current:
-        store_id = account.store_id
-        merged = accounts.get(store_id, account)
-        if merged.token_hash is not None and _is_written(recovery, "rotation", store_id):
-            previous_hash = account.previous_token_hash
-            if previous_hash is not None and not _is_written(recovery, "rotated_token", previous_hash.hex()):
-                previous_hash = merged.previous_token_hash or merged.token_hash
-            merged = replace(merged, token_hash=account.token_hash, previous_token_hash=previous_hash)
-        accounts[store_id] = _copy_written_fields(recovery, store_id, account, merged, _STORE_FIELDS)
-    return accounts.values()
+def _merge_accounts(copies: _Copies) -> Iterator[Account]:
+    accounts = [{account.store_id: account for account in each.accounts} for each in copies]
+    for store_id, account in (accounts[0] | accounts[1]).items():
+        if all(store_id in each for each in accounts):
+            pair = (accounts[0][store_id], accounts[1][store_id])
+            sources = {group: pair[_find_newer_index(copies, store_id, group)] for group in _STORE_FIELDS}
+            fields = {name: getattr(sources[group], name) for group, names in _STORE_FIELDS.items() for name in names}
+            yield replace(_merge_tokens(copies, pair), **fields)
+        else:
+            yield account
 
 
-def _copy_written_fields(recovery: Recovery, key: str, source: T, target: T, groups: dict[str, tuple[str, ...]]) -> T:
-    names = [name for group, names in groups.items() if _is_written(recovery, group, key) for name in names]
-    return replace(target, **{name: getattr(source, name) for name in names})
+def _merge_tokens(copies: _Copies, accounts: tuple[Account, Account]) -> Account:
+    """A rotation does not apply to a store that the older copy has revoked, and overlaps with that copy's token."""
+    store_id, groups = accounts[0].store_id, ("token", "rotation")
+    index = _find_newer_index(copies, store_id, *groups)
+    newer, older = accounts[index], accounts[1 - index]
+    older_position = _get_position(copies[1 - index], store_id, *groups)
+    if _get_position(copies[index], store_id, "token") >= older_position:
+        return newer
+    if older.token_hash is None:
+        return older
+    previous_hash = newer.previous_token_hash
+    if previous_hash is None or _get_position(copies[index], previous_hash.hex(), "rotated_token") >= older_position:
+        return newer
+    return replace(newer, previous_token_hash=older.previous_token_hash or older.token_hash)
 
 
-def _is_written(recovery: Recovery, group: str, key: str) -> bool:
-    return key in recovery.written_ids.get(group, ())
+def _find_newer_index(copies: _Copies, key: str, *groups: str) -> int:
+    return int(_get_position(copies[1], key, *groups) > _get_position(copies[0], key, *groups))
+
+
+def _get_position(settings: Settings, key: str, *groups: str) -> tuple[int, int]:
+    """Return the last epoch that wrote one of `groups` for `key`, and how many of its changes `settings` includes."""
+    epoch = min(settings.change_counts)
+    for group in groups:
+        epoch = max(epoch, settings.write_epochs.get(group, {}).get(key, 0))
+    return epoch, settings.change_counts.get(epoch, 0)
 
 
 def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple[str, Iterable[str]]]:
@@ -107,15 +150,19 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
             listed_ids = {offer.offer_id for offer in catalogue.offers}
             paused_ids = {offer.offer_id for offer in (*catalogue.offers, *change.offers) if offer.is_paused}
             offer_ids = [offer.offer_id for offer in change.offers]
-            yield "definition", offer_ids
-            yield "pause", [each for each in offer_ids if each in paused_ids]
+            for name in Offer.__struct_fields__:
+                if name not in change.copied_fields:
+                    yield name, [each for each in offer_ids if name != "is_paused" or each in paused_ids]
             yield "listing", [each for each in offer_ids if each not in listed_ids]
-            yield "other_offers", [_CHAIN_ID] if change.retires_others else ()
+            if change.retires_others:
+                yield "other_offers", [_CHAIN_ID]
+                yield from _list_writes(changes.RetireOffers(tuple(sorted(listed_ids - set(offer_ids)))), catalogue)
         case changes.UpdateOffers():
-            yield "pause", () if change.is_paused is None else change.offer_ids
+            yield "is_paused", () if change.is_paused is None else change.offer_ids
             yield "value", () if change.value is None else change.offer_ids
         case changes.RetireOffers():
-            yield "listing", change.offer_ids
+            for group in ("listing", *Offer.__struct_fields__):
+                yield group, change.offer_ids
         case changes.UpsertStores():
             yield "segment", [each.store_id for each in change.stores]
             yield "token", [each.store_id for each in change.stores if each.token_hash is not None]

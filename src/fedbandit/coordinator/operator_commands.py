@@ -45,7 +45,7 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, lim
     """
     if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
         return
-    if has_conflict(state, command.change, command.base_position):
+    if has_conflict(state, command):
         return
     previous_catalogue = state.catalogue
     try:
@@ -56,9 +56,8 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, lim
     except InputError as error:
         record_outcome(state, command.command_id, str(error), None)
     else:
-        record_stripes(state, command.change)
-        if state.recovery is not None:
-            record_writes(state.recovery, command.change, previous_catalogue)
+        record_stripes(state, command.change, previous_catalogue)
+        record_writes(state, command.change, previous_catalogue, state.version.epoch)
         digest = compute_change_digest(command.change)
         receipt = ChangeReceipt(state.version.epoch, state.change_count, state.time_ms, digest)
         record_outcome(state, command.command_id, summary, receipt)
@@ -123,10 +122,8 @@ def _record_history(state: CoordinatorState, previous: Account | None, account: 
         return account
     if previous is None:
         return replace(account, enrolment_ms=state.time_ms)
-    if previous.segment == account.segment or not previous.grants:
-        return account
-    names = (*previous.past_segments, previous.segment)
-    return replace(account, past_segments=tuple(name for name in names if name != account.segment))
+    has_grant = previous.grants or (previous.recovery is not None and previous.recovery.highest_grant[0])
+    return account.add_past_segments([previous.segment] if has_grant else ())
 
 
 def plan_change(state: CoordinatorState, change: Change, keeps_period_start: bool = True) -> Plan:

@@ -15,6 +15,7 @@ from fedbandit.coordinator import changes
 from fedbandit.coordinator.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
 from fedbandit.coordinator.epochs import merge_settings, record_reporter
 from fedbandit.coordinator.genesis import start_epoch
+from fedbandit.coordinator.late_settings import record_writes
 from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.coordinator.operator_commands import apply_change, record_outcome
 from fedbandit.coordinator.operator_records import ChangeRecord
@@ -59,7 +60,8 @@ def restore_state(
     recovery = start_epoch(state, unix_time_s=max(unix_time_s, known_epoch + 1))
     for settings in sources.settings:
         merge_settings(state, recovery, settings)
-    last_change, change_counts = state.last_change, state.get_change_counts()
+    last_change, change_counts = max(recovery.change_counts.items()), recovery.change_counts
+    state.change_count, state.stripe_positions = last_change[1], {}  # No command was planned in this epoch yet.
     report.recovered_change_count = max(0, state.change_count - source_change_count)
     for record in sorted(sources.records, key=lambda record: record.position):
         if record.command_id in state.change_outcomes:
@@ -90,7 +92,9 @@ def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRe
     state.logged_time = LoggedTime(state.time_ms if record.time_ms is None else record.time_ms)
     try:
         if not (is_replaced_token or isinstance(change, ConfirmNewStores)):  # That was true only of an earlier restore.
-            summary = apply_change(state, _omit_unknown_ids(state, change), record.command_id is not None)
+            previous_catalogue, known_change = state.catalogue, _omit_unknown_ids(state, change)
+            summary = apply_change(state, known_change, record.command_id is not None)
+            record_writes(state, known_change, previous_catalogue, epoch)
             report.recovered_change_count += 1
             if record.command_id is not None:
                 receipt = ChangeReceipt(epoch, number, state.time_ms, changes.compute_change_digest(change))

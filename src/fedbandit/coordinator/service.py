@@ -9,6 +9,8 @@ import functools
 from collections import Counter
 from typing import Any
 
+from msgspec.structs import replace
+
 from fedbandit.coordinator import store_api
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.history import record_history
@@ -50,6 +52,7 @@ class Coordinator:
         self.routes = routes
         self.response_counts: Counter[int] = Counter()
         self._status_reporter = StatusReporter(config)
+        self._settings_mirror = SettingsMirror(group_commit, config)
         self._machine = group_commit.replicated.machine
         self._held_uploads = HeldUploads(group_commit, clock.to_real_s(PENDING_HOLD_S))
         self.held_downloads = HeldDownloads(group_commit, self.handle_request, config.get_max_held_count())
@@ -67,16 +70,16 @@ class Coordinator:
         return self.group_commit.is_available and self._clock_reporter.is_time_current
 
     def build_status(self) -> ReplicaStatus:
-        return self._status_reporter.build_status(self, self.state.version.epoch)
+        status = self._status_reporter.build_status(self, self.state.version.epoch)
+        return replace(status, settings_error=self._settings_mirror.error)
 
     def is_authorized(self, token_hash: bytes) -> bool:
         return token_hash == self.state.admin_token_hash
 
     async def run(self) -> None:
-        mirror = SettingsMirror(self.group_commit, self.config)
-        await mirror.report_settings()
+        await self._settings_mirror.report_settings()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(mirror.run())
+            tasks.create_task(self._settings_mirror.run())
             tasks.create_task(self._clock_reporter.run())
             tasks.create_task(self._held_uploads.run())
             tasks.create_task(self.held_downloads.run())

@@ -34,10 +34,16 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     reporter_names: tuple[str, ...] = ()
     aggregator_keys: tuple[str, ...] = ()
     may_lack_stores: bool = False
+    write_epochs: dict[str, dict[str, int]] = {}
 
     @property
     def last_change(self) -> ChangePosition:
         return ChangePosition(*max(self.change_counts.items()))
+
+    def includes_changes(self, other: "Settings") -> bool:
+        """An epoch that an earlier release began has no record of those before it, and supersedes them."""
+        first_epoch, counts = min(self.change_counts), other.change_counts.items()
+        return all(epoch < first_epoch or count <= self.change_counts.get(epoch, -1) for epoch, count in counts)
 
     def has_all_contacts(self, replica_name: str) -> bool:
         """Return whether this copy of a replica covers the earlier epochs too, which a replacement's does not."""

@@ -44,6 +44,8 @@ class SettingsMirror:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._config = config
+        self.error: str | None = None
+        """Why the last write failed."""
 
     async def report_settings(self) -> None:
         """Wait until the state is current, and includes this replica's copy. Call it before `run`."""
@@ -57,7 +59,8 @@ class SettingsMirror:
             with contextlib.suppress(LogUnavailableError):
                 await self._group_commit.confirm_state()
                 if settings is not None and settings.version.epoch != self._machine.state.version.epoch:
-                    await self._commit_report(settings)
+                    replica_count = len(self._config.replication.members)
+                    await self._group_commit.commit(ReportSettings(self._config.name, replica_count, settings))
                 return
             await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -69,14 +72,9 @@ class SettingsMirror:
             try:
                 if key != written_key:
                     await asyncio.to_thread(write_settings_file, self._config, capture_settings(state))
-                written_key = key
+                written_key, self.error = key, None
             except OSError as error:
-                logger.warning("cannot write settings_path %s: %s", self._config.settings_path, error)
+                self.error = f"cannot write settings_path {self._config.settings_path}: {error}"
+                logger.warning("%s", self.error)
                 await asyncio.sleep(RETRY_DELAY_S)
             await asyncio.sleep(min(POLL_INTERVAL_S + (time.monotonic() - start_s) / MAX_DUTY_CYCLE, MAX_DELAY_S))
-
-    async def _commit_report(self, settings: Settings) -> None:
-        config, (epoch, number) = self._config, settings.last_change
-        await self._group_commit.commit(ReportSettings(config.name, len(config.replication.members), settings))
-        if number > self._machine.state.get_change_counts().get(epoch, 0):
-            logger.error("operator changes of epoch %d are lost, because a later epoch has made its own", epoch)

@@ -131,8 +131,10 @@ class Aggregation(msgspec.Struct):
     """The last epoch that has merged every batch of the earlier ones."""
     unclaimed_digests: dict[bytes, bool] = {}
     """The members of replayed batches that their stores have not sent again, and whether the totals include each."""
+    unclaimed_segments: dict[bytes, str] = {}
+    """The segment of each one's cohort."""
     unclaimed_row_count: int = 0
-    """Likewise for the replayed rows whose increments neither `unclaimed_digests` nor `deleted_sequences` names."""
+    """The replayed rows whose increments neither `unclaimed_digests` nor `deleted_sequences` names."""
     deleted_sequences: dict[str, SequenceRanges] = {}
     """By store ID, the increments that came from a checkpoint, whose digests are unknown."""
     checkpoint_row_count: int = 0
@@ -173,8 +175,8 @@ class Recovery(msgspec.Struct):
     """A store index from this one on meant another store in the earlier epochs."""
     reporter_names: tuple[str, ...] = ()
     """The replicas whose copies of the settings it includes."""
-    written_ids: dict[str, dict[str, None]] = {}
-    """For each group of fields in `late_settings`, the ordered set of the IDs that this epoch's changes have set."""
+    write_epochs: dict[str, dict[str, int]] = {}
+    """For each group of fields in `late_settings` and each ID, the last restored epoch in which a change set it."""
     may_lack_stores: bool = False
     """Until `reporter_names` is a majority. A store that is enrolled meanwhile may have had grants under its ID."""
 

@@ -176,7 +176,7 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
         if not command.was_acknowledged:
             state.aggregation.pending[command.digest] = PendingIncrement(command, state.time_ms, evidence_ms)
         elif claim_replayed_increment(state, command, default=state.recovery is None):
-            record_merge(state, account, command.sequence)
+            record_merge(state, state.accounts[account.store_id], command.sequence)
         else:
             state.aggregation.uncounted_resend_count += 1
             record_rejection(state, account, command.digest)
@@ -256,6 +256,8 @@ def claim_replayed_increment(state: CoordinatorState, command: Merge, *, default
         return default
     if aggregation.unclaimed_digests.pop(command.digest, None) is None and not _is_in_deleted_batch(state, command):
         aggregation.unclaimed_row_count -= len(command.offer_ids)
+    if segment := aggregation.unclaimed_segments.pop(command.digest, None):
+        state.accounts[command.store_id] = state.accounts[command.store_id].add_past_segments([segment])
     return is_counted
 
 

@@ -22,6 +22,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     position: int
     certificate_expiry_s: float
     """Of the certificate or of its authority, whichever is earlier."""
+    settings_error: str | None = None
+    """Why a coordinator's replica cannot write its copy of the settings."""
 
 
 class StatusReporter:

@@ -96,13 +96,21 @@ def _normalize_segment(segment: str) -> str:
 
 def read_offers(path: Path, options: CsvOptions, listed: Collection[Offer] | None = None) -> list[Offer]:
     """An offer in `listed` keeps the fields whose columns the file lacks, so only `offer_id` is then required."""
+    return read_offer_updates(path, options, listed)[0]
+
+
+def read_offer_updates(
+    path: Path, options: CsvOptions, listed: Collection[Offer] | None
+) -> tuple[list[Offer], tuple[str, ...]]:
+    """Return the result of `read_offers`, and the fields of `Offer` that the file has no column for."""
     table = read_columns(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options, MAX_OFFER_COUNT)
     if table.titles.get("segments") == "segment" and _RANKING_TITLES.intersection(table.ignored_columns):
         raise InputError(
             f"{path}: in a ranking, the column segment says where an offer was measured; delete the column, "
             "or rename it to segments to serve the offers only there"
         )
-    return table.parse_rows(_OfferParser(table.rows, options, listed or ()).parse_offer)
+    parser = _OfferParser(table.rows, options, listed or ())
+    return table.parse_rows(parser.parse_offer), parser.list_absent_fields(table.titles)
 
 
 def parse_offer_cells(cells: Mapping[str, str]) -> Offer:
@@ -141,6 +149,9 @@ class _OfferParser:
             "prior_rate": ("prior_rate", lambda text: parse_rate(text) if text else None),
         }
         """The field of `Offer` and its parser, by column name."""
+
+    def list_absent_fields(self, column_names: Collection[str]) -> tuple[str, ...]:
+        return ("is_paused", *(field for name, (field, _) in self._fields.items() if name not in column_names))
 
     def parse_offer(self, row: Row) -> Offer:
         offer_id = self._keys.parse_key(row)

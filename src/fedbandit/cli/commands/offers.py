@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from fedbandit.admin.offers import describe_offer, plan_import
 from fedbandit.admin.session import AdminSession
@@ -20,7 +21,7 @@ from fedbandit.coordinator.admin.formatting import (
 from fedbandit.coordinator.changes import Change, ChangeSummary, RetireOffers, SetCampaign, UpdateOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
-from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offers
+from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offer_updates, read_offers
 
 _offer_ids_argument = click.argument(
     "offer_ids", metavar="OFFER_ID...", nargs=-1, required=True, type=parse_argument_id
@@ -89,7 +90,9 @@ def import_offers(
 
     A column that the file lacks changes nothing. An empty cell removes the date or limit.
     """
-    _upsert_offers(session, lambda listed: read_offers(csv_path, csv_options, listed), is_dry_run, retire_missing)
+    _upsert_offers(
+        session, lambda listed: read_offer_updates(csv_path, csv_options, listed), is_dry_run, retire_missing
+    )
 
 
 @command.command("add")
@@ -107,10 +110,10 @@ def add_offer(session: AdminSession, **cells: str) -> None:
     """Add one offer."""
     offer = parse_offer_cells(cells)
 
-    def build_offers(listed: Sequence[Offer]) -> list[Offer]:
+    def build_offers(listed: Sequence[Offer]) -> tuple[list[Offer], tuple[str, ...]]:
         if any(each.offer_id == offer.offer_id for each in listed):
             raise InputError(f"offer_id {offer.offer_id!r} exists; change it with `offers revalue` or `offers import`")
-        return [offer]
+        return [offer], ()
 
     _upsert_offers(session, build_offers, is_dry_run=False, retires_others=False)
 
@@ -190,18 +193,19 @@ def _format_estimate(item: schema.OfferEstimate) -> list[object]:
 
 def _upsert_offers(
     session: AdminSession,
-    build_offers: Callable[[Sequence[Offer]], Sequence[Offer]],
+    build_offers: Callable[[Sequence[Offer]], tuple[list[Offer], tuple[str, ...]]],
     is_dry_run: bool,
     retires_others: bool,
 ) -> None:
-    """`build_offers` gets the listed offers, and returns those to add or replace."""
+    """`build_offers` gets the listed offers, and returns those to add or replace with their `copied_fields`."""
 
     def plan_change() -> Change:
         catalogue = session.client.get_catalogue()
-        plan = plan_import(build_offers(catalogue.offers), catalogue, retires_others=retires_others)
+        offers, copied_fields = build_offers(catalogue.offers)
+        plan = plan_import(offers, catalogue, retires_others=retires_others)
         if plan.differences:
             print_table(("action", "offer_id", "detail"), plan.differences)
-        return plan.change
+        return replace(plan.change, copied_fields=copied_fields)
 
     if is_dry_run:
         summary = session.client.submit_change(plan_change(), is_dry_run=True)

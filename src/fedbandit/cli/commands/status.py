@@ -39,6 +39,9 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
         raise click.ClickException("no replica serves stores; they keep deciding from their last view")
     _print_chain(chain, available_urls[0])
     _print_restore_warnings(chain)
+    for replica in (report.status for report in reports):
+        if replica is not None and replica.settings_error:
+            click.echo(f"Warning: a restore can lose changes, because {replica.name} {replica.settings_error}")
     session.record_settings(chain)
     exit_if_degraded(reports)
     if chain.estimator_state == "failing":

@@ -90,7 +90,12 @@ async def post_change(coordinator: Coordinator, request: HttpRequest) -> Respons
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"invalid change request: {error}") from error
     command = ApplyChange(
-        body.command_id, request.token_hash, body.change, keeps_period_start=True, base_position=body.base_position
+        body.command_id,
+        request.token_hash,
+        body.change,
+        keeps_period_start=True,
+        base_position=body.base_position,
+        is_retry=body.is_retry,
     )
     if body.is_dry_run:
         check_new_command(coordinator.state, command)

@@ -152,13 +152,15 @@ class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Requests with the same `command_id` are applied once. Another change under that ID is refused.
 
     `base_position` is the `epoch` and the `change_count` of an earlier status. The request gets 409 if a change since
-    then may have named the same offer, store or setting.
+    then may have named the same offer, store or setting. With `is_retry`, a pause, retirement, revocation or exclusion
+    gets 409 only if such a change may have reinstated its offer or store.
     """
 
     command_id: Annotated[str, Meta(min_length=1, max_length=64)]
     change: Change
     is_dry_run: bool = False
     base_position: ChangePosition | None = None
+    is_retry: bool = False
 
 
 class StoresQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -85,10 +85,13 @@ def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
         if is_counted := not (cohort.is_out_of_range and command.rejects_out_of_range):
             _add_cohort(state, cohort)
         for digest in cohort.digests:
-            if digest in aggregation.pending:
-                _settle_increment(state, digest, is_counted)
-            elif state.recovery is not None:
+            if state.recovery is not None:
                 aggregation.unclaimed_digests[digest] = is_counted
+                aggregation.unclaimed_segments[digest] = cohort.segment
+            if pending := aggregation.pending.get(digest):
+                if state.recovery is not None:
+                    claim_replayed_increment(state, pending.merge, default=is_counted)
+                _settle_increment(state, digest, is_counted)
     state.trim_evidence()
 
 
