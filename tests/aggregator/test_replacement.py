@@ -110,3 +110,19 @@ def test_restored_chain_does_not_take_its_aggregator_as_unused_before_the_replay
     check_new_change(coordinator.state, SetAggregator(PUBLIC_KEY, NEW_KEY, is_forced=True))
     InMemoryDriver(coordinator, aggregator).run_steps()
     check_new_change(coordinator.state, change)
+
+
+def test_epoch_that_an_old_release_began_vouches_only_for_the_increments_before_it():
+    coordinator, previous = create_parties()
+    backup = coordinator.create_backup()
+    (replayed,) = merge_increments(coordinator, previous, [1])
+    coordinator.restore_backup(backup)
+    coordinator.state.recovery = None
+    InMemoryDriver(coordinator, previous).run_steps()
+    backup, epoch = coordinator.create_backup(), coordinator.state.version.epoch
+    (lost,) = merge_increments(coordinator, previous, [1], "b")
+    coordinator.restore_backup(backup)
+    aggregator, _ = merge_with_new_aggregator(coordinator, [])
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert getattr(coordinator.resend(lost, granted_epoch=epoch), "code", None) is RefusalCode.CONFLICT
+    assert len(coordinator.resend(replayed).acknowledgements) == get_totals(coordinator)[TEA][0] == 1

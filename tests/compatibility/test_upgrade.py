@@ -135,10 +135,11 @@ def test_converted_recall_does_not_depend_on_the_other_ids_of_its_change(tmp_pat
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 @pytest.mark.parametrize("release_version, released_files", [("0.1.0", "sqlite")], indirect=["released_files"])
 def test_store_on_release_0_1_can_read_a_new_file_before_its_first_contact(released_files):
     with released_files.cluster:
-        released_files.admin.submit_change(UpsertOffers((Offer("promo", prior_rate=0.1),)))
+        released_files.admin.submit_change(UpsertOffers((Offer("promo", prior_rate=0.1, max_view_age_s=60),)))
         released_files.run_command("stores", "write-configs")
     assert "prior_rate" not in released_files.get_store_path("005").read_text()
+    offer = load_toml(released_files.get_store_path("005"), StoreConfig).catalogue.offers[-1]
+    assert (offer.max_view_age_s, offer.is_paused) == (None, True)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator import changes
-from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.commands import ReportSettings, Tick
 from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.coordinator.genesis import decode_state
 from fedbandit.coordinator.machine import CoordinatorMachine
@@ -167,3 +167,26 @@ def test_offer_is_paused_if_a_recovered_end_precedes_its_new_start():
     postponement = changes.UpsertOffers((Offer("tea", start_s=10),), copied_fields=("end_s",))
     state = apply_around_restore([changes.UpsertOffers((Offer("tea", end_s=9),))], [postponement])
     assert state.catalogue.offers[0].is_paused
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_copy_recovers_the_times_by_which_the_estimator_weighs_evidence(is_late):
+    def record_contact(store_id):
+        coordinator.advance_time()
+        coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, (store_id,)))
+
+    def describe_history(state):
+        first_times_ms = {store_id: contact.first_time_ms for store_id, contact in state.contacts.items()}
+        return first_times_ms, state.past_segment_limits, state.accounts["d"].enrolment_ms
+
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    for store_id, segments in [("a", ("city",)), ("b", ("rural",))]:
+        record_contact(store_id)
+        coordinator.apply_change(changes.UpsertOffers((Offer("tea", segments=segments),)))
+    coordinator.apply_change(changes.UpsertStores((changes.Enrolment("d", "city", hash_token("d"), 1),)))
+    expected = describe_history(coordinator.state)
+    report = restore_with_late_copy(coordinator, backup, [changes.SetExcluded("c", True)] * is_late)
+    record_contact("a")
+    coordinator.apply(report)
+    assert describe_history(coordinator.state) == expected

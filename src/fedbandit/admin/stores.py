@@ -170,7 +170,11 @@ def _write_configs(
     @functools.cache
     def build_catalogue(segment: str, is_holdout: bool, is_first_release: bool) -> Catalogue:
         catalogue = chain_catalogue.specialize(segment, status.holdout_offer_ids if is_holdout else None, status.time_s)
-        return catalogue.convert_for_first_release() if is_first_release else catalogue
+        if not is_first_release:
+            return catalogue
+        # The file's catalogue applies only before the first view, when `max_view_age_s` withholds an offer.
+        offers = (replace(offer, is_paused=True) if offer.max_view_age_s else offer for offer in catalogue.offers)
+        return replace(catalogue, offers=tuple(offers)).convert_for_first_release()
 
     plain_configs: list[StoreConfig] = []
     edited_configs: list[StoreConfig] = []
@@ -198,4 +202,6 @@ def _get_token_hashes(stores: Sequence[StoreRecord]) -> dict[str, bytes]:
 
 def _may_run_first_release(store: StoreRecord) -> bool:
     """A coordinator of that release recorded contacts without a version."""
-    return store.last_contact_s is not None and store.client_version in (None, FIRST_CLIENT_VERSION)
+    if store.last_contact_s is None:
+        return store.enrolment_s is None
+    return store.client_version in (None, FIRST_CLIENT_VERSION)

@@ -61,6 +61,8 @@ class Merge(LoggedCommand, frozen=True, tag=2):
     """By an earlier epoch, according to the store."""
     fingerprint: int | None = None
     """Of the rows' checksum, so that one worker computes it instead of every core. None in log format 2."""
+    granted_epoch: int = 0
+    """That of a `ResentIncrement`, otherwise 0."""
 
     @property
     def keyless_share(self) -> float:

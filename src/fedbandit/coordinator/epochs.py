@@ -12,9 +12,9 @@ from fedbandit.coordinator.change_conflicts import record_stripes
 from fedbandit.coordinator.changes import ChangeSummary
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.late_settings import combine_settings, is_confirmed_as_new, select_admin_token
-from fedbandit.coordinator.operator_commands import Plan, record_outcome, write_plan
+from fedbandit.coordinator.operator_commands import RETAINED_SEGMENT_LIMIT_COUNT, Plan, record_outcome, write_plan
 from fedbandit.coordinator.settings import Settings
-from fedbandit.coordinator.state import CoordinatorState, Recovery
+from fedbandit.coordinator.state import Contact, CoordinatorState, Recovery
 from fedbandit.protocol.view import ViewVersion
 
 _SETTING_NAMES = (
@@ -52,13 +52,15 @@ def capture_settings(state: CoordinatorState) -> Settings:
         aggregator_keys=state.aggregation.aggregator_keys,
         may_lack_stores=state.may_lack_stores,
         write_epochs={} if state.recovery is None else _copy_write_epochs(state.recovery),
+        contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in state.contacts.items()},
+        past_segment_limits=state.past_segment_limits.copy(),
     )
 
 
 def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     settings = capture_settings(state)
     if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
-        state.aggregation.unclaimed_row_count = sum(segment.row_count for segment in state.segments.values())
+        state.aggregation.unrecorded_replay_epoch = state.version.epoch
     state.version = ViewVersion(epoch, 0)
     state.recovery = Recovery(
         settings.change_counts,
@@ -91,6 +93,8 @@ def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settin
         if account.previous_token_hash is not None and (account.store_id, account.token_hash) in sole_tokens:
             state.accounts[account.store_id] = replace(account, previous_token_hash=None)
     _merge_ledgers(state, recovery, settings)
+    state.past_segment_limits = current.past_segment_limits  # `write_plan` has dated the copy's changes as new ones.
+    _merge_history(state, settings)
 
 
 def record_reporter(state: CoordinatorState, recovery: Recovery, replica_name: str, replica_count: int) -> None:
@@ -159,9 +163,6 @@ def _merge_ledgers(state: CoordinatorState, recovery: Recovery, settings: Settin
     contacted_ids = set(settings.contacted_store_ids)
     for source in settings.accounts:
         if (account := state.accounts.get(source.store_id)) is not None:
-            names = (*source.past_segments, source.segment) if source.grants else source.past_segments
-            account = account.add_past_segments(name for name in names if name in state.segments)
-            state.accounts[source.store_id] = account
             may_have_connected = source.store_id in contacted_ids or bool(source.grants)
             digest = source.grants[-1].digest if source.grants else b""
             shown = AccountRecovery(may_have_connected, (source.granted_sequence, digest), source.merged_count)
@@ -170,3 +171,22 @@ def _merge_ledgers(state: CoordinatorState, recovery: Recovery, settings: Settin
             may_have_grants = merged.may_have_connected or recovery.may_lack_stores
             if merged.highest_grant[0] or (may_have_grants and not is_confirmed_as_new(state, source.store_id)):
                 state.accounts[source.store_id] = replace(account, recovery=merged)
+
+
+def _merge_history(state: CoordinatorState, settings: Settings) -> None:
+    """Add what views and estimates need to interpret the increments of the earlier epochs."""
+    for source in settings.accounts:
+        if (account := state.accounts.get(source.store_id)) is not None:
+            names = (*source.past_segments, source.segment) if source.grants else source.past_segments
+            account = account.add_past_segments(name for name in names if name in state.segments)
+            state.accounts[source.store_id] = replace(account, enrolment_ms=source.enrolment_ms)
+    for store_id, (first_ms, last_ms, version) in settings.contacts.items():
+        if store_id in state.accounts:
+            contact = state.contacts.get(store_id, Contact(last_ms, 0, version, first_ms, catalogue_tag=b""))
+            first_ms, last_ms = min(first_ms, contact.first_time_ms), max(last_ms, contact.time_ms)
+            state.contacts[store_id] = replace(contact, first_time_ms=first_ms, time_ms=last_ms)
+    for source_number, source_limits in settings.past_segment_limits.items():
+        if (number := state.offer_numbers.get(settings.offer_ids[source_number])) is not None:
+            limits = list(dict.fromkeys((*source_limits, *state.past_segment_limits.get(number, ()))))
+            limits.sort(key=lambda limit: limit.end_ms)
+            state.past_segment_limits[number] = tuple(limits[-RETAINED_SEGMENT_LIMIT_COUNT:])

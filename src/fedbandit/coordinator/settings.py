@@ -4,7 +4,7 @@ import msgspec
 
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.changes import ChangePosition, ChangeReceipt, ChangeSummary
-from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import ViewVersion
@@ -35,6 +35,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     aggregator_keys: tuple[str, ...] = ()
     may_lack_stores: bool = False
     write_epochs: dict[str, dict[str, int]] = {}
+    contacts: dict[str, tuple[int, int, str | None]] = {}
+    """The `first_time_ms`, `time_ms` and `client_version` of each `Contact`."""
+    past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
 
     @property
     def last_change(self) -> ChangePosition:

@@ -135,6 +135,8 @@ class Aggregation(msgspec.Struct):
     """The segment of each one's cohort."""
     unclaimed_row_count: int = 0
     """The replayed rows whose increments neither `unclaimed_digests` nor `deleted_sequences` names."""
+    unrecorded_replay_epoch: int = 0
+    """An epoch that began before log format 4. Its replay is taken to have merged the increments of earlier ones."""
     deleted_sequences: dict[str, SequenceRanges] = {}
     """By store ID, the increments that came from a checkpoint, whose digests are unknown."""
     checkpoint_row_count: int = 0

@@ -98,7 +98,9 @@ def parse_resend_request(token_hash: bytes, body: bytes) -> StoreRequest:
     request = decode_message(body, messages.ResendRequest)
     store_id, commands = request.store_id, []
     for resent in request.increments:
-        merge = _parse_increment(store_id, token_hash, resent.sealed_bytes, was_acknowledged=True)
+        merge = _parse_increment(
+            store_id, token_hash, resent.sealed_bytes, was_acknowledged=True, granted_epoch=resent.granted_epoch
+        )
         reserve = Reserve(
             store_id,
             token_hash,
@@ -117,7 +119,9 @@ def parse_resend_request(token_hash: bytes, body: bytes) -> StoreRequest:
     return StoreRequest(store_id, token_hash, Resend(tuple(commands)), request.known)
 
 
-def _parse_increment(store_id: str, token_hash: bytes, sealed_bytes: bytes, *, was_acknowledged: bool) -> Merge:
+def _parse_increment(
+    store_id: str, token_hash: bytes, sealed_bytes: bytes, *, was_acknowledged: bool, granted_epoch: int = 0
+) -> Merge:
     increment = decode_message(sealed_bytes, Increment)
     if increment.store_id != store_id:
         raise ProtocolError(f"the increment's store_id {increment.store_id!r} differs from {store_id!r}")
@@ -140,6 +144,7 @@ def _parse_increment(store_id: str, token_hash: bytes, sealed_bytes: bytes, *, w
         increment.slot_id,
         was_acknowledged,
         None if increment.envelope else compute_checksum(increment.list_rows()).fingerprint,
+        granted_epoch,
     )
 
 

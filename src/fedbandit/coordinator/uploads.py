@@ -254,7 +254,9 @@ def claim_replayed_increment(state: CoordinatorState, command: Merge, *, default
     aggregation, is_counted = state.aggregation, _find_replayed_increment(state, command)
     if is_counted is None:
         return default
-    if aggregation.unclaimed_digests.pop(command.digest, None) is None and not _is_in_deleted_batch(state, command):
+    if aggregation.unclaimed_digests.pop(command.digest, None) is None and not _is_merged_without_digest(
+        state, command
+    ):
         aggregation.unclaimed_row_count -= len(command.offer_ids)
     if segment := aggregation.unclaimed_segments.pop(command.digest, None):
         state.accounts[command.store_id] = state.accounts[command.store_id].add_past_segments([segment])
@@ -263,11 +265,13 @@ def claim_replayed_increment(state: CoordinatorState, command: Merge, *, default
 
 def _find_replayed_increment(state: CoordinatorState, command: Merge) -> bool | None:
     aggregation = state.aggregation
-    is_replayed = _is_in_deleted_batch(state, command) or aggregation.unclaimed_row_count >= len(command.offer_ids)
+    is_replayed = _is_merged_without_digest(state, command) or aggregation.unclaimed_row_count >= len(command.offer_ids)
     return aggregation.unclaimed_digests.get(command.digest, is_replayed or None)
 
 
-def _is_in_deleted_batch(state: CoordinatorState, command: Merge) -> bool:
+def _is_merged_without_digest(state: CoordinatorState, command: Merge) -> bool:
+    if 0 < command.granted_epoch < state.aggregation.unrecorded_replay_epoch:
+        return True
     return contains_sequence(state.aggregation.deleted_sequences.get(command.store_id, ()), command.sequence)
 
 

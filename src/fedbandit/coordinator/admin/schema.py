@@ -109,6 +109,8 @@ class StoreRecord(Body, frozen=True):
     """At least this many increments were merged before a restore, and have not been sent again."""
     is_unconfirmed: bool = False
     """Whether the store is not known to be new after a restore, so that a first start spends its period's budget."""
+    enrolment_s: float | None = None
+    """Null if a release before 0.3 enrolled the store."""
 
 
 class OfferTotals(Body, frozen=True):

@@ -71,6 +71,7 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         is_out_of_budget=account.token_hash is not None and _is_out_of_budget(state, account),
         missing_count=account.missing_count,
         is_unconfirmed=account.is_unconfirmed,
+        enrolment_s=account.enrolment_ms / 1000 or None,
     )
 
 
