@@ -7,5 +7,6 @@
   highest lost grant, which exposes a snapshot.
 - **Test.** `tests/client/test_restored_budget.py`.
 - **Cost.** A new store can need `stores confirm-new`. Open: a clone or snapshot whose twin's grants are in no copy sees exactly
-  what an intact store sees, so only ending every store's budget at each restore would cover it
+  what an intact store sees, so only ending every store's budget at each restore would cover it. Likewise, a wiped store beside copies that
+  were rolled back to before its first contact leaves exactly the files of a history in which it never ran
   (`tests/coordinator/test_restore_limits.py`).

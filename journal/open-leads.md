@@ -13,17 +13,6 @@ Independent testers and developers (all models) read these in the code, or saw t
 - A crashing follower repeatedly moves the leadership.
 - Never run: etcd 3.5 to 3.7, arm64, partitions during growth, and the admission rule under overload.
 
-## Restores and privacy
-
-- A wiped store whose enrolment a restore has lost, and which is imported again, may charge its customers again.
-- An increment that stays pending across the store's renewal is sent in the next period, which then carries two budgets.
-- Restoring an older and then a newer backup may charge a store's own refused increment as foreign, and end its sharing.
-- A copied state that has never connected spends its budget on any restored chain, and `confirm-new` does not undo that.
-- A copy of the settings from two epochs back is ignored. If most copies are rolled back, a wiped store can pass for new.
-- A delayed retry of an interrupted recall can land after a later resume.
-- A stolen token can take the highest sequence number, which may stop its store.
-- After a way back and a forced start, replicas logged that operator changes were lost although all had been repeated.
-
 ## Clients
 
 - Reports share the link and the agent's CPU with checkouts, so a large batch could change an increment's time or counts.
