@@ -1,4 +1,4 @@
-# A cold start forgets known damage, and the damaged member overwrites two intact ones (partly fixed)
+# A cold start forgets known damage, and the damaged member overwrites two intact ones
 
 **Found by:** an independent tester (a model) of the core.
 
@@ -25,6 +25,12 @@ returns. No acknowledged increment was lost. This breaks R1, R3 and R4.
 **Fix:** Stopping the process records the damage as a failure. See n-damaged-follower-becomes-leader.md for the rest of
 the mechanism and its test.
 
-**Open:** The start now leaves B out, but cannot bring D and E up to date without it, so it waits for A. After
-`FAILURE_MEMORY_S`, B is tried again, and overwrote one of them in the rerun.
-`test_four_of_five_start_although_one_is_damaged_and_two_lag` is expected to fail.
+That left B out, but could not bring D and E up to date, and after `FAILURE_MEMORY_S` B was tried again. A start now
+verifies each stopped member that etcd might copy, so it needs no memory of damage. If no intact quorum has the best log,
+it copies a verified database and its log between stopped members (`CopyDatabase`). The target keeps its ID, term and vote.
+Entries can also be copied from up to 5,000 before a Raft snapshot, so that an intact member which is slightly behind can be that source.
+
+**Test:** `test_four_of_five_start_although_one_is_damaged_and_two_lag`, `tests/replication/test_repair.py`,
+`WEAK_UNVERIFIED_COLD_START`.
+
+**Cost:** Only such a start pays: one pass over a temporary copy of the source, and the database in the memory of both replicas.

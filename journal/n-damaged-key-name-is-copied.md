@@ -1,4 +1,4 @@
-# The leader's scrub misses a flipped bit in a key's name, and the cluster stops (open)
+# The leader's scrub misses a flipped bit in a key's name, and the cluster stops
 
 **Found by:** an independent tester (a model) of the core. It is the remainder of
 [the unverified copy](n-unverified-copy-after-partition.md).
@@ -24,6 +24,9 @@ B was not run. This breaks R1, R2 and R3.
 through its index in memory and `_load_snapshot` ignores the returned key. C rebuilds its index from the file. B's scrub
 sees that "the voters' databases differ", but A is not told. `verify_against_wal` finds the damage once A compares.
 
-**Fix:** None yet.
+**Fix:** `verify_checksums` replays every revision of every key since the snapshot, and compares the result with etcd's
+index. That also finds the flips in superseded revisions of [n-old-revision-damage.md](n-old-revision-damage.md).
 
-**Test:** `test_damaged_key_name_is_not_copied` is expected to fail. It ends at the copy.
+**Test:** `test_damaged_key_name_is_not_copied`, and `test_flipped_bit_in_the_metadata_of_any_revision_is_found`.
+
+**Cost:** A check reads the snapshot's chunks twice.

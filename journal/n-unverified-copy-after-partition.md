@@ -20,6 +20,10 @@ If every follower is damaged, a returning member copies the log, because resumin
 `test_damage_that_etcd_has_copied_is_repaired_while_a_quorum_remains`,
 `test_damaged_members_stop_one_at_a_time_and_leave_a_quorum`.
 
-**Open:** The flip after the last check. `test_damage_after_the_leaders_last_scrub_is_not_copied` is expected to fail.
+**Open:** The flip after the last check is still copied. `test_damage_after_the_leaders_last_scrub_is_not_copied` is expected to
+fail. Refusing the transfer needs a proxy in Python for all Raft traffic, and the receiver's previous database is too old to help.
+Instead the copy does less harm: the receiver verifies a new database file at once, a member that the quorum needs repairs all
+copies with a snapshot from its memory, and a start rebuilds a majority from one intact database (`tests/replication/test_repair.py`).
+That also covers a follower that is elected before its scrub, and clears `deferred_damage`. A receiver that must read the damaged record stops.
 
 **Cost:** Up to 5% of the leader's time while a voter is absent.

@@ -4,9 +4,6 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Replication
 
-- `deferred_damage` stays set after a new snapshot has removed the damaged revisions.
-- A follower whose damage is newer than its last scrub can be elected and copied. What the pair acknowledges until the
-  next scrub may need a forced start and resends.
 - If a leader's damage also changes its fingerprint, `VerifySource(0)` may stop the intact follower of a fenced pair.
 - `LearnerTimeout._running_timeout_s` has no limit and no reset.
 - With three voters of five members, there is no fence, and `can_spare_member` replaces no damaged member.

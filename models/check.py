@@ -66,7 +66,14 @@ CASES = [
     ),
     *(
         Case(3, 1, weakening, "verification")
-        for weakening in (None, "SOURCE_SKIPS_CHECKSUMS", "SOURCE_SKIPS_COMPARISON", "UNVERIFIED_REJOIN")
+        for weakening in (
+            None,
+            "SOURCE_SKIPS_CHECKSUMS",
+            "SOURCE_SKIPS_COMPARISON",
+            "UNVERIFIED_REJOIN",
+            "UNVERIFIED_COLD_START",
+            "UNVERIFIED_RECEIPT",
+        )
     ),
 ]
 

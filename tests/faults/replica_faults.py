@@ -5,6 +5,7 @@ import functools
 import http.client
 import itertools
 import os
+import re
 import signal
 import time
 from pathlib import Path
@@ -14,7 +15,7 @@ from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
 from fedbandit.protocol.view import KnownSections
 from fedbandit.replication.checksums import DamagedDataError
-from fedbandit.replication.etcd.wal import read_raft_state
+from fedbandit.replication.etcd.wal import get_database_path, read_raft_state
 from fedbandit.server.https import raise_file_limit
 from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 from tests.faults import events
@@ -32,6 +33,7 @@ PROCESS_START_TIMEOUT_S = 20.0
 OVERLOAD_TIMEOUT_S = 2.0
 FENCE_TIMEOUT_S = 30.0
 HANG_DURATION_RANGE_S = (5, 25)
+DAMAGED_PAIR_BYTES = 40
 
 define_replica_fault = functools.partial(define_fault, REPLICA_FAULTS, Requirement.REPLICAS)
 define_disk_loss = define_replica_fault(Requirement.PEERS, exclusion_group="disk loss")
@@ -268,6 +270,24 @@ def corrupt_disk(system, random_source):
         for path in (damaged_paths := random_source.sample(paths, min(1, len(paths)))):
             damage_file(path, random_source)
     yield f"{replica}: {damage_file.__name__.strip('_')} {[path.name for path in damaged_paths]}"
+
+
+@define_disk_loss
+def flip_bit_on_running_leader(system, random_source):
+    """Damage a key, its revisions or its value. A follower is then wiped and copies the log, or all restart."""
+    leader, follower, *_ = sorted(_shuffle_replicas(system, random_source), key=lambda replica: not replica.is_leader)
+    offsets = []
+    with contextlib.suppress(FileNotFoundError), get_database_path(leader.data_directory / "etcd").open("r+b") as file:
+        content, key = file.read(), random_source.choice([b"1/entry", b"1/chunk/", b"1/manifest", b"1/barrier/"])
+        starts = [match.start() for match in re.finditer(key, content[:-DAMAGED_PAIR_BYTES])]
+        for start in random_source.sample(starts, min(1, len(starts))):
+            offsets.append(offset := start + random_source.randrange(DAMAGED_PAIR_BYTES))
+            os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << random_source.randrange(8)]), offset)
+    is_copied = random_source.random() < 0.5
+    with enter_all(replica.stop() for replica in ([follower] if is_copied else system.cluster.replicas)):
+        if is_copied:
+            follower.wipe_disk()
+    yield f"{leader}: {key.decode()} at {offsets}, {f'{follower} wiped' if is_copied else 'all restarted'}"
 
 
 @define_replica_fault(Requirement.STRACE, exclusion_group="strace")

@@ -1,6 +1,7 @@
 """Real replica processes on loopback ports."""
 
 import asyncio
+import mmap
 import random
 import secrets
 import shutil
@@ -26,6 +27,8 @@ from tests.waiting import wait_for_processes, wait_until
 
 TIMEOUT_S = 120
 EMPTY_STATE = b"[]"
+MAX_INLINE_BUCKET_BYTES = mmap.PAGESIZE // 4
+"""bbolt can keep a smaller bucket in memory, where damage to the file does not reach it."""
 
 
 def retry_until(get_result, describe_failure):
@@ -150,8 +153,8 @@ class Cluster(Deployment):
             position = retry_until(lambda record=record: self.call(name, "append", record), self.describe)
             assert self.acknowledged.setdefault(position, record) == record, f"position {position} was reused"
 
-    def append_padding(self, name, count):
-        retry_until(lambda: self.call(name, "append_padding", count, 1) is None, self.describe)
+    def append_padding(self, name, count, record_bytes=1):
+        retry_until(lambda: self.call(name, "append_padding", count, record_bytes) is None, self.describe)
 
     def run_etcd_client(self, name, use_client):
         """Run the coroutine function `use_client` with a client of this replica's etcd member."""

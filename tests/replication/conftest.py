@@ -3,7 +3,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from tests.replication.cluster import Cluster
+from tests.replication.cluster import MAX_INLINE_BUCKET_BYTES, Cluster
 
 
 @pytest.fixture
@@ -16,6 +16,7 @@ def create_cluster(tmp_path):
             cluster = stack.enter_context(closing(Cluster(tmp_path, member_count, **settings)))
             cluster.initialize()
             cluster.start(*cluster.members)
+            cluster.append_padding("a", 1, MAX_INLINE_BUCKET_BYTES)
             cluster.append("a", 3)
             cluster.assert_acknowledged_records()
             return cluster

@@ -298,7 +298,6 @@ def test_damage_after_the_leaders_last_scrub_is_not_copied(create_cluster, monke
     assert_intact_copy(cluster, "c", record.upper())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the checksums do not cover the names of keys")
 def test_damaged_key_name_is_not_copied(create_cluster, monkeypatch):
     monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
     cluster = create_cluster(3)

@@ -59,7 +59,6 @@ def test_unreadable_identity_file_is_read_from_its_copy(tmp_path, monkeypatch):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="a start cannot bring members up to date that lag this far")
 def test_four_of_five_start_although_one_is_damaged_and_two_lag(create_cluster, monkeypatch):
     monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
     cluster = create_cluster(5)
@@ -79,3 +78,5 @@ def test_four_of_five_start_although_one_is_damaged_and_two_lag(create_cluster, 
         return re.search("the log is available|has records that no voter has", cluster.read_output("d")[offset:])
 
     assert wait_until(find_result, cluster.describe)[0] == "the log is available"
+    cluster.assert_acknowledged_records()
+    assert not any(f" {name}: the disk is damaged" in cluster.read_output(name) for name in "de")

@@ -131,6 +131,22 @@ def test_command_above_the_record_limit_is_atomic_through_faults():
     asyncio.run(run())
 
 
+def test_follower_saves_the_snapshot_that_its_damaged_log_needs():
+    class DamagedLog(MemoryLog):
+        def get_status(self):
+            return LogStatus(is_available=True, is_leader=False, detail="", needs_snapshot=True)
+
+    async def run():
+        log = DamagedLog()
+        async with run_replica(log, "a") as replica, asyncio.timeout(60):
+            await replica.commit(1)
+            while log.snapshot.position == 0:
+                await asyncio.sleep(0.01)
+            assert log.snapshot == await replica.encode_snapshot()
+
+    asyncio.run(run())
+
+
 def test_snapshot_waits_for_the_end_of_a_burst_up_to_a_limit(monkeypatch):
     monkeypatch.setattr(group_commit, "BURST_BYTES_PER_S", 0)  # The burst never ends.
 

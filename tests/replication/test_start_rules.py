@@ -12,6 +12,7 @@ from fedbandit.replication.supervisor.messages import Report
 from fedbandit.replication.supervisor.start_rules import (
     TERM_STRIDE,
     CoordinateColdStart,
+    CopyDatabase,
     CopyEntries,
     RejoinVoter,
     RequestAdmission,
@@ -281,12 +282,19 @@ def test_leader_of_the_latest_term_admits_the_member():
 
 
 def execute_copy(reports):
-    """Return the plan that follows any `CopyEntries`, and the reports by name at that time."""
+    """Return the plan that follows all copies, and the reports by name at that time."""
     reports = {report.name: report for report in reports}
-    if isinstance(plan := choose_members(*reports.values()), CopyEntries):
-        for name in plan.target_names:
-            state = replace(reports[plan.source_name].raft_state, member_id=ord(name))
-            reports[name] = replace(reports[name], raft_state=state)
+    for _ in reports:
+        if isinstance(plan := choose_members(*reports.values()), CopyEntries):
+            for name in plan.target_names:
+                state = replace(reports[plan.source_name].raft_state, member_id=ord(name))
+                reports[name] = replace(reports[name], raft_state=state)
+        elif isinstance(plan, CopyDatabase):
+            source, target = reports[plan.source_name], reports[plan.target_name]
+            assert not source.is_damaged and source.raft_state.last_entry >= target.raft_state.last_entry
+            assert bool(plan.raised_terms) == (reports.keys() != source.member_names)
+            state = replace(source.raft_state, member_id=ord(target.name))
+            reports[target.name] = replace(target, raft_state=state, is_damaged=False, is_failing=False)
     return choose_members(*reports.values()), reports
 
 
@@ -330,6 +338,26 @@ def test_failures_never_hide_the_committed_entry(data, members):
     indexes |= {name: report.raft_state.last_entry[1] for name, report in reports.items()}
     for quorum in combinations({*plan.names, *unreachable}, majority):
         assert max(indexes[name] for name in quorum) >= committed_index
+
+
+@given(st.data(), st.sampled_from(["abc", "abcde"]))
+def test_one_intact_database_with_the_best_log_starts_a_quorum_of_intact_ones(data, members):
+    intact_name, *other_names = data.draw(st.permutations(members))
+    names = [intact_name, *other_names[data.draw(st.integers(0, len(members) // 2 - 1)) :]]
+    reports = []
+    for name in names:
+        index = 9 if name == intact_name else data.draw(st.integers(1, 9))
+        flags = {key: name != intact_name and data.draw(st.booleans()) for key in ("is_damaged", "is_failing")}
+        reports.append(create_report(name, index, members, snapshot_index=data.draw(st.integers(0, index)), **flags))
+    plan, reports = execute_copy(reports)
+    assert not any(reports[name].is_damaged or reports[name].is_failing for name in plan.names)
+    assert reports[plan.names[0]].raft_state.last_entry[1] == 9
+
+
+def test_copy_of_another_disk_receives_no_database():
+    intact, damaged = (create_report(name, 9, snapshot_index=0, is_damaged=name == "b") for name in "ab")
+    assert choose_members(intact, damaged, create_report("c", None)) == CopyDatabase("a", "b")
+    assert isinstance(choose_members(intact, replace(damaged, has_foreign_log=True), create_report("c", None)), Wait)
 
 
 def test_cold_start_avoids_a_slow_disk_and_has_one_coordinator():

@@ -7,9 +7,10 @@ import google_crc32c
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedbandit.replication.checksums import DamagedDataError
-from fedbandit.replication.etcd import wal
+from fedbandit.replication.etcd import log_image, wal
 from fedbandit.replication.etcd.process import compute_founder_id, get_cluster_token
 from fedbandit.replication.etcd.wal import advance_hard_state, list_wal_files, read_raft_state
 from fedbandit.replication.log import LogUnavailableError
@@ -116,3 +117,20 @@ def test_entry_batches_extend_any_prefix_of_a_log_to_the_whole_log(cluster, wal_
     assert wal.read_put_requests(directory) == wal.read_put_requests(source_directory) != []
     with pytest.raises(LogUnavailableError, match="does not match"):
         wal.append_entry_batch(directory, source, wal.EntryBatch((source.term + 1, index), [], source.term, index))
+
+
+def test_log_image_keeps_the_id_term_and_vote_of_its_target_and_never_shortens_a_log(cluster, wal_content, tmp_path):
+    def read_vote(directory):
+        return wal._replay_wal(list_wal_files(directory)).decode_last(wal._STATE_RECORD, wal._HardState).vote
+
+    source_directory = cluster.directory / "b/etcd"
+    directory = write_wal(cluster, wal_content[: len(wal_content) // 2])
+    source, previous = read_raft_state(source_directory), read_raft_state(directory)
+    image = log_image.read_log_image(source_directory, source)
+    log_image.write_log_image(image, tmp_path / "etcd", directory, previous)
+    assert read_raft_state(tmp_path / "etcd") == replace(source, member_id=previous.member_id)
+    assert read_vote(tmp_path / "etcd") == (read_vote(directory) if previous.term == source.term else 0)
+    with pytest.raises(LogUnavailableError, match="its log is newer"):
+        log_image.write_log_image(image, tmp_path / "shorter", directory, replace(previous, last_entry=(2**40, 1)))
+    with pytest.raises(DamagedDataError, match="the received log"):
+        log_image.write_log_image(image[:-1], tmp_path / "truncated", directory, previous)

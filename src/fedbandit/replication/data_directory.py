@@ -138,6 +138,19 @@ class DataDirectory:
             self.etcd_directory.rename(self.replaced_directory)
         self.remove_etcd_data()
 
+    @contextmanager
+    def replace_etcd_data(self) -> Iterator[Path]:
+        """Yield the path at which to create a copy of the log, which then replaces it."""
+        received_directory = self.path / "etcd.received"
+        shutil.rmtree(received_directory, ignore_errors=True)
+        try:
+            yield received_directory
+            self.retain_etcd_data()
+            received_directory.rename(self.etcd_directory)
+            sync_directory(self.path)
+        finally:
+            shutil.rmtree(received_directory, ignore_errors=True)
+
     def remove_replaced_log(self) -> None:
         self._remove_log_directory(self.replaced_directory)
 

@@ -250,11 +250,14 @@ class GroupCommit(Generic[MachineT]):
                 return
 
     async def _save_snapshots(self) -> None:
-        """On the leader, replace the log by a snapshot whenever the log has outgrown the last one."""
+        """Replace the log by a snapshot if it is damaged, and on the leader whenever it has outgrown the last one."""
         while True:
-            await self._is_snapshot_due.wait()
-            await self._wait_for_end_of_burst()
-            if self.is_leading:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SNAPSHOT_RETRY_DELAY_S):
+                    await self._is_snapshot_due.wait()
+            if is_due := self._is_snapshot_due.is_set():
+                await self._wait_for_end_of_burst()
+            if (is_due and self.is_leading) or (self.has_state and self.log.get_status().needs_snapshot):
                 covered_bytes = self._logged_bytes
                 snapshot = await self.encode_snapshot()
                 try:

@@ -41,6 +41,8 @@ class LogStatus:
     """Changes with the leader."""
     voter_count: int = 0
     """As of the last verification, or 0 if unknown. Replicas that have not joined yet do not vote."""
+    needs_snapshot: bool = False
+    """Whether the stored log is damaged. A snapshot of the state in memory replaces the damaged part."""
 
 
 class Log(Protocol):

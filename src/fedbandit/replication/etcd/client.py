@@ -21,12 +21,23 @@ BUSY_POLL_INTERVAL_S = 0.025
 IDLE_POLL_INTERVAL_S = 0.5
 # Longer than etcd's internal request timeout at the default election timeout.
 READ_INDEX_RECOVERY_S = 10.0
+MAX_TRANSACTION_OPERATION_COUNT = 128
+CONFLICT_KEY = b"conflict"
 
 # grpclib raises AttributeError if etcd closes a connection before its first stream opens.
 _CALL_ERRORS = (GRPCError, StreamTerminatedError, H2Error, OSError, AttributeError)
-_EMPTY_WRITE = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=b"absent"))
-_CONFLICT_WRITE = rpc.RequestOp(request_put=rpc.PutRequest(key=b"conflict"))
+_COMPACTED_MESSAGE = "etcdserver: mvcc: required revision has been compacted"
+_ABSENT_KEY = b"absent"
+_EMPTY_WRITE = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=_ABSENT_KEY))
+_CONFLICT_WRITE = rpc.RequestOp(request_put=rpc.PutRequest(key=CONFLICT_KEY))
 """A failed comparison takes a revision too. Otherwise one damaged key would shift that member's later positions."""
+
+
+class CompactedError(LogUnavailableError):
+    def __init__(self, revision: int = 0) -> None:
+        super().__init__("etcd has compacted the requested revision")
+        self.revision = revision
+        """The oldest one that etcd retains. Only a watch reports it."""
 
 
 class EtcdClient:
@@ -92,11 +103,29 @@ class EtcdClient:
         request = rpc.RangeRequest(key=start, range_end=end, revision=revision, serializable=True, keys_only=True)
         return list((await self._call_method("KV/Range", request)).kvs)
 
+    async def read_local_revision(self) -> int:
+        request = rpc.RangeRequest(key=_ABSENT_KEY, serializable=True)
+        return int((await self._call_method("KV/Range", request)).header.revision)
+
+    async def count_local_keys(self, keys: Sequence[bytes], revision: int) -> int:
+        """Return how many of `keys` this member's index has as of `revision`."""
+        requests = (rpc.RangeRequest(key=key, revision=revision, serializable=True, count_only=True) for key in keys)
+        operations, key_count = [rpc.RequestOp(request_range=request) for request in requests], 0
+        for start in range(0, len(operations), MAX_TRANSACTION_OPERATION_COUNT):
+            transaction = rpc.TxnRequest(success=operations[start : start + MAX_TRANSACTION_OPERATION_COUNT])
+            response = await self._call_method("KV/Txn", transaction)
+            key_count += sum(item.response_range.count for item in response.responses)
+        return key_count
+
     async def compare_and_put(
         self, key: bytes, previous: Any | None, value: bytes, deleted_ranges: Sequence[tuple[bytes, bytes]] = ()
     ) -> bool:
-        """Write `value` and delete the key ranges, atomically, if `key` is unchanged since `previous` was read."""
-        comparison = rpc.Compare(key=key, target=rpc.Compare.MOD, mod_revision=previous.mod_revision if previous else 0)
+        """Write `value` and delete the key ranges, atomically, if `key` still has the value of `previous`.
+
+        A revision has no checksum. If a damaged one were compared, the write would succeed on this member alone.
+        """
+        condition = {"target": "VALUE", "value": previous.value} if previous else {"target": "MOD", "mod_revision": 0}
+        comparison = rpc.Compare(key=key, **condition)
         operations = [rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=value))] + [
             rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start, range_end=end))
             for start, end in deleted_ranges
@@ -105,8 +134,9 @@ class EtcdClient:
         response = await self._call_method("KV/Txn", transaction)
         return bool(response.succeeded)
 
-    async def compact(self, revision: int) -> None:
-        await self._call_method("KV/Compact", rpc.CompactionRequest(revision=revision))
+    async def compact(self, revision: int, *, is_physical: bool = False) -> None:
+        """If `is_physical`, wait until this member has removed the earlier revisions from its file."""
+        await self._call_method("KV/Compact", rpc.CompactionRequest(revision=revision, physical=is_physical))
 
     async def clear_space_alarms(self) -> None:
         """An alarm is stored in the log, and refuses all writes even after its quota is gone."""
@@ -248,4 +278,6 @@ async def _await_reply(call: Awaitable[Any]) -> Any:
         if isinstance(error, asyncio.CancelledError):
             raise LogUnavailableError("the leader changed") from None
         cause = error.message if isinstance(error, GRPCError) else str(error)
+        if cause == _COMPACTED_MESSAGE:
+            raise CompactedError from None
         raise LogUnavailableError(f"etcd request failed: {cause}") from None

@@ -17,7 +17,7 @@ from typing import Any
 import msgspec
 
 from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
-from fedbandit.replication.etcd.client import EtcdClient
+from fedbandit.replication.etcd.client import CONFLICT_KEY, EtcdClient
 from fedbandit.replication.log import Entry, LogUnavailableError, Snapshot
 
 # The prefix is the format version.
@@ -26,7 +26,7 @@ MANIFEST_KEY = b"1/manifest"
 CHUNK_PREFIX = b"1/chunk/"
 BARRIER_PREFIX = b"1/barrier/"
 REMOVAL_KEY = b"1/removal"
-CONDITIONAL_KEYS = (MANIFEST_KEY, REMOVAL_KEY)
+CONDITIONAL_KEYS = (MANIFEST_KEY, REMOVAL_KEY, CONFLICT_KEY)
 """Written by `compare_and_put`."""
 KEY_RANGE = (b"1/", b"10")
 
@@ -67,7 +67,7 @@ async def has_snapshot(client: EtcdClient) -> bool:
     return (await client.read_local(MANIFEST_KEY) or await client.read(MANIFEST_KEY, keys_only=True)) is not None
 
 
-async def save_snapshot(client: EtcdClient, snapshot: Snapshot) -> None:
+async def save_snapshot(client: EtcdClient, snapshot: Snapshot, *, is_repair: bool = False) -> None:
     previous = await client.read(MANIFEST_KEY)
     if previous and _decode_manifest(previous).position >= snapshot.position:
         return
@@ -80,9 +80,9 @@ async def save_snapshot(client: EtcdClient, snapshot: Snapshot) -> None:
     value = add_checksum(msgspec.msgpack.encode(manifest))
     older_chunks = (CHUNK_PREFIX, _get_chunk_prefix(snapshot.position))
     if not await client.compare_and_put(MANIFEST_KEY, previous, value, [older_chunks]):
-        await save_snapshot(client, snapshot)  # The other writer may have deleted these chunks.
+        await save_snapshot(client, snapshot, is_repair=is_repair)  # The other writer may have deleted these chunks.
     elif snapshot.position > 0:
-        await client.compact(snapshot.position)
+        await client.compact(snapshot.position, is_physical=is_repair)
 
 
 async def follow(client: EtcdClient, cursor: Cursor) -> AsyncGenerator[Snapshot | Entry]:
@@ -92,17 +92,17 @@ async def follow(client: EtcdClient, cursor: Cursor) -> AsyncGenerator[Snapshot 
     watch at its first revision: it repeats events, or reports a compaction of revisions that it has delivered.
     """
     if cursor.position < 0:
-        yield await _load_snapshot(client, cursor)
+        yield await load_snapshot(client, cursor)
     while True:
         with closing(client.watch(ENTRY_KEY, cursor.position + 1)) as watch:
             while not (response := await watch.read()).canceled:
                 for event in response.events:
                     if event.kv.mod_revision > cursor.position or event.kv.version > cursor.entry_count:
-                        yield _decode_entry(event.kv, response.header.revision, cursor)
+                        yield decode_entry(event.kv, response.header.revision, cursor)
         if not response.compact_revision:
             raise LogUnavailableError(f"etcd cancelled the watch: {response.cancel_reason}")
         if response.compact_revision > cursor.position:
-            yield await _load_snapshot(client, cursor)
+            yield await load_snapshot(client, cursor)
 
 
 async def write_barrier(client: EtcdClient, name: str) -> int:
@@ -110,7 +110,7 @@ async def write_barrier(client: EtcdClient, name: str) -> int:
     return int((await client.put(BARRIER_PREFIX + name.encode(), b"")).raft_term)
 
 
-def _decode_entry(pair: Any, current_revision: int, cursor: Cursor) -> Entry:
+def decode_entry(pair: Any, current_revision: int, cursor: Cursor) -> Entry:
     if pair.version != cursor.entry_count + 1 or not cursor.position < pair.mod_revision <= current_revision:
         raise DamagedDataError(f"the entry after position {cursor.position} is missing")
     entry = Entry(pair.mod_revision, verify_checksum(pair.value, "an entry"))
@@ -118,14 +118,15 @@ def _decode_entry(pair: Any, current_revision: int, cursor: Cursor) -> Entry:
     return entry
 
 
-async def _load_snapshot(client: EtcdClient, cursor: Cursor) -> Snapshot:
-    pair = await client.read_local(MANIFEST_KEY)  # The member applies a manifest before the compaction that follows it.
+async def load_snapshot(client: EtcdClient, cursor: Cursor) -> Snapshot:
+    revision = await client.read_local_revision()  # The manifest's own revision has no checksum.
+    pair = await client.read_local(MANIFEST_KEY, revision)  # A manifest precedes the compaction that it permits.
     if pair is None:
         raise DamagedDataError("the snapshot manifest is missing")
     manifest = _decode_manifest(pair)
     if manifest.position <= cursor.position:
         raise DamagedDataError(f"the entries after the snapshot at position {manifest.position} were compacted")
-    chunks = await _map_chunks(manifest, lambda _, key: client.read_local(key, pair.mod_revision))
+    chunks = await _map_chunks(manifest, lambda _, key: client.read_local(key, revision))
     state = b"".join(chunk.value for chunk in chunks if chunk)
     if await _compute_digest(state) != manifest.digest:
         raise DamagedDataError(f"the snapshot at position {manifest.position} fails its checksum")

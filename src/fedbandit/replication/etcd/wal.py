@@ -22,6 +22,9 @@ from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.etcd.protobuf import define_message
 from fedbandit.replication.log import LogUnavailableError
 
+MAX_EARLIER_ENTRY_COUNT = 5_000
+"""How many entries before its snapshot a stopped member can copy to another. A running one retains as many."""
+
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
 _LENGTH_MASK = (1 << _LENGTH_BITS) - 1
@@ -67,6 +70,8 @@ class RaftState(msgspec.Struct, frozen=True, kw_only=True):
     """Whether this log holds the removal of its own member."""
     snapshot_entry: tuple[int, int] | None = None
     """The WAL holds every entry after this one. None if the member has never started."""
+    first_entry: tuple[int, int] | None = None
+    """The entries after this one can be copied. It is at most `snapshot_entry`."""
 
 
 class EntryBatch(msgspec.Struct, frozen=True):
@@ -125,6 +130,14 @@ class _Replay:
         entries = [entry for entry in entries if entry.type == _CONF_CHANGE_ENTRY]
         return [(entry.index, _decode_record(_ConfChange, entry.data)) for entry in entries], is_complete
 
+    def list_tail(self, snapshot: tuple[int, int]) -> tuple[dict[int, int], list[Any]]:
+        """Return the term at each index from `RaftState.first_entry` on, and the entries at these indexes."""
+        entries, _ = self.list_entries(max(0, snapshot[1] - MAX_EARLIER_ENTRY_COUNT))
+        if not any((entry.term, entry.index) == snapshot for entry in entries):  # A received snapshot voids them.
+            entries = [entry for entry in entries if entry.index > snapshot[1]]
+        terms = {entry.index: entry.term for entry in entries} | {snapshot[1]: snapshot[0]}
+        return terms, entries
+
     def list_entries(self, after_index: int) -> tuple[list[Any], bool]:
         """Return the last consecutive entries after `after_index`, and whether no earlier file can have more."""
         entries: list[Any] = []
@@ -145,6 +158,14 @@ def list_wal_files(etcd_directory: Path) -> list[Path]:
     return sorted((etcd_directory / "member" / "wal").glob("*.wal"))
 
 
+def get_database_path(etcd_directory: Path) -> Path:
+    return etcd_directory / "member" / "snap" / "db"
+
+
+def get_snapshot_path(etcd_directory: Path, term: int, index: int) -> Path:
+    return etcd_directory / "member" / "snap" / f"{term:016x}-{index:016x}.snap"
+
+
 def read_raft_state(etcd_directory: Path) -> RaftState | None:
     """Return None if the member has no committed entry. Raise DamagedDataError if its files are unusable.
 
@@ -160,6 +181,7 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
     committed_changes = [change for index, change in changes if index <= commit_index]
     member_id = replay.decode_last(_METADATA_RECORD, _Metadata).member_id
     last_entry = replay.decode_last(_ENTRY_RECORD, _Entry)
+    terms, _ = replay.list_tail(snapshot)
     return RaftState(
         member_id=member_id,
         term=hard_state.term,
@@ -170,6 +192,7 @@ def read_raft_state(etcd_directory: Path) -> RaftState | None:
         previous_voter_ids=_compute_voters(conf_state, committed_changes[:-1]),
         is_removed=any((change.type, change.member_id) == (_ChangeType.REMOVE, member_id) for _, change in changes),
         snapshot_entry=snapshot,
+        first_entry=(terms[min(terms)], min(terms)),
     )
 
 
@@ -200,7 +223,7 @@ def read_put_requests(etcd_directory: Path) -> list[bytes]:
 
 
 def read_entry_batch(etcd_directory: Path, state: RaftState, after_index: int, max_bytes: int) -> EntryBatch:
-    """Return entries after `after_index` and after the snapshot. Only the last one can exceed `max_bytes`."""
+    """Return entries after `after_index` and after `first_entry`. Only the last one can exceed `max_bytes`."""
     terms, entries = _read_tail(etcd_directory, state)
     previous_index = min(max(after_index, min(terms)), max(terms))
     batch = EntryBatch((terms[previous_index], previous_index), [], state.term, state.commit_index)
@@ -229,10 +252,7 @@ def append_entry_batch(etcd_directory: Path, state: RaftState, batch: EntryBatch
 
 
 def _read_tail(etcd_directory: Path, state: RaftState) -> tuple[dict[int, int], list[Any]]:
-    """Return the term at each index from the snapshot on, and the entries after the snapshot."""
-    term, index = state.snapshot_entry or (0, 0)
-    entries, _ = _replay_since_snapshot(etcd_directory)[0].list_entries(index)
-    return {index: term} | {entry.index: entry.term for entry in entries}, entries
+    return _replay_since_snapshot(etcd_directory)[0].list_tail(state.snapshot_entry or (0, 0))
 
 
 def advance_hard_state(etcd_directory: Path, *, term: int = 0, commit_index: int = 0) -> None:
@@ -261,6 +281,24 @@ def create_empty_wal(etcd_directory: Path, member_id: int, cluster_id: int) -> N
     metadata = _Metadata(member_id=member_id, cluster_id=cluster_id).SerializeToString()
     snapshot = _SnapshotRecord(index=0, term=0).SerializeToString()
     for record_type, data in ((_CRC_RECORD, b""), (_METADATA_RECORD, metadata), (_SNAPSHOT_RECORD, snapshot)):
+        _append_records(path, _replay_wal([path]), record_type, [data])
+
+
+def read_snapshot_record(etcd_directory: Path, index: int) -> bytes:
+    """Since etcd 3.5, the record has more fields than the snapshot's term and index."""
+    records = _replay_since_snapshot(etcd_directory)[0].records[_SNAPSHOT_RECORD]
+    return b"".join([data for data in records if _decode_record(_SnapshotRecord, data).index == index][-1:])
+
+
+def create_wal_at_snapshot(etcd_directory: Path, previous_directory: Path, snapshot_record: bytes) -> None:
+    """Write a WAL without entries for the member in `previous_directory`, which keeps its ID, term and vote."""
+    previous, _, _ = _replay_since_snapshot(previous_directory)
+    metadata = previous.decode_last(_METADATA_RECORD, _Metadata)
+    hard_state = previous.decode_last(_STATE_RECORD, _HardState)
+    hard_state.commit = _decode_record(_SnapshotRecord, snapshot_record).index
+    create_empty_wal(etcd_directory, metadata.member_id, metadata.cluster_id)
+    (path,) = list_wal_files(etcd_directory)
+    for record_type, data in ((_SNAPSHOT_RECORD, snapshot_record), (_STATE_RECORD, hard_state.SerializeToString())):
         _append_records(path, _replay_wal([path]), record_type, [data])
 
 
@@ -318,7 +356,7 @@ def _decode_record(message_type: Any, data: bytes) -> Any:
 def _read_conf_state(etcd_directory: Path, term: int, index: int) -> Any:
     if index == 0:
         return _ConfState()
-    path = etcd_directory / "member" / "snap" / f"{term:016x}-{index:016x}.snap"
+    path = get_snapshot_path(etcd_directory, term, index)
     try:
         file = _SnapshotFile.FromString(path.read_bytes())
     except (FileNotFoundError, DecodeError) as error:

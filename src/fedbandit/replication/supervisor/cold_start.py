@@ -11,7 +11,14 @@ from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor import messages
 from fedbandit.replication.supervisor.membership import name_peer_urls
 from fedbandit.replication.supervisor.messages import Done, Members, Message, Report, Request
-from fedbandit.replication.supervisor.start_rules import FORCE_ADVICE, CopyEntries, RejoinVoter, StartMembers
+from fedbandit.replication.supervisor.start_rules import (
+    FORCE_ADVICE,
+    CopyDatabase,
+    CopyEntries,
+    RejoinVoter,
+    StartMembers,
+    list_database_sources,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +39,7 @@ class ColdStart:
         return await self._confirm_reports()
 
     async def start_members(self, plan: StartMembers) -> None:
+        await self._verify_logs(list_database_sources([self._reports[name] for name in plan.names]))
         logger.info("%s: no quorum is running; starting %s", self._configuration.name, ", ".join(plan.names))
         for term in plan.raised_terms:
             await self._raise_term(term)
@@ -56,8 +64,23 @@ class ColdStart:
                 index = batch.previous_entry[1] + len(batch.entries)
         return await self._confirm_reports()
 
+    async def copy_database(self, plan: CopyDatabase) -> list[Report]:
+        """Return all reports after the copy."""
+        source, target, offset = plan.source_name, plan.target_name, 0
+        await self._verify_logs([source])
+        logger.warning("%s: copying the database of %s to %s", self._configuration.name, source, target)
+        for term in plan.raised_terms:
+            await self._raise_term(term)
+        while True:
+            request = messages.ReadLogImage(self._get_token(source), offset)
+            content = (await self._send_request(source, request, messages.LogImagePart)).content
+            await self._send_request(target, messages.WriteLogImage(self._get_token(target), offset, content), Done)
+            if not content:
+                return await self._confirm_reports()
+            offset += len(content)
+
     async def rejoin_voter(self, plan: RejoinVoter) -> None:
-        await self._send_request(plan.name, messages.VerifyStoppedLog(self._get_token(plan.name)), Done)
+        await self._verify_logs([plan.name])
         await self._send_request(plan.name, messages.Start(self._get_token(plan.name)), Done)
         members = (await self._send_request(plan.name, messages.GetMembers(), Members)).members
         lost_url = next(member.peer_urls[0] for member in members if member.id == plan.lost_id)
@@ -80,6 +103,9 @@ class ColdStart:
             raise LogUnavailableError("another replica began a start at the same time")
         self._reports = {report.name: report for report in reports}
         return reports
+
+    async def _verify_logs(self, names: Iterable[str]) -> None:
+        await self._send_to_all(names, lambda name: messages.VerifyStoppedLog(self._get_token(name)), Done)
 
     async def _raise_term(self, term: int) -> None:
         await self._send_to_all(self._reports, lambda name: messages.RaiseTerm(self._get_token(name), term), Done)

@@ -8,7 +8,7 @@ import time
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.supervisor import membership
 from fedbandit.replication.supervisor.local_member import LocalMember
-from fedbandit.replication.supervisor.messages import GetReport, Report
+from fedbandit.replication.supervisor.messages import Report
 from fedbandit.replication.supervisor.peers import Peers
 from fedbandit.replication.supervisor.start_rules import find_fence_partner
 
@@ -37,7 +37,7 @@ class Fence:
             await self._finish_interrupted_removal(client)
 
     async def _fence_absent_member(self, client: EtcdClient) -> None:
-        partner = self._find_partner(await self._collect_reports())
+        partner = self._find_partner(await self._peers.collect_reports())
         async with self._membership_lock:
             if partner is None or time.monotonic() < self._due_s:
                 return self.reset_timer()
@@ -51,13 +51,10 @@ class Fence:
         term = client.term
         async with self._membership_lock:
             if await membership.has_pending_removal(client):
-                if not self._are_all_voters(await self._collect_reports()):
+                if not self._are_all_voters(await self._peers.collect_reports()):
                     return
                 await membership.finish_removal(client)
         self._settled_term = term
-
-    async def _collect_reports(self) -> list[Report]:
-        return await self._peers.collect_replies(GetReport(), Report, lambda _: False)
 
     def _find_partner(self, peers: list[Report]) -> Report | None:
         return find_fence_partner(self._local.get_report(frozenset()), peers)

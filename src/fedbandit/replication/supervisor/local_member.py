@@ -21,7 +21,7 @@ from fedbandit.replication.certificates import read_validity
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
-from fedbandit.replication.etcd import wal
+from fedbandit.replication.etcd import log_image, wal
 from fedbandit.replication.etcd.client import BUSY_POLL_INTERVAL_S, EtcdClient
 from fedbandit.replication.etcd.http_api import EtcdMember, PeerPort
 from fedbandit.replication.etcd.offline import read_etcd_directory
@@ -70,7 +70,8 @@ class LocalMember:
         """When the member last worked, or had no leader to follow."""
         self.last_failure = ""
         self.deferred_damage = ""
-        """Why the running member must be replaced once the quorum can spare it."""
+        """Why the running member must be replaced once the quorum can spare it, unless a snapshot repairs it."""
+        self.needs_snapshot = False
         self._is_damaged = False
         self._has_foreign_log = False
         """Whether the disk is a copy of another replica's. Its log counts, but two members must not share an ID."""
@@ -90,7 +91,10 @@ class LocalMember:
         self._listen_ip = ""
         self._etcd_version = EtcdVersion(0, 0)
         self._version_errors: dict[EtcdVersion, str] = {}
+        self._log_image = bytearray()
+        """The image that a cold start is reading or writing."""
         self._lock = asyncio.Lock()
+        self._verification_lock = asyncio.Lock()
         self._changed = asyncio.Event()
 
     @property
@@ -119,6 +123,7 @@ class LocalMember:
             replaced_entry=None if client else self._replaced_entry,
             is_failing=self.failure_count >= MAX_FAILURE_COUNT,
             is_damaged=self._is_damaged or self._has_foreign_log or bool(self.deferred_damage),
+            has_foreign_log=self._has_foreign_log,
             has_slow_disk=self._has_slow_disk,
             is_coordinating=self.is_coordinating,
             cold_start_count=self.cold_start_count,
@@ -190,7 +195,7 @@ class LocalMember:
     def defer_damage(self, client: EtcdClient, cause: str) -> None:
         """Record a failed checksum. Only a member that has not served from this database stops at once."""
         if client is self.client and self._is_verified:
-            logger.warning("%s: %s. It is replaced once the others form a quorum", self.configuration.name, cause)
+            logger.warning("%s: %s. It serves until it is repaired or replaced", self.configuration.name, cause)
             self.deferred_damage = cause
         else:
             self.record_failure(client, cause, is_damage=True)
@@ -247,19 +252,41 @@ class LocalMember:
             self._raft_state = await asyncio.to_thread(read_raft_state, self.directory.etcd_directory)
             self._wal_signature = self._get_wal_signature()
 
+    async def read_log_image(self, start_token: str, offset: int) -> bytes:
+        async with self._lock:
+            state, directory = await self._require_log(start_token), self.directory.etcd_directory
+            if offset == 0:
+                self._log_image[:] = await asyncio.to_thread(log_image.read_log_image, directory, state)
+            return bytes(self._log_image[offset : offset + MAX_ENTRY_BATCH_BYTES])
+
+    async def write_log_image(self, start_token: str, offset: int, content: bytes) -> None:
+        async with self._lock:
+            state = await self._require_log(start_token)
+            self._log_image[offset:] = content
+            if not content:
+                await asyncio.to_thread(self._install_log_image, state)
+
     async def verify_stopped_log(self, start_token: str) -> None:
-        """The result is remembered, because a large log takes longer than one request may."""
+        """The result is remembered, because a large log takes longer than one request may.
+
+        etcd can hang on a damaged database. So this blocks no other request, and counts as a failed start meanwhile.
+        """
         async with self._lock:
             await self._require_log(start_token)
-            if self._verified_wal_signature == self._wal_signature:
-                return
-            path = self.directory.etcd_directory
+            signature, path = self._wal_signature, self.directory.etcd_directory
+        self.cold_start_count += 1
+        async with self._verification_lock:
             try:
-                await read_etcd_directory(self.configuration, self.directory, path, compare_with_wal=True)
+                if self._verified_wal_signature != signature and self._is_log_unchanged(signature):
+                    await read_etcd_directory(self.configuration, self.directory, path, compare_with_wal=True)
+                    self._verified_wal_signature = signature
             except DamagedDataError as error:
-                self._count_failure(f"the disk is damaged: {error}", is_damage=True)
+                if self._is_log_unchanged(signature):
+                    self._count_failure(f"the disk is damaged: {error}", is_damage=True)
                 raise
-            self._verified_wal_signature = self._wal_signature
+        if not self._is_log_unchanged(signature):
+            raise LogUnavailableError("its log changed during the verification")
+        self.cold_start_count -= 1
 
     async def start(
         self,
@@ -271,6 +298,7 @@ class LocalMember:
         async with self._lock:
             await self._require_token(start_token)
             self.start_token = secrets.token_hex(8)
+            self._log_image.clear()
             self._start_state = None if joined_peer_urls else self._raft_state
             await asyncio.to_thread(self._prepare_disk, joined_peer_urls is not None)
             if new_ids:
@@ -303,6 +331,16 @@ class LocalMember:
             raise LogUnavailableError("it has no log")
         return self._raft_state
 
+    def _is_log_unchanged(self, wal_signature: object) -> bool:
+        return self._process is None and self._wal_signature == wal_signature
+
+    def _install_log_image(self, state: RaftState) -> None:
+        with self.directory.replace_etcd_data() as path:
+            log_image.write_log_image(bytes(self._log_image), path, self.directory.etcd_directory, state)
+        self.failure_count, self._is_damaged = 0, False
+        self._raft_state = read_raft_state(self.directory.etcd_directory)
+        self._wal_signature = self._get_wal_signature()
+
     def _get_peer_port(self) -> PeerPort:
         _, port = get_peer_listen_address(self.configuration)
         return PeerPort(self._listen_ip, port, self.configuration.local_member.host, self.tls)
@@ -319,7 +357,7 @@ class LocalMember:
         if process and client:
             self._host_problem = "etcd is stopping"
             self._process = self.client = self._wal_signature = None
-            self._is_verified = self._must_stop = False
+            self._is_verified = self._must_stop = self.needs_snapshot = False
             if self.deferred_damage and not self._is_damaged:
                 self._count_failure(self.deferred_damage, is_damage=True)
             self.deferred_damage = ""

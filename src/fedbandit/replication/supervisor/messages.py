@@ -40,6 +40,8 @@ class Report(Message, frozen=True, kw_only=True):
     """Whether etcd has repeatedly exited or stalled. The log may be intact."""
     is_damaged: bool = False
     """Whether the database has failed a verification. The WAL may be intact."""
+    has_foreign_log: bool = False
+    """Whether the disk is a copy of another replica's, which counts as damage too."""
     has_slow_disk: bool = False
     is_coordinating: bool = False
     """Whether it is executing a cold start."""
@@ -78,6 +80,26 @@ class Entries(Message, frozen=True):
 class AppendEntries(Message, frozen=True):
     start_token: str
     batch: EntryBatch
+
+
+class ReadLogImage(Message, frozen=True):
+    """Read a part of the database and log, in order. The reply is `LogImagePart`."""
+
+    start_token: str
+    offset: int
+
+
+class LogImagePart(Message, frozen=True):
+    content: bytes
+    """Empty at the end of the image."""
+
+
+class WriteLogImage(Message, frozen=True):
+    """An empty `content` completes the image, which then replaces the member's data."""
+
+    start_token: str
+    offset: int
+    content: bytes
 
 
 class VerifyStoppedLog(Message, frozen=True):
@@ -125,6 +147,8 @@ class Admit(Message, frozen=True):
     member_id: int | None
     """None if the disk is empty or damaged."""
     last_index: int = 0
+    needs_other_source: bool = False
+    """Whether its last copy of the log has failed. Some damage shows only when etcd opens a database."""
 
 
 class VerifySource(Message, frozen=True):
@@ -181,6 +205,8 @@ Request = (
     | RaiseTerm
     | ReadEntries
     | AppendEntries
+    | ReadLogImage
+    | WriteLogImage
     | VerifyStoppedLog
     | Start
     | Rejoin
@@ -192,7 +218,7 @@ Request = (
     | Promote
     | GetFingerprint
 )
-Reply = Report | Entries | Members | DiskLatency | Resume | Join | Fingerprint | Done | Refusal
+Reply = Report | Entries | LogImagePart | Members | DiskLatency | Resume | Join | Fingerprint | Done | Refusal
 
 
 class Envelope(msgspec.Struct, frozen=True, kw_only=True):

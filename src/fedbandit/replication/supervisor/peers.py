@@ -90,6 +90,10 @@ class Peers:
             await asyncio.gather(*tasks, return_exceptions=True)
         return replies
 
+    async def collect_reports(self) -> list[Report]:
+        """Unlike `reports`, these are current."""
+        return await self.collect_replies(GetReport(), Report, lambda _: False)
+
     def poll(self) -> None:
         """Request the reports that are due, in the background, so that an unreachable peer delays nothing."""
         now_s = time.monotonic()

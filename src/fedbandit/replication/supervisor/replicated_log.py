@@ -45,12 +45,14 @@ class ReplicatedLog:
         return await store.read_commit_position(await self._get_client())
 
     async def save_snapshot(self, snapshot: Snapshot) -> None:
-        client = await self._get_client()
+        client, is_repair = await self._get_client(), self._local.needs_snapshot
         try:
-            await store.save_snapshot(client, snapshot)
+            await store.save_snapshot(client, snapshot, is_repair=is_repair)
         except DamagedDataError as error:
-            self._local.record_failure(client, f"the disk is damaged: {error}", is_damage=True)
+            self._local.defer_damage(client, f"the disk is damaged: {error}")
             raise LogUnavailableError(str(error)) from error
+        if is_repair:
+            self._local.needs_snapshot = False
 
     def get_status(self) -> LogStatus:
         client = self._local.client
@@ -61,6 +63,7 @@ class ReplicatedLog:
                 detail="",
                 term=client.term,
                 voter_count=self._local.voter_count,
+                needs_snapshot=self._local.needs_snapshot,
             )
         return LogStatus(is_available=False, is_leader=False, detail=self._get_wait_reason())
 

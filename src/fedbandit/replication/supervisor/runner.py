@@ -12,6 +12,7 @@ from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.control import ControlTransport
+from fedbandit.replication.supervisor.damage_handler import DamageHandler
 from fedbandit.replication.supervisor.failure_detector import FailureDetector
 from fedbandit.replication.supervisor.leadership import avoid_slow_leader, transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
@@ -42,6 +43,7 @@ async def open_supervised_log(
     local = LocalMember(configuration, directory)
     peers = Peers(local, transport)
     verifier = Verifier(local, peers)
+    damage_handler = DamageHandler(local, peers)
     supervisor = Supervisor(local, peers, verifier)
     shared_writes = SharedWrites(local, peers)
     server = await transport.listen(supervisor.handle_request, shared_writes.handle_proposal)
@@ -55,7 +57,8 @@ async def open_supervised_log(
                 track_progress(local),
                 verifier.run_scrubs(),
                 verifier.run_source_scrubs(),
-                verifier.retire_damaged_member(),
+                damage_handler.repair_member(),
+                damage_handler.retire_member(),
             )
             tasks = list(map(task_group.create_task, loops))
             if load_members:

@@ -6,7 +6,7 @@ entry. A rolled-back disk looks like a lagging one, so no member starts on the e
 - A quorum is running: the others commit a barrier in a new term (see `membership`). Start in that term.
 - No quorum: stop the members and compare their logs. Start only a bare majority that includes the best logs, and
   admit the others by the first rule. A log counts even if its member cannot start or vote: its last entries are first
-  copied to the members that start.
+  copied to the members that start. If too many fail or lag too far for that, they receive a verified database.
 - One of three stays down: fence it, so that the other two hold every commit. They can then start without it, and
   either can rebuild the other's log.
 """
@@ -59,6 +59,15 @@ class CopyEntries:
 
 
 @dataclass(frozen=True, slots=True)
+class CopyDatabase:
+    """Verify the source, which has the best log, give the target its database and log, and then plan again."""
+
+    source_name: str
+    target_name: str
+    raised_terms: tuple[int, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
 class RejoinVoter:
     """Verify and start `name`, and then the only other voter with an empty log under its old ID."""
 
@@ -91,6 +100,13 @@ def can_spare_member(local: Report, peers: Sequence[Report]) -> bool:
     voters = [peer for peer in peers if peer.voter_id and peer.epoch == local.epoch]
     is_first = not any(peer.is_damaged and peer.name < local.name for peer in voters)
     return is_first and len(voters) >= get_majority(len(local.member_names))
+
+
+def list_database_sources(started_reports: Sequence[Report]) -> list[str]:
+    """Return the members that would send their database to another one if they were elected."""
+    states = {report.name: report.raft_state for report in started_reports if report.raft_state}
+    oldest_entry = min((state.last_entry for state in states.values()), default=(0, 0))
+    return [name for name, state in states.items() if state.snapshot_entry and state.snapshot_entry > oldest_entry]
 
 
 def plan_start(
@@ -131,7 +147,7 @@ def plan_start(
 
 def plan_cold_start(
     local: Report, reports: Sequence[Report], *, has_grace_period_elapsed: bool
-) -> Wait | StartMembers | CopyEntries | RejoinVoter:
+) -> Wait | StartMembers | CopyEntries | CopyDatabase | RejoinVoter:
     """Choose the members to start, given the `reports` of replicas that were all stopped at the same time."""
     if wait := _check_report_count(local, reports, has_grace_period_elapsed):
         return wait
@@ -171,22 +187,46 @@ def plan_cold_start(
                 return CopyEntries(holder_names[0], (sole_names[0],))
     if is_complete and len(usable_names) < quorum_size:
         usable_names += _find_promoted_learners(intact_states, usable_names)
+    choices = _list_safe_choices(states, holder_names, combinations(usable_names, quorum_size), is_complete=is_complete)
+    raised_terms = () if is_complete else _list_skipped_terms(states.values())
+    voters = [report for report in reports if report.name in voter_names and not report.has_foreign_log]
+    needs_repair = not any(map(failing_names.isdisjoint, choices)) and len(voters) >= quorum_size
+    if needs_repair and (copy := _plan_copy(voters, states, holder_names, raised_terms)):
+        return copy
     if len(usable_names) < quorum_size:
         return Wait(
             f"no quorum: {quorum_size} voters with a log are required, but only {_format_names(usable_names)} qualify. "
             f"Reconnect or repair {_format_names(local.member_names - set(usable_names))}. {FORCE_ADVICE}"
         )
-    choices = _list_safe_choices(states, holder_names, combinations(usable_names, quorum_size), is_complete=is_complete)
     if not choices:
         return Wait(
             f"no quorum: {holder_names[0]} was being fenced or is damaged, and has records that no voter has. Force a "
             f"start from {holder_names[0]} (`fedbandit replicas force-start`) or restore a backup"
         )
     names = min(choices, key=lambda choice: _rank_choice(reports, choice, needs_copy=bool(choices[choice])))
-    raised_terms = () if is_complete else _list_skipped_terms(states.values())
     if choices[names]:
         return CopyEntries(holder_names[0], choices[names], raised_terms)
     return StartMembers(names, raised_terms)
+
+
+def _plan_copy(
+    voters: Sequence[Report], states: Mapping[str, RaftState], holder_names: Sequence[str], terms: tuple[int, ...]
+) -> CopyEntries | CopyDatabase | None:
+    """Give an intact voter the best log, and then copy its database to one that cannot start otherwise."""
+    best = states[holder_names[0]]
+    best_names = [name for name in holder_names if states[name].last_entry == best.last_entry]
+    voters = [item for item in voters if states[item.name].snapshot_entry]
+    targets = [
+        item for item in voters if item.is_damaged or item.is_failing or not _can_copy_entries(best, states[item.name])
+    ]
+    sources = [item for item in voters if targets and not (item.is_damaged or item.is_failing)]
+    for source in sorted(sources, key=lambda item: (item.cold_start_count, item.name not in best_names)):
+        if source.name in best_names:
+            target = max(targets, key=lambda item: (item.is_damaged, not item.is_failing, -item.cold_start_count))
+            return CopyDatabase(source.name, target.name, terms)
+        if names := [name for name in best_names if _can_copy_entries(states[name], states[source.name])]:
+            return CopyEntries(names[0], (source.name,), terms)
+    return None
 
 
 def _has_enough_voter_logs(
@@ -265,7 +305,8 @@ def _list_safe_choices(
 
 
 def _can_copy_entries(source: RaftState, target: RaftState) -> bool:
-    return bool(source.snapshot_entry and target.snapshot_entry and source.snapshot_entry <= target.last_entry)
+    first_entry = source.first_entry or source.snapshot_entry
+    return bool(first_entry and target.snapshot_entry and first_entry <= target.last_entry)
 
 
 def _rank_choice(reports: Sequence[Report], names: Collection[str], *, needs_copy: bool) -> tuple[int, ...]:

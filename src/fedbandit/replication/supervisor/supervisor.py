@@ -59,6 +59,10 @@ class Supervisor:
         self._stall_count = 0
         self._admission_count = 0
         self._refusal_count = 0
+        self._copy_count = 0
+        """How often the member has joined with an empty log since it last served."""
+        self._source_change_copy_count = 1
+        """At this `_copy_count`, it asks for another leader. It doubles, since the fault may be the member's own."""
         self._next_admission_s = 0.0
 
     def get_wait_reason(self) -> str:
@@ -94,6 +98,10 @@ class Supervisor:
                 return messages.Entries(await local.read_entries(request.start_token, request.after_index))
             case messages.AppendEntries():
                 await local.append_entries(request.start_token, request.batch)
+            case messages.ReadLogImage():
+                return messages.LogImagePart(await local.read_log_image(request.start_token, request.offset))
+            case messages.WriteLogImage():
+                await local.write_log_image(request.start_token, request.offset, request.content)
             case messages.VerifyStoppedLog():
                 await local.verify_stopped_log(request.start_token)
             case messages.Start():
@@ -128,6 +136,9 @@ class Supervisor:
         followers = [report for report in self._peers.reports.values() if report.voter_id]
         if followers and all(report.is_damaged for report in followers):
             request = messages.Admit(request.member, None)  # To resume, it needs another leader. A copy does not.
+        elif request.needs_other_source:
+            await transfer_leadership(local, self._peers, messages.VerifySource(0))
+            raise LogUnavailableError("it has transferred the leadership, because a copy of its database has failed")
         async with self._membership_lock:
             client = local.get_leader_client()
             return await admit_member(
@@ -231,7 +242,8 @@ class Supervisor:
             await client.clear_space_alarms()
         if not self._local.is_verified:
             await self._verifier.verify_start(client)
-            self._stall_count = self._admission_count = 0
+            self._stall_count = self._admission_count = self._copy_count = 0
+            self._source_change_copy_count = 1
         return ""
 
     def _has_grace_period_elapsed(self) -> bool:
@@ -241,9 +253,13 @@ class Supervisor:
         request = messages.Admit(self._local.configuration.local_member, None)
         if (state := report.raft_state) and not (report.marker or report.is_failing):
             request = messages.Admit(request.member, state.member_id, state.last_entry[1])
+        elif self._copy_count >= self._source_change_copy_count:
+            self._source_change_copy_count = 2 * self._copy_count
+            request = messages.Admit(request.member, None, needs_other_source=True)
         reply = await self._peers.send(leader_name, request, messages.Message)
         if isinstance(reply, messages.Join):
             logger.warning("%s: joining as a new member, with an empty log", report.name)
+            self._copy_count += 1
             new_ids = (
                 None if await _can_resolve_hosts(reply.peer_urls.values()) else (reply.member_id, reply.cluster_id)
             )
@@ -257,8 +273,11 @@ class Supervisor:
         reports = await cold_start.stop_members(names)
         plan_start = partial(start_rules.plan_cold_start, has_grace_period_elapsed=self._has_grace_period_elapsed())
         plan = plan_start(self._get_report(), reports)
-        if isinstance(plan, start_rules.CopyEntries):
-            plan = plan_start(self._get_report(), await cold_start.copy_entries(plan))
+        for _ in names:  # Each copy brings at least one member up to date.
+            if isinstance(plan, start_rules.CopyEntries):
+                plan = plan_start(self._get_report(), await cold_start.copy_entries(plan))
+            elif isinstance(plan, start_rules.CopyDatabase):
+                plan = plan_start(self._get_report(), await cold_start.copy_database(plan))
         match plan:
             case start_rules.Wait():
                 raise LogUnavailableError(plan.reason)

@@ -2,7 +2,7 @@
 
 Invariant: an admission copies a database only after a majority of the voters has confirmed it, so a copy adds no vote
 to damage. etcd also sends the leader's database to a running member that lags, without asking. So a leader verifies its
-own often while a member is absent, and one that fails a checksum keeps only its vote, until the quorum can spare it.
+own often while a member is absent, and every member verifies a database as soon as it has received it.
 """
 
 import asyncio
@@ -16,7 +16,6 @@ from fedbandit.replication.etcd import integrity, store, wal
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.log import LogUnavailableError, Snapshot
 from fedbandit.replication.supervisor import messages
-from fedbandit.replication.supervisor.leadership import transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.peers import Peers
 from fedbandit.replication.supervisor.start_rules import can_spare_member, get_majority
@@ -37,8 +36,9 @@ class Verifier:
         self._peers = peers
         self._barrier_lock = asyncio.Lock()
         self._checksum_lock = asyncio.Lock()
-        self._checksum_result: tuple[EtcdClient | None, float] = None, 0.0
-        """The client whose checksums last passed, and the time at which that result expires."""
+        self._verified_database: tuple[EtcdClient, int] | None = None
+        """The client and the file's inode when the checksums last passed. A received database is a new file."""
+        self._checksum_expiry_s = 0.0
 
     async def verify_start(self, client: EtcdClient) -> None:
         """Before it serves, a member must have a snapshot and a database that agrees with a majority's."""
@@ -68,12 +68,17 @@ class Verifier:
 
     async def run_scrubs(self) -> None:
         """Find damage before a second disk fails. A comparison can stop the member, so it needs a way to restart."""
-        duration_s = 0.0
+        local, next_scrub_s = self._local, time.monotonic() + MIN_SCRUB_INTERVAL_S
         while True:
-            await asyncio.sleep(max(MIN_SCRUB_INTERVAL_S, duration_s / MAX_SCRUB_TIME_SHARE))
-            reports = await self._collect_reports()
-            can_stop = len(reports) == len(self._peers.names) or self._can_spare_member(reports)
-            duration_s = await self._run_scrub(self.verify_database if can_stop else self._verify_checksums)
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if (client := local.client) is None or not local.is_available or local.deferred_damage:
+                continue
+            if time.monotonic() > next_scrub_s or await self._identify_database(client) != self._verified_database:
+                reports = await self._peers.collect_reports()
+                is_spare = can_spare_member(local.get_report(frozenset()), reports)
+                can_stop = is_spare or len(reports) == len(self._peers.names)
+                duration_s = await self._run_scrub(self.verify_database if can_stop else self._verify_checksums)
+                next_scrub_s = time.monotonic() + max(MIN_SCRUB_INTERVAL_S, duration_s / MAX_SCRUB_TIME_SHARE)
 
     async def run_source_scrubs(self) -> None:
         """The leader's etcd sends its database as soon as a member returns that has missed 5,000 writes."""
@@ -85,24 +90,6 @@ class Verifier:
             if client and client.is_leader and voter_count < self._local.voter_count:
                 duration_s = await self._run_scrub(self._verify_checksums)
 
-    async def retire_damaged_member(self) -> None:
-        """A member with `deferred_damage` serves from memory and votes, since its WAL is intact. It must not lead.
-
-        It stops if no follower is intact either, so that no commit depends on damaged disks alone.
-        """
-        local = self._local
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            if (client := local.client) and local.deferred_damage:
-                if client.is_leader:
-                    with suppress(LogUnavailableError):
-                        await transfer_leadership(local, self._peers, messages.VerifySource(0))
-                cause, reports = local.deferred_damage, await self._collect_reports()
-                voters = [report for report in reports if report.voter_id]
-                are_all_damaged = client.is_leader and voters and all(report.is_damaged for report in voters)
-                if cause and (are_all_damaged or self._can_spare_member(reports)):
-                    local.record_failure(client, cause, is_damage=True)
-
     async def _run_scrub(self, verify: Callable[[EtcdClient], Awaitable[None]]) -> float:
         """Return its duration."""
         local, start_s = self._local, time.monotonic()
@@ -113,11 +100,11 @@ class Verifier:
                 logger.info("%s: the scrub did not pass: %s", local.configuration.name, error)
         return time.monotonic() - start_s
 
-    async def _collect_reports(self) -> list[messages.Report]:
-        return await self._peers.collect_replies(messages.GetReport(), messages.Report, lambda _: False)
-
-    def _can_spare_member(self, reports: list[messages.Report]) -> bool:
-        return can_spare_member(self._local.get_report(frozenset()), reports)
+    async def _identify_database(self, client: EtcdClient) -> tuple[EtcdClient, int]:
+        path = wal.get_database_path(self._local.directory.etcd_directory)
+        with suppress(OSError):
+            return client, (await asyncio.to_thread(path.stat)).st_ino
+        return client, 0
 
     @contextmanager
     def _record_damage(self, client: EtcdClient) -> Iterator[None]:
@@ -132,14 +119,14 @@ class Verifier:
         async with self._checksum_lock:
             if self._local.deferred_damage:
                 raise LogUnavailableError(self._local.deferred_damage)
-            verified_client, expiry_s = self._checksum_result
-            if (start_s := time.monotonic()) > expiry_s or verified_client is not client:
+            database = await self._identify_database(client)
+            if (start_s := time.monotonic()) > self._checksum_expiry_s or database != self._verified_database:
                 try:
                     await integrity.verify_checksums(client)
                 except DamagedDataError as error:
                     self._local.defer_damage(client, cause := f"the disk is damaged: {error}")
                     raise LogUnavailableError(cause) from error
-                self._checksum_result = client, 2 * time.monotonic() - start_s
+                self._verified_database, self._checksum_expiry_s = database, 2 * time.monotonic() - start_s
 
     async def _compare_with_majority(self, client: EtcdClient) -> None:
         async with self._barrier_lock:

@@ -1,0 +1,134 @@
+"""The checks of a running member's database, against flipped bits in its file."""
+
+import asyncio
+from contextlib import asynccontextmanager, contextmanager, suppress
+
+import pytest
+from aetcd import rpc
+
+from fedbandit.replication.checksums import DamagedDataError
+from fedbandit.replication.configuration import find_etcd
+from fedbandit.replication.etcd import integrity, offline, store
+from fedbandit.replication.etcd.client import CompactedError, EtcdClient
+from fedbandit.replication.etcd.process import EtcdProcess
+from fedbandit.replication.log import Snapshot
+from tests.replication.cluster import MAX_INLINE_BUCKET_BYTES
+from tests.replication.test_damage import get_database_path, replace_in_place
+from tests.waiting import TIMEOUT_S
+
+
+@asynccontextmanager
+async def open_single_member(directory):
+    settings = offline._ISOLATED_SETTINGS | {"ETCD_BACKEND_BATCH_INTERVAL": "10ms"}
+    process = EtcdProcess(find_etcd(), directory / "etcd", directory, settings)
+    client = EtcdClient(process.socket_path, TIMEOUT_S)
+    try:
+        async with asyncio.timeout(TIMEOUT_S):
+            while not client.leader_id:
+                await asyncio.sleep(0.01)
+        yield client
+    finally:
+        await client.close()
+        await process.kill()
+
+
+async def write_history(client):
+    """Return the position of the snapshot, and every kind of revision that a database retains."""
+    await store.save_snapshot(client, Snapshot(0, b"genesis"))
+    await client.compare_and_put(store.REMOVAL_KEY, None, b"1")
+    await store.append_record(client, b"compacted")
+    position = await store.append_record(client, b"in the snapshot")
+    await store.save_snapshot(client, Snapshot(position, bytes(MAX_INLINE_BUCKET_BYTES)))
+    for record in (b"first", b"last"):
+        await client.compare_and_put(store.REMOVAL_KEY, None, b"2")
+        await store.write_barrier(client, "a")
+        last_revision = await store.append_record(client, record)
+    pairs = {}
+    for revision in range(position, last_revision + 1):
+        for pair in await client.list_local_keys((b"\0", b"\0"), revision):
+            pairs[pair.mod_revision] = await client.read_local(pair.key, revision)
+    return position, list(pairs.values())
+
+
+def flip_bit(pair, field):
+    value, damaged = getattr(pair, field), rpc.KeyValue.FromString(pair.SerializeToString())
+    setattr(damaged, field, value[:-1] + bytes([value[-1] ^ 64]) if field == "key" else value ^ 64)
+    return damaged
+
+
+@contextmanager
+def damage_pair(path, pair, field):
+    old, new = pair.SerializeToString(), flip_bit(pair, field).SerializeToString()
+    replace_in_place(path, old, new)
+    yield
+    replace_in_place(path, new, old)
+
+
+@pytest.mark.parametrize("field", ["key", "create_revision", "mod_revision", "version"])
+def test_flipped_bit_in_the_metadata_of_any_revision_is_found(tmp_path, field):
+    async def list_undetected_pairs():
+        undetected_pairs = []
+        async with open_single_member(tmp_path) as client:
+            position, pairs = await write_history(client)
+            # The numbers of an older revision are unused, and have no predecessor to be checked against.
+            for pair in (pair for pair in pairs if field == "key" or pair.mod_revision > position):
+                with damage_pair(tmp_path / "etcd/member/snap/db", pair, field):
+                    try:
+                        await integrity.verify_checksums(client)
+                    except DamagedDataError:
+                        continue
+                    undetected_pairs.append(pair)
+            await integrity.verify_checksums(client)
+        return undetected_pairs
+
+    assert asyncio.run(list_undetected_pairs()) == []
+
+
+def test_damaged_revision_of_the_leaders_manifest_does_not_compact_the_other_logs(create_cluster):
+    async def damage_manifest(client):
+        pair = await client.read(store.MANIFEST_KEY)
+        old, new = pair.SerializeToString(), flip_bit(pair, "mod_revision").SerializeToString()
+        replace_in_place(get_database_path(cluster, leader), old, new)
+
+    cluster = create_cluster(3)
+    leader = cluster.wait_for_leader()
+    cluster.run_etcd_client(leader, damage_manifest)
+    cluster.save_snapshot(leader)
+    cluster.assert_acknowledged_records()
+    for name in set("abc") - {leader}:
+        cluster.run_etcd_client(name, integrity.verify_checksums)
+
+
+def test_compaction_is_damage_only_without_a_newer_snapshot(tmp_path):
+    async def save_snapshots(client):
+        for _ in range(30):
+            await store.save_snapshot(client, Snapshot(await store.append_record(client, b""), bytes(200_000)))
+
+    async def verify_during_compactions():
+        async with open_single_member(tmp_path) as client:
+            position, _ = await write_history(client)
+            await client.compact(position + 1)
+            with pytest.raises(DamagedDataError, match="were compacted"):
+                await integrity.verify_checksums(client)
+            await store.save_snapshot(client, Snapshot(await store.append_record(client, b""), b"state"))
+            task = asyncio.create_task(save_snapshots(client))
+            while not task.done():
+                with suppress(CompactedError):
+                    await integrity.verify_checksums(client)
+            await task
+            await integrity.verify_checksums(client)
+
+    asyncio.run(verify_during_compactions())
+
+
+def test_intact_history_matches_its_wal(tmp_path):
+    async def compare_with_wal():
+        async with open_single_member(tmp_path) as client:
+            await write_history(client)
+            barrier, revision = await integrity.write_unique_barrier(client, "a")
+            await integrity.verify_against_wal(client, tmp_path / "etcd", barrier, revision)
+            replace_in_place(tmp_path / "etcd/member/snap/db", b" first", b" First")
+            with pytest.raises(DamagedDataError, match="differs from the writes"):
+                await integrity.verify_against_wal(client, tmp_path / "etcd", barrier, revision)
+
+    asyncio.run(compare_with_wal())

@@ -1,0 +1,98 @@
+"""Damage that etcd has copied to a majority is repaired: from memory, or from the last intact database."""
+
+import pytest
+
+from tests.replication.cluster import retry_until
+from tests.replication.test_damage import (
+    commit_more_than_etcd_retains,
+    fence_member,
+    get_database_path,
+    pause_replica,
+    replace_in_place,
+    take_raft_snapshot,
+)
+from tests.waiting import wait_until
+
+
+def save_requested_snapshots(cluster, repaired_name):
+    def is_repaired():
+        if cluster.call(repaired_name, "get_status")["needs_snapshot"]:
+            cluster.append(repaired_name)
+            cluster.save_snapshot(repaired_name)
+        return "has repaired the database" in cluster.read_output(repaired_name)
+
+    retry_until(is_repaired, cluster.describe)
+
+
+@pytest.mark.parametrize("content", [b"record-", pytest.param(b"1/chunk/000", marks=pytest.mark.slow)])
+def test_member_that_the_quorum_needs_is_repaired_by_snapshots(create_cluster, monkeypatch, content):
+    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
+    cluster = create_cluster(3)
+    cluster.kill("c")
+    replace_in_place(get_database_path(cluster, "a"), content, content.upper())
+    save_requested_snapshots(cluster, "a")
+    cluster.kill("a", "b")
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+    assert "joining as a new member" not in cluster.read_output("a")
+
+
+@pytest.mark.slow
+def test_copy_of_damage_that_no_scrub_has_found_is_repaired_without_the_third_replica(create_cluster, monkeypatch):
+    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "3600")
+    cluster = create_cluster(3)
+    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+    with pause_replica(cluster, "c"):
+        cluster.append("a")
+        commit_more_than_etcd_retains(cluster, "a")
+        (follower,) = {"a", "b"} - {leader := cluster.wait_for_leader()}
+        replace_in_place(get_database_path(cluster, follower), record, record.upper())
+        cluster.kill(leader)
+    save_requested_snapshots(cluster, "c")
+    cluster.append("c", 3)
+    cluster.kill(follower, "c")
+    cluster.wipe_disk(leader)
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+
+
+def test_last_intact_database_is_copied_although_its_log_ends_before_the_others_snapshots(create_cluster):
+    cluster = create_cluster(3)
+    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+    cluster.kill("c")
+    cluster.append("a", 3)
+    take_raft_snapshot(cluster, "a")
+    cluster.append("a", 3)
+    for name in "ab":
+        replace_in_place(get_database_path(cluster, name), record, record.upper())
+    cluster.kill("a", "b")
+    cluster.start(*"abc")
+    cluster.assert_acknowledged_records()
+
+
+@pytest.mark.slow
+def test_cold_start_does_not_copy_damage_that_nobody_has_found(create_cluster):
+    cluster = create_cluster(5)
+    record = cluster.acknowledged[max(cluster.acknowledged)].encode()
+    cluster.kill("d", "e")
+    take_raft_snapshot(cluster, "a")
+    wait_until(lambda: all(record in get_database_path(cluster, name).read_bytes() for name in "ab"))
+    cluster.kill(*"abc")
+    damaged = max("ab", key=lambda name: (cluster.read_state(name).last_entry, cluster.read_state(name).commit_index))
+    replace_in_place(get_database_path(cluster, damaged), record, record.upper())
+    cluster.start(*"abde")
+    cluster.assert_acknowledged_records()
+    assert [name for name in "abde" if f" {name}: the disk is damaged" in cluster.read_output(name)] == [damaged]
+
+
+def test_failed_copy_is_repeated_from_another_source(create_cluster):
+    """etcd reads the compacted revision only when it opens a database, so the leader cannot find this damage."""
+    cluster = create_cluster(3, fence_delay_s=1.0)
+    position = max(cluster.acknowledged)
+    cluster.save_snapshot("a")
+    take_raft_snapshot(cluster, "a")
+    fence_member(cluster, "c")
+    path = get_database_path(cluster, cluster.wait_for_leader())
+    replace_in_place(path, *(b"finishedCompactRev" + value.to_bytes(8) for value in (position, position ^ 1024)))
+    cluster.start("c")
+    cluster.assert_acknowledged_records()
