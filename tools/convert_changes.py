@@ -5,12 +5,13 @@ import contextlib
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 
 from fedbandit.coordinator.changes import Change
 
+_HAS_ROTATIONS = any(each.__name__ == "RotateStoreTokens" for each in get_args(Change))
 _SPLIT_FIELD_NAMES = {
     "update_offers": "offer_ids",
     "retire_offers": "offer_ids",
@@ -48,15 +49,31 @@ def split_change(change: dict[str, Any]) -> Iterator[dict[str, Any]]:
         yield change
 
 
+def convert_rotation(change: dict[str, Any], is_finished: bool) -> list[dict[str, Any]]:
+    """Release 0.1 has no overlap of two tokens, so only a rotation that was finished later has an equivalent."""
+    if not _HAS_ROTATIONS and change["type"] == "rotate_store_tokens" and is_finished:
+        hashes = change["token_hashes"].items()
+        return [{"type": "set_store_token", "store_id": key, "token_hash": value} for key, value in hashes]
+    return [change] if _HAS_ROTATIONS or change["type"] != "revoke_previous_tokens" else []
+
+
 def list_repeatable_rows(path: Path) -> list[tuple[int, int, bytes]]:
     """Return the confirmed changes that the installed release decodes, in the order in which they took effect."""
     with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as connection:
         connection.row_factory = sqlite3.Row
         records = list(map(dict, connection.execute("SELECT * FROM changes ORDER BY epoch, change_count, rowid")))
+    changes = {
+        index: msgspec.json.decode(record["change"])
+        for index, record in enumerate(records)
+        if record.get("is_confirmed", True)
+    }
+    finish_index = max((index for index in changes if changes[index]["type"] == "revoke_previous_tokens"), default=-1)
     rows = []
-    for record in records:
-        if record.get("is_confirmed", True):
-            parts = split_change(msgspec.json.decode(record["change"]))
+    for index, record in enumerate(records):
+        if index in changes:
+            parts = [
+                part for each in convert_rotation(changes[index], index < finish_index) for part in split_change(each)
+            ]
             rows += [(record["epoch"], record["change_count"], msgspec.json.encode(part)) for part in parts]
         else:
             print(f"Omitted {record['change'].decode()[:200]}: its command was interrupted")

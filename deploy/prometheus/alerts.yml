@@ -64,3 +64,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A masked increment has waited for an hour. Read the leader's log, and check the aggregator.
+      - alert: FedbanditReplayStalled
+        expr: min(fedbandit_replaying_batches) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Masked resends wait for the aggregator's batches. Read the leader's log, and check the aggregator.

@@ -10,12 +10,14 @@ from msgspec.structs import replace
 from fedbandit.admin.client import AdminClient
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.client.transport import HttpsTransport
+from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorLink, BatchRequest
 from fedbandit.protocol.codec import encode_message, load_toml
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.deployment import ClusterOptions, find_free_ports, find_replica_configs
+from fedbandit.server.http import hash_token
 from fedbandit.server.local_cluster import FEDBANDIT_COMMAND, LocalCluster
 from tests.coordinator.harness import seal_increment
 from tests.coordinator.live import ReplicaClient, create_test_deployment
@@ -42,6 +44,10 @@ def test_merges_wait_for_the_aggregator_and_then_complete(tmp_path):
         assert client.exchange(sealed).code is RefusalCode.PENDING
         assert client.download("store-0").ledger.merged_count == 0
         assert admin.get_status().pending_count == 1
+        scraper = AdminClient(replace(admin.config, token=derive_token(hash_token(admin.config.token), "metrics")))
+        chain_status_command = ("status", "--config", deployment.admin_config_path)
+        assert "has not read the aggregator's batches" in run_command(*chain_status_command).stdout
+        assert b"fedbandit_replaying_batches 1" in scraper.send_request("/metrics")
         status_command = ("aggregator", "status", tmp_path / "aggregator/link.toml", "--wait")
         result = run_command(*status_command, 0)
         assert (result.returncode, result.stdout.splitlines()[1].split()[2]) == (1, "down")
@@ -55,6 +61,7 @@ def test_merges_wait_for_the_aggregator_and_then_complete(tmp_path):
             assert store_transport.post(link.replica_urls[0], BATCH_PATH, request, 30, lambda: None)[0] == 401
             assert HttpsTransport(link).post(link.replica_urls[0], BATCH_PATH, b"\xc1", 30, lambda: None)[0] == 400
         (totals,) = admin.get_totals().totals
+        assert b"fedbandit_replaying_batches 0" in scraper.send_request("/metrics")
     assert (totals.increment_count, totals.decision_count) == (1, 12)
     assert totals.noised_sum == pytest.approx(3, abs=80)
 

@@ -17,6 +17,7 @@ CONFIG = create_config(privacy=PrivacyConfig(epsilon=1.0, aggregator_key=PUBLIC_
 def test_store_adds_its_share_masks_and_waits_for_its_cohort(tmp_path):
     costs, coordinator = [], Coordinator(ManualClock())
     store = Store(coordinator, tmp_path, config=CONFIG, sampler=lambda values, cost: costs.append(cost) or values)
+    backup = coordinator.create_backup()
     store.release_increment()
     store.restart_after_crash()
     store.run_for(1_000)
@@ -36,6 +37,12 @@ def test_store_adds_its_share_masks_and_waits_for_its_cohort(tmp_path):
     coordinator.apply_command(request_batch(batch, InMemoryAggregator()))
     store.run_for(601)
     assert (store.status.pending_sequence, store.status.acknowledged_sequence) == (None, 1)
+
+    coordinator.restore_backup(backup)
+    store.run_for(130)
+    for _ in range(10):
+        store.run_for(7)
+        assert "being sent again" in (store.status.last_error or "")
 
 
 def test_requests_do_not_depend_on_outcomes(tmp_path):

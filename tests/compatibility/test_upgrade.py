@@ -2,12 +2,14 @@
 
 import contextlib
 import http.client
+import runpy
 import sqlite3
 import subprocess
 import sys
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import msgspec
 import pytest
 
 from fedbandit.client.transport import create_tls_context
@@ -16,6 +18,9 @@ from fedbandit.coordinator.changes import (
     ChangeReceipt,
     Enrolment,
     RetireOffers,
+    RevokePreviousTokens,
+    RotateStoreTokens,
+    SetStoreToken,
     UpdateOffers,
     UpsertOffers,
     UpsertStores,
@@ -143,3 +148,15 @@ def test_store_on_release_0_1_can_read_a_new_file_before_its_first_contact(relea
     assert "prior_rate" not in released_files.get_store_path("005").read_text()
     offer = load_toml(released_files.get_store_path("005"), StoreConfig).catalogue.offers[-1]
     assert (offer.max_view_age_s, offer.is_paused) == (None, True)
+
+
+def test_finished_rotation_is_converted_for_a_release_without_rotations(tmp_path, monkeypatch):
+    records, token_hashes = ChangeRecords(tmp_path / "changes.sqlite"), {"001": bytes(32), "002": bytes(32)}
+    recorded = [RotateStoreTokens(token_hashes), SetStoreToken("002", None), RevokePreviousTokens()]
+    for number, change in enumerate([*recorded, RotateStoreTokens({"001": b"1" * 32})], 1):
+        records.add_change(str(number), ChangePosition(1, number), change)
+        records.confirm_change(str(number), ChangeReceipt(1, number, 0))
+    monkeypatch.setattr("fedbandit.coordinator.changes.Change", SetStoreToken)
+    rows = runpy.run_path(str(CONVERTER_PATH))["list_repeatable_rows"](records.path)
+    converted = [msgspec.json.decode(encoded, type=SetStoreToken) for _, _, encoded in rows]
+    assert {change.store_id: change.token_hash for change in converted} == {"001": bytes(32), "002": None}

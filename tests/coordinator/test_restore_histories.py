@@ -286,12 +286,17 @@ def test_replayed_rows_of_a_lost_store_belong_to_no_other(tmp_path):
     history = History(tmp_path, 0)
     enrolments = [changes.Enrolment(store_id, "city", hash_token(store_id), 1_000) for store_id in "de"]
     history.submit_change("lost", changes.UpsertStores(enrolments[:1]))
-    history.restored.exchange(seal_increment("d", 1, mask=MASK))
+    history.restored.exchange(sealed := seal_increment("d", 1, mask=MASK))
     history.advance_time()
     history.restore_backup()
     history.submit_change("other", changes.UpsertStores(enrolments[1:]))
     history.advance_time()
-    assert describe_state(history.restored.state)["evidence"] == [(-1, 0, 10)]
+    assert describe_state(history.restored.state)["evidence"] == []
+    history.restored.machine = CoordinatorMachine(decode_state(history.restored.create_backup()))
+    history.submit_change("repeated", changes.UpsertStores(enrolments[:1]))
+    for _ in range(2):
+        history.restored.resend(sealed)
+    assert describe_state(history.restored.state)["evidence"] == [(history.restored.state.accounts["d"].index, 0, 10)]
 
 
 @pytest.mark.parametrize("source", ["copy", "records", "new changes"])

@@ -279,7 +279,12 @@ class Synchronizer:
             self._failover.reset_backoff()
             retry_after_s = min(retry_after_s, MAX_BACKOFF_S * self._timeline.clock.scale)
             self._next_upload_s = now_s + max(retry_after_s, MIN_PENDING_POLL_INTERVAL_S)
-            self.last_error = self._upload_failure = None
+            self._upload_failure = None
+            self.last_error = (
+                f"acknowledged increments are being sent again; {reason[:MAX_ERROR_LENGTH]}"
+                if self._uploader.resends
+                else None
+            )
         elif refusal.code is RefusalCode.TOO_EARLY:
             self.handle_failure(request, reason, now_s)
             self._next_upload_s = now_s + retry_after_s

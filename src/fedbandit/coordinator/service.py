@@ -71,7 +71,8 @@ class Coordinator:
 
     def build_status(self) -> ReplicaStatus:
         status = self._status_reporter.build_status(self, self.state.version.epoch)
-        return replace(status, settings_error=self._settings_mirror.error)
+        is_replaying = self.config.aggregator is not None and self.state.is_replaying_batches
+        return replace(status, settings_error=self._settings_mirror.error, is_replaying_batches=is_replaying)
 
     def is_authorized(self, token_hash: bytes) -> bool:
         return token_hash == self.state.admin_token_hash

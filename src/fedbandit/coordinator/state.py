@@ -133,6 +133,8 @@ class Aggregation(msgspec.Struct):
     """The members of replayed batches that their stores have not sent again, and whether the totals include each."""
     unclaimed_segments: dict[bytes, str] = {}
     """The segment of each one's cohort."""
+    unclaimed_evidence: dict[bytes, bytes] = {}
+    """The evidence rows of those whose store index a restore has lost. The resend names their store."""
     unclaimed_row_count: int = 0
     """The replayed rows whose increments neither `unclaimed_digests` nor `deleted_sequences` names."""
     unrecorded_replay_epoch: int = 0

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.accounts import RETAINED_GAP_COUNT, Account, RetainedGrant
 from fedbandit.coordinator.commands import Merge, Resend, Reserve
-from fedbandit.coordinator.evidence import INCREMENT_COLUMNS
+from fedbandit.coordinator.evidence import INCREMENT_COLUMNS, view_rows
 from fedbandit.coordinator.state import CoordinatorState, PendingIncrement
 from fedbandit.protocol.increment import list_totals_rows
 from fedbandit.protocol.refusals import Refusal, RefusalCode
@@ -260,6 +260,11 @@ def claim_replayed_increment(state: CoordinatorState, command: Merge, *, default
         aggregation.unclaimed_row_count -= len(command.offer_ids)
     if segment := aggregation.unclaimed_segments.pop(command.digest, None):
         state.accounts[command.store_id] = state.accounts[command.store_id].add_past_segments([segment])
+    if evidence := aggregation.unclaimed_evidence.pop(command.digest, None):
+        rows = view_rows(evidence).copy()
+        rows["store_index"] = rows["owner_index"] = state.accounts[command.store_id].index
+        state.evidence.extend(rows.tobytes())
+        state.trim_evidence()
     return is_counted
 
 

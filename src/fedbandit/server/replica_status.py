@@ -24,6 +24,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     """Of the certificate or of its authority, whichever is earlier."""
     settings_error: str | None = None
     """Why a coordinator's replica cannot write its copy of the settings."""
+    is_replaying_batches: bool = False
+    """Whether a coordinator has yet to read its aggregator's batches in this epoch. Masked resends wait for that."""
 
 
 class StatusReporter:

@@ -120,15 +120,18 @@ def _add_masked_rows(state: CoordinatorState, segment_name: str, rows: list[Tota
 
 def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
     """After a restore, the cohort may name a segment or an offer that the backup lacked."""
-    segment, offer_numbers, evidence = state.ensure_segment(cohort.segment), state.offer_numbers, state.evidence
+    segment, offer_numbers, evidence = state.ensure_segment(cohort.segment), state.offer_numbers, bytearray()
     owner_index, totals = _choose_owner(state, cohort), []
+    is_lost_store = False
     for row, (noised_count, noised_sum) in zip(cohort.rows, unpack_values(cohort.values), strict=True):
         number = offer_numbers.setdefault(row.offer_id, len(offer_numbers))
         if cohort.is_out_of_range:
             totals.append((row.offer_id, row.increment_count, 0, 0, 0))
             continue
         totals.append((row.offer_id, row.increment_count, row.decision_count, noised_count, noised_sum))
-        is_lost_store = state.recovery and state.is_replaying_batches and row.store_index >= state.recovery.store_count
+        is_lost_store = (
+            state.recovery is not None and state.is_replaying_batches and row.store_index >= state.recovery.store_count
+        )
         store_index = -1 if is_lost_store else row.store_index
         if not cohort.is_excluded:
             evidence += EVIDENCE_ROW.pack(
@@ -150,6 +153,10 @@ def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
                 noised_count,
                 noised_sum,
             )
+    if is_lost_store and len(cohort.digests) == 1:  # Without a store, the rows would escape its exclusion and checks.
+        state.aggregation.unclaimed_evidence[cohort.digests[0]] = bytes(evidence)
+    else:
+        state.evidence.extend(evidence)
     _add_masked_rows(state, cohort.segment, totals)
     state.aggregation.row_count_since_checkpoint += sum(row.increment_count for row in cohort.rows)
 
