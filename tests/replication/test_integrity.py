@@ -132,3 +132,18 @@ def test_intact_history_matches_its_wal(tmp_path):
                 await integrity.verify_against_wal(client, tmp_path / "etcd", barrier, revision)
 
     asyncio.run(compare_with_wal())
+
+
+def test_damaged_version_of_the_last_entry_is_found_after_a_restart(tmp_path):
+    """The index takes it from the file, and would number the next entry wrongly."""
+
+    async def restart_and_verify():
+        async with open_single_member(tmp_path) as client:
+            await store.save_snapshot(client, Snapshot(await store.append_record(client, b""), b""), is_repair=True)
+            pair = await client.read(store.ENTRY_KEY)
+        with damage_pair(tmp_path / "etcd/member/snap/db", pair, "version"):
+            async with open_single_member(tmp_path) as client:
+                await integrity.verify_checksums(client)
+
+    with pytest.raises(DamagedDataError, match="wrong version"):
+        asyncio.run(restart_and_verify())

@@ -1,15 +1,17 @@
 """Who leads after a failure, and with slow disks."""
 
+import asyncio
 import time
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.replication.log import LogUnavailableError
-from fedbandit.replication.supervisor.leadership import choose_faster_voter
-from fedbandit.replication.supervisor.messages import DiskLatency
+from fedbandit.replication.supervisor.leadership import choose_faster_voter, transfer_leadership
+from fedbandit.replication.supervisor.messages import DiskLatency, Report
 from tests.faults.syscalls import SYNC_CALLS, can_inject_into_syscalls, inject_into_syscalls
 from tests.waiting import wait_until
 
@@ -62,6 +64,15 @@ def test_leader_with_a_slow_disk_transfers_the_leadership(create_cluster):
     with delay_fsync(cluster, [leader], 400):
         wait_until(has_transferred, cluster.describe)
     cluster.assert_acknowledged_records()
+
+
+def test_leadership_is_never_transferred_to_a_damaged_voter():
+    async def collect_replies(*_):
+        return [Report(name="b", epoch=1, member_names=frozenset("abc"), voter_id=2, is_damaged=True)]
+
+    local = SimpleNamespace(epoch=1, get_leader_client=lambda: SimpleNamespace(move_leader=lambda _: asyncio.sleep(0)))
+    with pytest.raises(LogUnavailableError, match="no other voter"):
+        asyncio.run(transfer_leadership(local, SimpleNamespace(collect_replies=collect_replies)))
 
 
 def test_leadership_stays_when_all_disks_are_slow_and_noisy():

@@ -144,7 +144,7 @@ def test_stopped_learner_and_an_even_voter_count_block_no_other_copy(create_clus
     assert cluster.read_state("d").latest_voter_ids == {cluster.read_state(name).member_id for name in "abcde"}
 
 
-def test_timeout_of_a_running_learner_doubles(monkeypatch):
+def test_timeout_of_a_running_learner_doubles_until_no_replica_waits(monkeypatch):
     async def send_request(*_):
         return SimpleNamespace(is_running=True)
 
@@ -154,7 +154,7 @@ def test_timeout_of_a_running_learner_doubles(monkeypatch):
             SimpleNamespace(configuration=configuration), SimpleNamespace(send=send_request)
         )
         times_s = []
-        for clock.time_s in range(0, 500, 10):
+        for clock.time_s in (*range(0, 500, 10), *range(1_000, 1_100, 10)):
             with contextlib.suppress(LogUnavailableError):
                 await timeout.require_expiry("https://learner:1")
                 times_s.append(clock.time_s)
@@ -162,7 +162,7 @@ def test_timeout_of_a_running_learner_doubles(monkeypatch):
 
     clock = SimpleNamespace(monotonic=lambda: clock.time_s)
     monkeypatch.setattr(learner_timeout, "time", clock)
-    assert asyncio.run(list_expiry_times_s()) == [70, 210, 470]
+    assert asyncio.run(list_expiry_times_s()) == [70, 210, 470, 1_070]
 
 
 def test_entries_that_a_member_applies_before_it_serves_count_as_progress(tmp_path):

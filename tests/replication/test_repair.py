@@ -96,3 +96,23 @@ def test_failed_copy_is_repeated_from_another_source(create_cluster):
     replace_in_place(path, *(b"finishedCompactRev" + value.to_bytes(8) for value in (position, position ^ 1024)))
     cluster.start("c")
     cluster.assert_acknowledged_records()
+
+
+def test_damaged_leader_of_a_fenced_pair_does_not_outvote_its_intact_follower(create_cluster, monkeypatch):
+    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
+    cluster = create_cluster(3, fence_delay_s=1.0)
+    cluster.save_snapshot("a")
+    take_raft_snapshot(cluster, "a")
+    fence_member(cluster, "c")
+    (follower,) = {"a", "b"} - {leader := cluster.wait_for_leader()}
+    replace_in_place(get_database_path(cluster, leader), b"1/chunk/000", b"1/CHUNK/000")
+
+    def is_outvoted():
+        return f" {follower}: the disk is damaged" in cluster.read_output(follower)
+
+    retry_until(lambda: is_outvoted() or cluster.call(follower, "get_status")["is_leader"], cluster.describe)
+    assert not is_outvoted()
+    cluster.kill("a", "b")
+    cluster.start("a", "b")  # The pair also repairs the damage without the third replica.
+    cluster.assert_acknowledged_records()
+    assert not is_outvoted()

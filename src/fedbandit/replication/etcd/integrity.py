@@ -79,6 +79,8 @@ async def verify_checksums(client: EtcdClient) -> None:
 async def _verify_history(client: EtcdClient, cursor: store.Cursor) -> None:
     revision = max(INITIAL_REVISION, cursor.position)
     pairs = {pair.key: pair for pair in await client.list_local_keys(ALL_KEYS, revision)}
+    if (pairs[store.ENTRY_KEY].version if store.ENTRY_KEY in pairs else 0) != cursor.entry_count:
+        raise DamagedDataError(f"the entry at position {cursor.position} is missing or has the wrong version")
     async with aclosing(_read_history(client, revision + 1, await client.read_local_revision())) as history:
         async for pair in history:
             _apply_revision(pairs, pair, revision)

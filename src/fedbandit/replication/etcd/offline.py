@@ -102,6 +102,7 @@ async def _read_copy(executable: Path, etcd_directory: Path, compare_with_wal: b
             if compare_with_wal:
                 barrier, revision = await integrity.write_unique_barrier(client, "@offline")
                 await integrity.verify_against_wal(client, etcd_directory, barrier, revision)
+                await store.append_record(client, b"")  # Only a write shows the version that the index has for a key.
                 await integrity.verify_checksums(client)
             commit_position = await store.read_commit_position(client)
             async with aclosing(store.follow(client, store.Cursor())) as items:

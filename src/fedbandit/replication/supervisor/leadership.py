@@ -34,16 +34,17 @@ def choose_faster_voter(leader: DiskLatency, followers: Sequence[DiskLatency]) -
 
 
 async def transfer_leadership(local: LocalMember, peers: Peers, verification: VerifySource | None = None) -> None:
-    """Choose the voter that has applied the most, since one with a slow disk lags. It must pass `verification`."""
+    """Choose the intact voter that has applied the most, since a slow disk lags. It must pass `verification`."""
     client = local.get_leader_client()
 
     def find_voters(reports: Iterable[Report]) -> list[Report]:
-        return [item for item in reports if item.voter_id and not item.is_leader and item.epoch == local.epoch]
+        followers = [item for item in reports if item.voter_id and not item.is_leader and item.epoch == local.epoch]
+        return [item for item in followers if not item.is_damaged]
 
     reports = await peers.collect_replies(GetReport(), Report, lambda items: bool(find_voters(items)), LATE_REPORT_S)
     if not (voters := find_voters(reports)):
         raise LogUnavailableError("no other voter is ready to become the leader")
-    target = max(voters, key=lambda voter: (not voter.is_damaged, voter.applied_index))
+    target = max(voters, key=lambda voter: voter.applied_index)
     if verification:
         await peers.send(target.name, verification, Done)
     await client.move_leader(target.voter_id)

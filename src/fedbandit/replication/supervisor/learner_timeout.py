@@ -10,7 +10,7 @@ from fedbandit.replication.supervisor.peers import Peers
 INITIAL_RUNNING_TIMEOUT_S = 60.0
 """It doubles whenever it expires, so that the transfer of any database eventually has enough time."""
 REQUEST_GAP_S = 60.0
-"""A waiting replica repeats its request sooner. After a longer gap, a request begins a new wait."""
+"""A waiting replica repeats its request sooner. After a longer gap, a new wait begins with the initial timeout."""
 
 
 class LearnerTimeout:
@@ -25,7 +25,9 @@ class LearnerTimeout:
     async def require_expiry(self, peer_url: str) -> None:
         """Raise LogUnavailableError unless the learner at `peer_url` has kept another replica waiting for too long."""
         configuration, now_s = self._local.configuration, time.monotonic()
-        if peer_url != self._peer_url or now_s > self._last_request_s + REQUEST_GAP_S:
+        if now_s > self._last_request_s + REQUEST_GAP_S:
+            self._peer_url, self._running_timeout_s = "", INITIAL_RUNNING_TIMEOUT_S
+        if peer_url != self._peer_url:
             self._peer_url, self._first_request_s = peer_url, now_s
         self._last_request_s = now_s
         name = next((member.name for member in configuration.members if member.peer_url == peer_url), peer_url)

@@ -178,10 +178,12 @@ class Promote(Message, frozen=True):
 
 class GetFingerprint(Message, frozen=True):
     barrier: integrity.Barrier
+    verifies_checksums: bool = False
 
 
 class Fingerprint(Message, frozen=True):
     value: integrity.Fingerprint
+    is_damaged: bool = False
 
 
 class Propose(Message, frozen=True):

@@ -10,7 +10,6 @@ from typing import cast
 from urllib.parse import urlsplit
 
 from fedbandit.protocol.errors import FedbanditError
-from fedbandit.replication.etcd import integrity
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor import messages, start_rules
@@ -125,9 +124,7 @@ class Supervisor:
                 async with self._membership_lock:
                     await promote_learner(local.get_leader_client(), request.member_id)
             case messages.GetFingerprint():
-                client = local.get_follower_client()
-                revision = await integrity.find_barrier_revision(client, request.barrier)
-                return messages.Fingerprint(await integrity.compute_fingerprint(client, revision))
+                return await self._verifier.compute_fingerprint(local.get_follower_client(), request)
         return Done()
 
     async def _admit_member(self, request: messages.Admit) -> Reply:

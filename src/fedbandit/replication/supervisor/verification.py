@@ -10,6 +10,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.etcd import integrity, store, wal
@@ -65,6 +66,20 @@ class Verifier:
         """As the leader, etcd may send its database to a follower whose log ends before its last Raft snapshot."""
         if follower_index < await asyncio.to_thread(wal.find_snapshot_index, self._local.directory.etcd_directory):
             await self.verify_database(client)
+
+    async def compute_fingerprint(self, client: EtcdClient, request: messages.GetFingerprint) -> messages.Fingerprint:
+        value = await integrity.compute_fingerprint(
+            client, await integrity.find_barrier_revision(client, request.barrier)
+        )
+        if not request.verifies_checksums:
+            return messages.Fingerprint(value)
+        try:
+            await self._verify_checksums(client)
+        except LogUnavailableError:
+            if not self._local.get_report(frozenset()).is_damaged:
+                raise
+            return messages.Fingerprint(value, is_damaged=True)
+        return messages.Fingerprint(value)
 
     async def run_scrubs(self) -> None:
         """Find damage before a second disk fails. A comparison can stop the member, so it needs a way to restart."""
@@ -135,21 +150,27 @@ class Verifier:
             expected = messages.Fingerprint(await integrity.compute_fingerprint(client, revision))
             self._local.voter_count = voter_count = sum(not member.isLearner for member in await client.list_members())
             majority = get_majority(voter_count)
-            replies = await self._peers.collect_replies(
-                messages.GetFingerprint(barrier),
-                messages.Fingerprint,
-                lambda items: items.count(expected) + 1 >= majority,
-            )
-        if replies.count(expected) + 1 >= majority:
+
+            def is_confirmed(replies: list[messages.Fingerprint]) -> bool:
+                return replies.count(expected) + 1 >= majority
+
+            collect = partial(self._peers.collect_replies, reply_type=messages.Fingerprint, is_complete=is_confirmed)
+            replies = await collect(messages.GetFingerprint(barrier))
+            if not is_confirmed(replies) and replies.count(expected) < len(replies):
+                replies = await collect(messages.GetFingerprint(barrier, verifies_checksums=True))
+        if is_confirmed(replies):
             return
-        if any(replies.count(reply) >= majority for reply in replies):
+        differing = [reply for reply in replies if reply != expected and not reply.is_damaged]
+        if any(differing.count(reply) >= majority for reply in differing):
             raise DamagedDataError("the database differs from a majority's")
-        if replies.count(expected) == len(replies):
+        if not differing and len(replies) + 1 < majority:
             raise LogUnavailableError("waiting for a majority to confirm the local database")
         # Without a majority on either side, each member looks for proof on its own disk.
         await integrity.verify_checksums(client)
         await integrity.verify_against_wal(client, self._local.directory.etcd_directory, barrier, revision)
-        if voter_count == 2 and not client.is_leader and replies[0].value.positions == expected.value.positions:
+        if not differing:
+            return
+        if voter_count == 2 and not client.is_leader and differing[0].value.positions == expected.value.positions:
             raise DamagedDataError("the database has the same entries as the leader's, but differs in another key")
         raise LogUnavailableError(
             "the voters' databases differ, and no majority confirms one. If this persists, force a start "
