@@ -6,7 +6,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.learning.estimation.trust import compute_trust
+from fedbandit.learning.estimator import estimate_models, summarize_ended_offers, summarize_estimate
 from fedbandit.learning.view import demand as lottery
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.samples import START_S, create_catalogue, describe_chain, draw_evidence
@@ -19,9 +20,9 @@ def rng():
     return np.random.default_rng(0)
 
 
-def draw_single_runs(chain, rates, time_s, rng):
+def draw_single_runs(chain, rates, time_s, rng, decision_count=300):
     """Return each store's run of the first offer that the lottery assigns to it."""
-    table = draw_evidence(chain, rates, time_s, rng)
+    table = draw_evidence(chain, rates, time_s, rng, decision_count)
     draws = lottery.draw_offer_numbers(chain.store_keys[table["store_index"]], table["slot_id"], table["offer_number"])
     return table.reshape(rates.shape)[np.arange(len(rates)), draws.reshape(rates.shape).argmin(axis=1)]
 
@@ -61,6 +62,28 @@ def test_retiring_most_offers_keeps_the_evidence_of_the_others(rng):
     after = estimate_models(table, replace(chain, catalogue=create_catalogue(2)), None)
     assert after.fit.prepared.rows.trust.tolist() == before.trust[before.offers < 2].tolist()
     assert after.models[0].prior.mean_rate == pytest.approx(0.4, rel=0.3)
+
+
+def test_offer_that_the_lottery_rarely_assigns_keeps_its_rows(rng):
+    chain, trust = describe_chain(185, 60, START_S + 3 * DAY_S), []
+    for hour in range(0, 60, 3):
+        table = draw_single_runs(chain, np.full((185, 60), 0.4), START_S + hour * HOUR_S, rng)
+        is_rare = np.bincount(table["offer_number"])[table["offer_number"]] == 1
+        trust += list(compute_trust(table, table["time_s"], chain)[0][is_rare])
+    assert np.mean(trust) > 0.95
+
+
+@pytest.mark.parametrize("later_factor", [1.0, 0.3])
+def test_end_of_an_offer_with_few_rows_does_not_move_its_rate(rng, later_factor):
+    """Its estimate rests on the level of the other offers at that time."""
+    chain, rates = describe_chain(200, 20, PILOT_S), np.full((200, 20), 0.15)
+    table = draw_single_runs(chain, rates, PILOT_S, rng, decision_count=10)
+    before = summarize_estimate(estimate_models(table, chain, None), chain)
+    later = draw_single_runs(chain, later_factor * rates, ROLLOUT_S, rng)
+    table = np.concatenate([table, later[later["offer_number"] > 2]])
+    after = summarize_ended_offers(table, replace(chain, now_s=ROLLOUT_S), chain.catalogue.offers[1:3])
+    assert after.numbers.tolist() == [1, 2]
+    assert after.rate == pytest.approx(before.rate[:, 1:3], rel=0.02)
 
 
 @pytest.mark.parametrize("wait_s", [-1.0, -2.0, -50 * DAY_S])
@@ -177,6 +200,16 @@ def test_stock_out_after_the_first_runs_of_a_launch_keeps_the_rate(stocked_share
     for rng in map(np.random.default_rng, range(12)):
         launch, later = draw_rounds(chain, (1, stocked_share), rng, 10)
         table = np.concatenate([launch[:80], later[80:]])
+        ratios.append(estimate_models(table, chain, None).models[0].prior.mean_rate[0] / RESTOCKED_RATES[0])
+    assert np.mean(ratios) == pytest.approx(1, abs=0.2)
+
+
+def test_end_of_redemptions_shows_a_stock_out_also_in_short_runs():
+    """100 runs of 5 decisions cannot tell a rate of 1% from 0."""
+    chain, ratios = describe_chain(200, 4, START_S + 3 * HOUR_S), []
+    for rng in map(np.random.default_rng, range(24)):
+        launch, later = draw_rounds(chain, (1, 0), rng, 5)
+        table = np.concatenate([launch[:400], later[400:]])
         ratios.append(estimate_models(table, chain, None).models[0].prior.mean_rate[0] / RESTOCKED_RATES[0])
     assert np.mean(ratios) == pytest.approx(1, abs=0.2)
 

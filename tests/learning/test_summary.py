@@ -1,10 +1,13 @@
 """The reported intervals against planted rates."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy import stats
 
 from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.samples import START_S, describe_chain, draw_evidence, estimate_prior
 
@@ -55,6 +58,25 @@ def test_assumed_delay_does_not_overrule_finished_evidence_in_the_stores_model()
     rates, waits_s = np.full((STORE_COUNT, OFFER_COUNT), 0.0003), DAY_S * np.geomspace(0.7, 1.4, STORE_COUNT)
     table = draw_evidence(chain, rates, START_S + HOUR_S, np.random.default_rng(0), wait_s=waits_s)
     assert estimate_prior(table, chain).mean_rate.max() < 0.002
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_stores_get_a_low_rate_for_unredeemed_offers_only_once_their_window_has_closed(seed):
+    chain, windows_s = describe_chain(STORE_COUNT, OFFER_COUNT, START_S + 3 * HOUR_S), (30.0, HOUR_S, 180 * DAY_S)
+    offers = (Offer(str(number), number, outcome_window_s=windows_s[number // 2]) for number in range(OFFER_COUNT))
+    chain = replace(chain, catalogue=Catalogue(tuple(offers), START_S))
+    rates, waits_s = np.tile([0.04, 0.04, 0, 0, 0, 0], (STORE_COUNT, 1)), DAY_S * np.geomspace(0.7, 1.4, STORE_COUNT)
+    table = draw_evidence(chain, rates, START_S + HOUR_S, np.random.default_rng(seed), wait_s=waits_s)
+    redeemed, closed, pending = estimate_prior(table, chain).mean_rate.reshape(3, 2)
+    assert redeemed == pytest.approx(0.04, rel=0.1)
+    assert closed.max() < 0.005 and pending.min() > 0.02
+
+
+@pytest.mark.parametrize(("wait_s", "has_evidence"), [(60.0, False), (DAY_S, True)])
+def test_rows_that_were_sealed_before_any_redemption_could_arrive_are_no_evidence(wait_s, has_evidence):
+    summary = summarize_rates(np.full(OFFER_COUNT, 0.2), wait_s, np.random.default_rng(0), 4 * DAY_S, 30 * DAY_S)
+    assert (summary.has_evidence == has_evidence).all()
+    assert (np.isfinite(summary.evidence_time_s) == has_evidence).all()
 
 
 def test_interval_includes_the_error_of_the_eligible_share():

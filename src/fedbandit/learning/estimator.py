@@ -13,13 +13,16 @@ from fedbandit.learning.demand.panel import Request, plan_request
 from fedbandit.learning.demand.value import compute_search_share
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
-from fedbandit.learning.estimation.rows import prepare_table, select_offers
+from fedbandit.learning.estimation.rows import Rows, prepare_table, select_offers
 from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import Prior
 from fedbandit.privacy.budget import compute_cohort_noise_factor
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
+
+MAX_CONTEXT_ROW_COUNT = 20_000
+"""The rows of other offers in the fit of ended ones. Each late upload repeats that fit without a warm start."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,15 +58,22 @@ def summarize_estimate(estimate: Estimate, chain: ChainDescription) -> RateSumma
 
 
 def summarize_ended_offers(table: EvidenceTable, chain: ChainDescription, ended: Sequence[Offer]) -> RateSummary:
-    """Fit offers that have left the model, as of their newest row. `ended` is not empty."""
-    endless = tuple(msgspec.structs.replace(offer, end_s=None) for offer in ended)
+    """Fit offers that have left the model, as of their newest row. `ended` is not empty.
+
+    The other offers' last rows until then show the common level and the delays, as they did before the end.
+    """
+    endless = tuple(msgspec.structs.replace(offer, end_s=None) for offer in chain.catalogue.offers)
     offers = select_offers(msgspec.structs.replace(chain.catalogue, offers=endless), chain.now_s)
+    has_ended = np.isin(offers.numbers, [offer.number for offer in ended])
     rows = prepare_table(table, offers, chain, None).rows
-    if len(rows.times_s):
-        chain = replace(chain, now_s=float(rows.times_s.max()))
+    if (is_used := has_ended[rows.offers]).any():
+        chain = replace(chain, now_s=float(rows.times_s[is_used].max()))
+        others = np.flatnonzero(~is_used & (rows.times_s <= chain.now_s))
+        is_used[others[-MAX_CONTEXT_ROW_COUNT:]] = True
+    rows = Rows._make(column[is_used] for column in rows)
     fit = fit_chain(rows, offers, chain, None)
-    priors = build_priors(fit, np.zeros(len(ended)), chain.now_s, chain.store_count)
-    return summarize_rates(fit, rows, priors, chain.store_count)
+    priors = build_priors(fit, np.zeros(len(has_ended)), chain.now_s, chain.store_count)
+    return RateSummary._make(each[..., has_ended] for each in summarize_rates(fit, rows, priors, chain.store_count))
 
 
 def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count: int) -> list[Prior]:
@@ -71,6 +81,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     paths, structure, dynamics = fit.paths, fit.structure, fit.paths.dynamics
     error = paths.offer_variance + paths.segment_variance
     log_paths = paths.log_rate + paths.offer_variance / 2 - np.log1p(-structure.zero_probability)
+    log_paths += np.log(fit.rate_factors)
     jumps = (np.diff(paths.offer, axis=0) * np.minimum(paths.steps.jump_probability, 1)).sum(axis=0)
     store_variance = structure.store_variance + constants.STORE.path_step_share / 2 * np.minimum(jumps**2, 1.0)
 

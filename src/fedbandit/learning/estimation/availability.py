@@ -63,9 +63,10 @@ def fit_availability(rows: Rows, offer_count: int) -> Availability:
     bins = ranks * bin_counts[offers] // sizes[offers]
     shape = int(bin_counts.max()), len(measured)
     cells, change_probability = bins * len(measured) + offers, np.full(shape, _CHANGE_PROBABILITY)
-    zero_probability = _smooth_states(_compute_sum_likelihood(rows, cells, shape), _RATE_PRIOR, change_probability)[
-        :, 0
-    ]
+    posterior = _smooth_states(_compute_sum_likelihood(rows, cells, shape), _RATE_PRIOR, change_probability)
+    # Short runs cannot tell the lowest rates from 0, so each rate far below the offer's peak counts as 0.
+    is_zero = MIN_RESOLVED_SHARE * (_RATES * posterior).sum(axis=1).max(axis=0) >= _RATES
+    zero_probability = (is_zero * posterior).sum(axis=1)
     change_probability[1:] = np.maximum(np.abs(np.diff(zero_probability, axis=0)), _CHANGE_PROBABILITY)
     posterior = _smooth_states(_compute_count_likelihood(rows, cells, shape), _SHARE_PRIOR, change_probability)
     path = np.maximum((_SHARES * posterior).sum(axis=1), MIN_SHARE)

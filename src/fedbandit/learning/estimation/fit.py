@@ -55,6 +55,8 @@ class Fit:
     slot_exponents: tuple[int, ...] = (0, 0)
     availability: Availability = NO_AVAILABILITY
     """Of the rows of the last fit."""
+    rate_factors: FloatArray | float = 1.0
+    """By offer, `DelayFit.rate_factor`. The paths and `reported_shares` assume that missing redemptions are late."""
 
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
@@ -147,6 +149,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         carry_over(previous.reported_shares.T, shares.T).T,
         refit_row_count=previous.refit_row_count,
         slot_exponents=previous.slot_exponents,
+        rate_factors=carry_over(np.broadcast_to(previous.rate_factors, len(previous.offers.numbers)), 1.0),
     )
 
 
@@ -249,27 +252,28 @@ def _fit_means(rows: Rows, epochs: IndexArray, weighted: WeightedRows, fit: Fit,
 
 def _refit_slow_parts(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Fit:
     count_trust = weighted.trust / fit.availability.weights  # Those weights concern only the sums.
+    reported_shares, rate_factors = _refit_delays(rows, weighted, fit)
     return replace(
         fit,
         eligibility=eligibility.fit_eligibility(rows, count_trust, fit.availability, len(fit.eligibility.shares)),
-        reported_shares=_refit_delays(rows, weighted, fit),
+        reported_shares=reported_shares,
+        rate_factors=rate_factors,
         cycles=_refit_cycles(rows, weighted, fit, now_s),
         structure=_refit_structure(rows, weighted, fit),
     )
 
 
-def _refit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
-    shares = fit.reported_shares.copy()
+def _refit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> tuple[FloatArray, FloatArray]:
+    shares, rate_factors = fit.reported_shares.copy(), np.ones(len(fit.offers.numbers))
     # A store loses nothing by waiting for redemptions that never come, so the demand assumes that they are late.
-    for is_member, posterior in fit_delays(rows, weighted, fit, low_level_odds=0.0):
-        shares[is_member] = reporting.get_reported_shares(posterior)
-    return shares
+    for is_member, delay_fit in fit_delays(rows, weighted, fit):
+        shares[is_member] = reporting.get_reported_shares(delay_fit.late_posterior)
+        rate_factors[is_member] = delay_fit.rate_factor
+    return shares, rate_factors
 
 
-def fit_delays(
-    rows: Rows, weighted: WeightedRows, fit: Fit, low_level_odds: float
-) -> Iterator[tuple[BoolArray, FloatArray]]:
-    """For each window class, yield a mask of its offers and the result of `reporting.fit_delay`."""
+def fit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> Iterator[tuple[BoolArray, reporting.DelayFit]]:
+    """For each window class, yield a mask of its offers and the fit of its delay."""
     shares, offers = fit.reported_shares, fit.offers
     # The common level is left free, because it cannot be told from the share reported at one wait.
     relative = fit.paths.offer[0] - offers.prior.log_rate
@@ -283,16 +287,16 @@ def fit_delays(
     )
     for window_class in np.unique(offers.window_classes):
         is_member = offers.window_classes == window_class
-        member_weight = weight * is_member[rows.offers]
-        posterior = reporting.fit_delay(
+        member_weight, fitted_level = weight * is_member[rows.offers], float(np.exp(relative[is_member].mean()))
+        delay_fit = reporting.fit_delay(
             rows.age_bins,
             member_weight * weighted.observed,
-            member_weight * expected * np.exp(-relative[is_member].mean()),
+            member_weight * expected / fitted_level,
             member_weight**2 * rows.sum_variance,
             window_class,
-            low_level_odds,
+            fitted_level,
         )
-        yield is_member, posterior
+        yield is_member, delay_fit
 
 
 def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Cycles:

@@ -1,5 +1,7 @@
 """Which share of a row's redemptions arrived before its seal."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fedbandit.learning import constants
@@ -10,8 +12,25 @@ _AGE_S = delay.BIN_END_S * 2 ** (-0.5 / delay.BINS_PER_OCTAVE)
 _GRID_SHARE = delay.compute_reported_share(_AGE_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE)
 _LEVEL_GRID = np.linspace(-4, 3, 29)
 _LOW_LEVEL_GRID = np.linspace(-12, -3, 19)
+_LOW_LEVEL_ODDS = 0.05
+"""That the offers of a window class are almost never redeemed, or that their redemptions are never reported."""
 _AGE_VARIANCE = 0.01
 """What else can differ between rows of different waits, such as their stores' traffic."""
+
+
+class DelayFit(NamedTuple):
+    """Redemptions can be missing because they are late, or because the rates are near 0.
+
+    Attributes:
+        posterior: Over the grid of `view.delay`.
+        late_posterior: The same, given that the rates are not near 0.
+        rate_factor: Turns a rate that was fitted under `late_posterior` into the expected rate. It is 1 if rates near 0
+            are ruled out.
+    """
+
+    posterior: FloatArray
+    late_posterior: FloatArray
+    rate_factor: float
 
 
 def fit_delay(
@@ -20,20 +39,13 @@ def fit_delay(
     expected: FloatArray,
     noise_variance: FloatArray,
     window_class: int,
-    low_level_odds: float,
-) -> FloatArray:
-    """Return the posterior over the grid of `view.delay`. `expected` is at the default level, without delay.
-
-    `low_level_odds` are the prior odds that the offers are almost never redeemed. With 0, only a long delay explains
-    missing redemptions.
-    """
-    levels, log_prior = _LEVEL_GRID, -0.5 * _LEVEL_GRID**2 / constants.UNKNOWN_LEVEL_VARIANCE
-    if low_level_odds:
-        low_log_prior = np.log(low_level_odds / len(_LOW_LEVEL_GRID)) + np.logaddexp.reduce(log_prior)
-        levels, log_prior = (
-            np.append(levels, _LOW_LEVEL_GRID),
-            np.append(log_prior, low_log_prior + 0 * _LOW_LEVEL_GRID),
-        )
+    fitted_level: float,
+) -> DelayFit:
+    """`expected` is at the default level, without delay. `fitted_level` is that of the paths, over the default."""
+    log_prior, count = -0.5 * _LEVEL_GRID**2 / constants.UNKNOWN_LEVEL_VARIANCE, len(_LEVEL_GRID)
+    low_log_prior = np.log(_LOW_LEVEL_ODDS / len(_LOW_LEVEL_GRID)) + np.logaddexp.reduce(log_prior)
+    levels = np.append(_LEVEL_GRID, _LOW_LEVEL_GRID)
+    log_prior = np.append(log_prior, low_log_prior + 0 * _LOW_LEVEL_GRID)
     totals = [sum_by_index(age_bins, each, delay.BIN_COUNT) for each in (observed, expected, noise_variance)]
     bins = np.flatnonzero(totals[1] > 0)
     observed, expected, noise_variance = (each[bins, None, None] for each in totals)
@@ -42,8 +54,11 @@ def fit_delay(
     deviance = ((observed - means) ** 2 / (typical + noise_variance + 3 * _AGE_VARIANCE * typical**2 + 1e-9)).sum(
         axis=0
     )
-    log_joint = log_prior - 0.5 * deviance
-    return delay.normalize_log_weights(np.logaddexp.reduce(log_joint, axis=1) + delay.compute_log_prior(window_class))
+    log_joint = log_prior - 0.5 * deviance + delay.compute_log_prior(window_class)[:, None]
+    joint = delay.normalize_log_weights(log_joint.ravel()).reshape(log_joint.shape)
+    late_posterior = delay.normalize_log_weights(np.logaddexp.reduce(log_joint[:, :count], axis=1))
+    reduction = joint[:, count:].sum(axis=0) @ np.maximum(1 - np.exp(_LOW_LEVEL_GRID) / fitted_level, 0.0)
+    return DelayFit(joint.sum(axis=1), late_posterior, float(1 - reduction))
 
 
 def get_reported_shares(posterior: FloatArray) -> FloatArray:

@@ -22,8 +22,6 @@ INTERVAL_SD = 1.96
 TAIL_PROBABILITY = 0.025
 MIN_EVIDENCE_TRUST = 0.5
 """An offer or a segment has evidence once the trust of its rows adds up to this."""
-LOW_LEVEL_ODDS = 0.05
-"""That the offers of a window class are almost never redeemed, or that their redemptions are never reported."""
 
 
 class RateSummary(NamedTuple):
@@ -42,6 +40,7 @@ class RateSummary(NamedTuple):
 
 def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int) -> RateSummary:
     rate, variance = np.array([each.mean_rate for each in priors]), np.array([each.mean_variance for each in priors])
+    rate /= fit.rate_factors  # `_compute_delay_factors` replaces those.
     factor = np.exp(INTERVAL_SD * np.sqrt(variance + fit.paths.level_variance))
     cells = rows.segments * rate.shape[1] + rows.offers
     row_trust = rows.trust * fit.availability.weights if len(cells) else rows.trust
@@ -67,9 +66,11 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     upper = np.where(own_lower > 1, np.maximum(upper, own_upper), upper)
     share_lower, share_upper = _bound_share_ratio(rows, weighted, rate.shape[1])
     lower, upper = lower / share_upper, upper / share_lower
-    delay_lower, delay_factor, delay_upper = _compute_delay_factors(rows, weighted, fit)
+    (delay_lower, delay_factor, delay_upper), is_unreported = _compute_delay_factors(rows, weighted, fit)
     rate = np.minimum(rate * delay_factor, 1.0)
     return summary._replace(
+        evidence_time_s=np.where(is_unreported, -np.inf, times_s),
+        has_evidence=summary.has_evidence & ~is_unreported,
         rate=rate,
         lower=np.minimum(summary.rate * lower * delay_lower, np.minimum(rate, summary.rate) / factor),
         upper=np.minimum(np.maximum(summary.rate * upper * delay_upper, np.maximum(rate, summary.rate) * factor), 1.0),
@@ -94,15 +95,17 @@ def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> 
     return np.clip((counts - error) / expected, MIN_SHARE, 1.0), np.maximum(upper, 1.0)
 
 
-def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
+def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> tuple[FloatArray, BoolArray]:
     """Return, by offer, the lower limit, the estimate and the upper limit of the delay's factor on the fitted rate.
 
     The fit explains missing redemptions by a long delay. Here they can also be missing for good.
+    Also return a mask of the offers whose rate is the prior's, because their rows were sealed too early to show any.
     """
     shape, shares = fit.reported_shares.shape, fit.reported_shares
     seen = sum_by_index(rows.offers * delay.BIN_COUNT + rows.age_bins, weighted.weight * weighted.expected, *shape)
     exposure, factors = seen / shares, np.ones((3, shape[0]))
-    for is_member, posterior in fit_delays(rows, weighted, fit, LOW_LEVEL_ODDS):
+    is_unreported = np.zeros(shape[0], bool)
+    for is_member, (posterior, _, _) in fit_delays(rows, weighted, fit):
         if len(indexes := np.flatnonzero(is_member & (seen.sum(axis=1) > 0))):
             weights = exposure[indexes] / exposure[indexes].sum(axis=1, keepdims=True)
             factors[:, indexes] = (weights * shares[indexes]).sum(axis=1) / [
@@ -110,4 +113,6 @@ def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> Floa
                 weights @ reporting.get_reported_shares(posterior),
                 reporting.compute_share_quantiles(posterior, weights, TAIL_PROBABILITY),
             ]
-    return factors
+            is_early = reporting.compute_share_quantiles(posterior, weights, 0.5) < MIN_RESOLVED_SHARE
+            is_unreported[indexes] = is_early & (seen[indexes].sum() < INTERVAL_SD**2)
+    return factors, is_unreported

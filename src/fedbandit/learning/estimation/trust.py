@@ -112,7 +112,7 @@ def _weigh_assigned_rows(
     serving_count = _count_serving_members(panel_sizes, slots[cell_rows], rows[cell_rows], chain)[cells]
     trust = weight
     for _ in range(2):  # Rows that fail the first pass do not make their offer look frequent in the second.
-        frequency = np.bincount(cells, trust)[cells] / serving_count
+        frequency = (np.bincount(cells, trust)[cells] + 1) / serving_count  # A low count can be due to chance.
         trust = weight * np.minimum(constants.OFFER_DRAW_SLACK * frequency / offer_draws, 1.0) ** DECAY_POWER
     # Faulty stores can all claim the latest time, so several times as many honest ones are moved there with them.
     first_s, last_s = _find_honest_range(slots, rows["time_s"], votes, faulty_share)
