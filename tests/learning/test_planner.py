@@ -91,6 +91,19 @@ def test_restart_changes_neither_the_plan_nor_the_slot(restart_s):
     assert not restarted.shared, "an offer is measured once in a slot"
 
 
+@pytest.mark.parametrize("update_s", [20, 80], ids=["while serving", "while waiting"])
+@pytest.mark.parametrize(("old_wait_s", "new_wait_s"), [(100, 1_000), (DAY_S, 100)])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_open_plan_takes_the_wait_of_a_newer_view(update_s, old_wait_s, new_wait_s, is_restarted):
+    store, expected = (PlannedStore(replace(DEMAND, wait_s=each * ONES)) for each in (old_wait_s, new_wait_s))
+    store.run_for(update_s)
+    if is_restarted:
+        store.restart_planner(store.planner.dump())
+    store.planner.set_model(expected.model, store.catalogue)
+    assert store.run_for(3_000) == expected.run_for(3_000)
+    assert abs(store.now_s - expected.now_s) <= is_restarted and store.now_s < START_S + 3_000
+
+
 @pytest.mark.parametrize("change", [{"is_paused": True}, {"end_s": START_S + 21}], ids=["paused", "ended"])
 def test_inactive_offer_leaves_the_plan_and_its_decisions_are_still_released(change):
     store = PlannedStore()
@@ -113,6 +126,16 @@ def test_no_plan_starts_without_a_recent_view_a_budget_and_an_upload_in_sight(fi
     store.status = replace(store.status, **fields)
     store.run_for(100)
     assert not store.shared
+
+
+def test_plan_keeps_its_wait_when_an_offer_leaves_the_model():
+    store, expected = (PlannedStore(replace(DEMAND, wait_s=np.array([1.0, 1.0, 500.0]))) for _ in range(2))
+    store.run_for(80)
+    numbers = np.arange(2)
+    model = replace(store.model, offer_numbers=numbers, demands=store.model.get_demands(numbers))
+    store.planner.set_model(model, store.catalogue)
+    assert store.run_for(3_000) == expected.run_for(3_000)
+    assert store.now_s == expected.now_s
 
 
 def test_plan_waits_for_the_link_and_is_discarded_if_the_budget_falls():

@@ -42,6 +42,14 @@ def test_nothing_is_uploaded_before_the_outcome_window_closes():
     assert simulate(outcome_delay_s=3600.0, end_s=3600.0).statistics["uploads_per_store"] == 0
 
 
+@pytest.mark.parametrize(("keyed_share", "delay_s"), [(0.7, 3600.0), (0.0, 36_000.0)])
+def test_most_stores_upload_nothing_before_redemptions_can_arrive(keyed_share, delay_s):
+    results = [
+        simulate(seed=seed, outcome_delay_s=delay_s, keyed_share=keyed_share, end_s=delay_s) for seed in range(3)
+    ]
+    assert np.mean([result.statistics["uploads_per_store"] for result in results]) < 0.33
+
+
 def test_keyless_stores_keep_their_budget_until_redemptions_can_arrive():
     early = simulate(outcome_delay_s=10 * 3600.0, keyed_share=0.0, end_s=3600.0).statistics
     assert early["keyless_budget_left_percent"] > 80

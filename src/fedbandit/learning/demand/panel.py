@@ -20,7 +20,7 @@ from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import Rows
-from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, split_cost
+from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, MIN_DEADLINE_S, split_cost
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, MAX_SLOT_EXPONENT, MIN_SLOT_EXPONENT, Demand
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S
@@ -57,9 +57,19 @@ class _Supply(NamedTuple):
     """The time for which evidence that is requested now can be used."""
     wait_s: FloatArray
     is_active: FloatArray
+    reported_ratios: FloatArray
+    """By offer and bin of age, the reported share over that of an increment after the launch."""
 
     def compute_mean(self, values: FloatArray) -> float:
         return float(np.average(values, weights=self.is_active + 1e-9))
+
+    def compute_reported_ratio(self, plan_s: float) -> float:
+        """Return the redemptions that a plan of `plan_s` would count now, over those that it would after the launch.
+
+        An increment that is sealed before its redemptions only shows the delay, for which few stores are enough.
+        """
+        age_bins = delay.get_delay_bins(np.maximum(self.wait_s + plan_s / 2, MIN_DEADLINE_S))
+        return min(self.compute_mean(self.reported_ratios[np.arange(len(age_bins)), age_bins]), 1.0)
 
 
 class _Runs(NamedTuple):
@@ -124,6 +134,8 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     )
     if not supply.age_s:  # The stores' traffic is unknown.
         probability = min(constants.LAUNCH_PANEL_SIZE / chain.store_count, constants.MAX_PANEL_PROBABILITY)
+        useful_share = probability * supply.compute_reported_ratio(plan_s=0.0)
+        probability = min(probability, max(useful_share, constants.MIN_PANEL_SIZE / chain.store_count))
         probes = replace(
             probes, panel_probability=probability, slot_exponent=LAUNCH_SLOT_EXPONENT, weight=supply.is_active
         )
@@ -157,6 +169,7 @@ def _describe_supply(fit: Fit, rows: Rows, chain: ChainDescription) -> _Supply:
     wait_s = reporting.choose_waits_s(
         fit.reported_shares, min(age_s + MIN_DOWNLOAD_INTERVAL_S, constants.MAX_LATENCY_S)
     )
+    later_bins = delay.get_delay_bins(reporting.choose_waits_s(fit.reported_shares, constants.MAX_LATENCY_S))
     return _Supply(
         store_count=chain.store_count,
         checkouts_per_s=checkouts_per_s,
@@ -166,6 +179,7 @@ def _describe_supply(fit: Fit, rows: Rows, chain: ChainDescription) -> _Supply:
         remaining_s=np.clip(np.minimum(offers.end_s, end_s) - now_s - wait_s, 0, max_horizon_s),
         wait_s=wait_s,
         is_active=(offers.prior.start_s <= now_s + MAX_DOWNLOAD_INTERVAL_S) * (1 - offers.is_paused),
+        reported_ratios=fit.reported_shares / np.take_along_axis(fit.reported_shares, later_bins[:, None], 1),
     )
 
 
@@ -226,6 +240,7 @@ def _create_demand(
     available_share = min(
         constants.LAUNCH_SHARE * age_share + slot_s / DEFAULT_UPLOAD_INTERVAL_S, constants.MAX_PANEL_PROBABILITY
     )
+    available_share *= supply.compute_reported_ratio(max(runs.run_s, runs.plan_duration_s))
 
     final_plan_s = min(constants.FINAL_DURATION_FACTOR * runs.plan_duration_s, MAX_KEYLESS_SPAN_S / 2)
     final_share = slot_runs / np.clip(final_plan_s / runs.run_s, 1, run_count) / (1.01 - supply.keyless_spent_share)

@@ -100,6 +100,7 @@ class _SavedPlanner(msgspec.Struct, frozen=True, array_like=True):
     wait_s: float = 0.0
     slot_id: Annotated[int, Meta(ge=0, le=2**62)] = 0
     panels: Annotated[list[_SavedPanel], Meta(max_length=MAX_DEMAND_COUNT)] = []
+    plan_s: float = 0.0
 
 
 class StorePlanner:
@@ -157,6 +158,8 @@ class StorePlanner:
         if status.budget_left < self.cost or now_s < self._start_s - HOUR_S:  # The budget fell, or the clock was ahead.
             self.cancel_plan()
             return Discard()
+        if has_new_model and self._model is not None:
+            self._update_wait(self._model, now_s)
         if has_new_model or now_s >= self._next_offer_end_s:
             self._build_queue(status)
         if (served_count := sum(status.shared_counts.values())) != self._served_count:
@@ -209,6 +212,7 @@ class StorePlanner:
                     _SavedPanel(int(slot_id), numbers[numbers != sharing.NO_OFFER].tolist())
                     for slot_id, numbers in zip(policy.panel_slot_ids[0], policy.measured_offers[0], strict=True)
                 ],
+                float(policy.plan_s[0]),
             )
             self._saved = encode_message(saved)
         return self._saved
@@ -220,6 +224,7 @@ class StorePlanner:
         self._served_count, self.cost, self._start_s = saved.served_count, saved.cost, saved.start_s
         self._deadline_s = policy.deadline_s[0] = saved.deadline_s
         policy.allowance[0], policy.wait_s[0], policy.slot_id[0] = saved.allowance, saved.wait_s, saved.slot_id
+        policy.plan_s[0] = saved.plan_s
         policy.run_lengths[0, : len(saved.run_lengths)] = saved.run_lengths
         for index, panel in enumerate(saved.panels):
             policy.panel_slot_ids[0, index] = panel.slot_id
@@ -269,6 +274,12 @@ class StorePlanner:
             ]
             self.cost, self._start_s, self._deadline_s = cost, now_s, float(policy.deadline_s[0])
             self._build_queue(status)
+
+    def _update_wait(self, model: SegmentModel, now_s: float) -> None:
+        numbers = {offer.offer_id: offer.number for offer in self._catalogue.offers}
+        planned_numbers = [numbers.get(offer_id, sharing.NO_OFFER) for offer_id in self._plan_offer_ids]
+        self._policy.offers[0, : len(planned_numbers)] = planned_numbers  # A dump has only their IDs.
+        self._policy.update_waits(_STORE, model.demands, model.offer_numbers, now_s)
 
     def _build_queue(self, status: SharingStatus) -> None:
         """Interleave what is left of the runs of active offers, so that all advance in proportion to their lengths."""

@@ -38,6 +38,7 @@ class SharingPolicy:
     Attributes:
         offers: By store and run, the offer's number, or `NO_OFFER`.
         run_lengths: By store and run, the shared decisions that the plan asks for. Runs are served in turn.
+        plan_s: The expected duration of the plan's decisions.
         seal_s: The time from which a complete plan may be sealed, or infinity.
     """
 
@@ -52,7 +53,7 @@ class SharingPolicy:
         """By demand, the last slot in which the store was on the panel."""
         self.measured_offers = np.full((count, MAX_DEMAND_COUNT, MAX_RUN_COUNT), NO_OFFER)
         """By demand, the offers of the store's plans in that slot."""
-        self.deadline_s, self.wait_s = np.zeros((2, count))
+        self.deadline_s, self.wait_s, self.plan_s = np.zeros((3, count))
         self.seal_s = np.full(count, np.inf)
         self.allowance = np.full(count, SHARED_DECISION_BURST)
         self.checkout_count = np.zeros(count)
@@ -150,14 +151,34 @@ class SharingPolicy:
         )
         self.run_lengths[stores[rows], runs] = lengths[rows, runs]
         self.remaining_count[stores] = (lengths * is_planned).sum(axis=1)
-        plan_s = self.remaining_count[stores] / rates
+        plan_s = self.plan_s[stores] = self.remaining_count[stores] / rates
         self.deadline_s[stores] = now_s + np.clip(
             constants.PLAN_OVERRUN * plan_s, MIN_DEADLINE_S, np.maximum(DAY_S, duration_s)
         )
-        # Waits vary between stores, so that the chain can learn the delays. Early decisions have waited already.
-        spread = constants.WAIT_SPREAD ** (2 * lottery.draw_wait_numbers(keys, slot_ids) - 1)
-        wait_s = (demand.wait_s[order] * is_planned).max(axis=1) * spread
-        self.wait_s[stores] = np.minimum(wait_s**2 / (wait_s + plan_s / 2 + 1e-9), lottery.MAX_WAIT_S)
+        self.wait_s[stores] = self._compute_waits_s(stores, (demand.wait_s[order] * is_planned).max(axis=1))
+
+    def _compute_waits_s(self, stores: IntArray, typical_s: FloatArray) -> FloatArray:
+        """Waits vary between stores, so that the chain can learn the delays. Early decisions have waited already."""
+        draws = lottery.draw_wait_numbers(self._store_keys[stores], self.slot_id[stores])
+        wait_s = typical_s * constants.WAIT_SPREAD ** (2 * draws - 1)
+        return np.asarray(np.minimum(wait_s**2 / (wait_s + self.plan_s[stores] / 2 + 1e-9), lottery.MAX_WAIT_S))
+
+    def update_waits(self, stores: IntArray, demands: Sequence[Demand], offer_numbers: IntArray, now_s: float) -> None:
+        """Give the plans of `stores` the waits of a newer view. `offer_numbers` is ascending.
+
+        Once the first increments of a panel have shown that redemptions are late, the others wait for them.
+        """
+        if demands and len(offer_numbers):
+            offers = self.offers[stores]
+            indexes = np.searchsorted(offer_numbers[:-1], offers)
+            is_known = offer_numbers[indexes] == offers
+            waits_s = np.min([demand.wait_s for demand in demands], axis=0)[indexes]
+            wait_s, seal_s = self._compute_waits_s(stores, (waits_s * is_known).max(axis=1)), self.seal_s[stores]
+            # An offer that has ended is in no view, but its redemptions are still due.
+            lacks_offer = (~is_known & (self.run_lengths[stores] > 0)).any(axis=1)
+            wait_s = np.maximum(wait_s, self.wait_s[stores] * lacks_offer)
+            self.seal_s[stores] = np.maximum(seal_s + (wait_s - self.wait_s[stores]), np.minimum(seal_s, now_s))
+            self.wait_s[stores] = wait_s
 
     def count_served(self, stores: IntArray) -> IntArray:
         """Return the shared decisions so far by store and run. All runs advance in proportion to their lengths."""

@@ -164,6 +164,8 @@ class FederatedLearner(Learner):
         stores = stores[self._view_number[stores] != coordinator.view_number]
         self._view_number[stores] = coordinator.view_number
         self._views[coordinator.view_number] = models[0]
+        planning = stores[self._policy.has_plan[stores]]
+        self._policy.update_waits(planning, models[0].demands, models[0].offer_numbers, now_s)
         segment = self._campaign.segment[stores]
         for index in np.flatnonzero(np.bincount(segment)):
             self.population.set_model(stores[segment == index], models[index])
