@@ -58,6 +58,16 @@ def test_short_runs_separate_the_means_only_if_the_offers_differ(offer_sd, low, 
     assert low <= np.median([estimate_log_mean_sd(seed) for seed in range(7)]) < high
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_negative_sums_do_not_separate_the_means(seed):
+    """Each offer has one or two short runs, and in a tenth of them the noise is -4."""
+    table, chain = draw_panel_evidence(EQUAL_RATES, np.random.default_rng(seed), 50, 45, 2, 30, 0.2)
+    table["noised_sum"][::10], fit = -4, None
+    for _ in range(30):
+        fit = estimate_models(table, chain, fit).fit
+    assert fit.paths.offer[-1].std() < 0.4
+
+
 def test_small_chain_searches_although_few_rows_suggest_a_narrow_spread():
     assert (estimate_short_run_prior(0, 500, 100, 0.05).outlier_probability > 5e-4).all()
 

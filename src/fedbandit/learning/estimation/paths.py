@@ -145,7 +145,7 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
     for _ in range(2):
         precision, score = linearize_counts(*pooled, offer)
         later = filter_backward(precision, score, dynamics.drift_per_day * offer_days + sum(steps[:2]))
-        mean, offer_variance = _fit_offer_prior(later[0][0], later[1][0], prior, dynamics.offer_variance)
+        mean, offer_variance = _fit_offer_prior(later[0][0], later[1][0], offer[0], prior, dynamics.offer_variance)
         drift, odds = dynamics.drift_per_day * offer_days, dynamics.jump_hazard_per_day * offer_days
         steps = smoother.infer_steps(
             precision, score, drift, odds, constants.SHOCK_HAZARD_PER_DAY * days, steps, mean, offer_variance
@@ -228,9 +228,12 @@ def _find_typical_segments(precision: FloatArray, score: FloatArray, shares: Flo
 
 
 def _fit_offer_prior(
-    precision: FloatArray, score: FloatArray, prior: OfferPrior, variance: float
+    precision: FloatArray, score: FloatArray, log_rate: FloatArray, prior: OfferPrior, variance: float
 ) -> tuple[FloatArray, float]:
-    """Regress the offers' first log rates on their log values. Return the fit and the variance around it."""
+    """Regress the offers' first log rates on their log values. Return the fit and the variance around it.
+
+    The evidence is linearized at `log_rate`.
+    """
     design = np.array(
         [np.sqrt(constants.UNKNOWN_LEVEL_VARIANCE) + 0 * prior.log_value, constants.VALUE_SLOPE_SD * prior.log_value]
     )
@@ -240,6 +243,8 @@ def _fit_offer_prior(
         prior.log_rate
         + np.linalg.solve(normal_matrix, design @ (retention * (score - precision * prior.log_rate))) @ design
     )
+    # Noise can make a count negative. It would ask for a lower rate at every pass, and so for an ever wider variance.
+    score = np.maximum(score, precision * (log_rate - smoother.ZERO_COUNT_STEP))
     candidates = constants.OFFER_VARIANCE * np.exp(np.linspace(-5, 3, 17))
     log_evidence = smoother.compute_log_evidence(precision, score - precision * mean, candidates[:, None]).sum(axis=1)
     return mean, smoother.average_variance(log_evidence, candidates, constants.OFFER_VARIANCE)
