@@ -11,7 +11,12 @@ majority plus one. Still open: two of three whose clocks disagree serve after 10
 tell one slow clock from one fast clock, and following the faster one cannot be undone. A slow clock no longer halves the
 speed of logged time while that lags another replica's report.
 
-**Test:** `test_clock_that_is_behind_does_not_make_time_current`,
+The store is a third witness. A view no longer sets its time back if both an earlier view plus its monotonic clock, and its wall
+clock, show a later time; 1% of the time between views is allowed for drift. After a reboot only the wall clock is left, so such a
+store still follows the view. Rejected: a replica whose clock is behind logged time repeats the other's report. A skew of seconds
+would then let one fast clock move logged time for good.
+
+**Test:** `test_logged_time_that_has_missed_an_outage_revives_no_ended_offer`, `test_clock_that_is_behind_does_not_make_time_current`,
 `test_confirmed_time_is_current_although_one_clock_is_behind`,
 `test_slow_clock_advances_logged_time_at_full_speed_while_it_lags_another_clock`, and
 `test_two_replicas_skip_an_outage_although_one_clock_is_behind` (expected to fail).

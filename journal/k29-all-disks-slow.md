@@ -8,8 +8,12 @@
 s also cause elections.
 
 **Fix:** Partial: a transfer now needs a follower whose own fsync is below 0.25 s, or that is four times as fast.
-Elections by the timer remain; a higher `election_timeout_s` avoids them. One more merged than acknowledged increment is
-what a store that gives up before its reply produces; that run was not repeated.
+Elections by the timer remain.
+
+Tried without success, with six uploading threads for 80 s: a timer of 12 s acknowledged nothing at fsyncs of 2.5 or 5 s, like the
+default. Six times both timeouts acknowledged one increment at 5 s. At 2.5 s there was no election. A round took 5 to 17 s against a
+timeout of 7.5 s, because the replicas' direct writes overlap and the database's commit blocks for two more fsyncs. At 1.5 s the longest
+gap was 20 s, and at 1 s it was 5 s. In all nine runs, the merged count equalled the acknowledged one once the stores had retried.
 
 **Test:** `test_leadership_stays_when_all_disks_are_slow_and_noisy`, and
 `test_fsync_above_the_raft_timer_on_every_replica_causes_no_election` (expected to fail).

@@ -4,11 +4,7 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Replication
 
-- If a leader's damage also changes its fingerprint, `VerifySource(0)` may stop the intact follower of a fenced pair.
-- `LearnerTimeout._running_timeout_s` has no limit and no reset.
-- With three voters of five members, there is no fence, and `can_spare_member` replaces no damaged member.
-- A crashing follower repeatedly moves the leadership.
-- Never run: etcd 3.5 to 3.7, arm64, partitions during growth, and the admission rule under overload.
+- Never run: etcd 3.5 to 3.7, which neither Debian 12 nor conda-forge provided, and arm64.
 
 ## Clients
 

@@ -1,5 +1,6 @@
 """View age and offer dates under clock skew, clock jumps, restarts and reboots."""
 
+import copy
 import sys
 import time
 
@@ -10,7 +11,8 @@ from hypothesis import strategies as st
 from fedbandit import OutcomeResult, StoreClient
 from fedbandit.client.database import Database
 from fedbandit.client.offline_decisions import OfflineDecision
-from fedbandit.client.records import Section, Table
+from fedbandit.client.records import Records, Section, Table
+from fedbandit.client.timeline import LOGGED_TIME_LAG_REAL_S, Timeline
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
@@ -141,6 +143,27 @@ def test_neither_a_late_reply_nor_a_wrong_clock_moves_an_end_date(coordinator, t
     store.run_for(61)
     (ends_in_s,) = (each.ends_in_s for each in store.client.get_ranking() if each.offer_id == "dates")
     assert ends_in_s == pytest.approx(START_S + DAY_S - store.clock.true_s, abs=0.1)
+
+
+def test_logged_time_that_has_missed_an_outage_revives_no_ended_offer(coordinator, tmp_path):
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + HOUR_S),)))
+    store = Store(coordinator, tmp_path)
+    coordinator.clock = copy.copy(store.clock)
+    store.skip_time(2 * HOUR_S)
+    store.client.request_sync()
+    store.run_for(600)
+    decision = store.client.select_offer(["dates"])
+    assert decision.view_age_s < HOUR_S
+    assert decision.offer_id is None
+
+
+@given(st.floats(-1e-3, 1e-3), st.lists(st.floats(1, 30 * DAY_S), min_size=1))
+def test_views_correct_the_drift_of_both_of_the_stores_clocks(drift_rate, intervals_s):
+    timeline, logged_s = Timeline(clock := ManualClock(), Records()), START_S
+    for interval_s in (0, *intervals_s):
+        clock.advance_time(interval_s * (1 + drift_rate))
+        timeline.set_coordinator_time(logged_s := logged_s + interval_s, *[timeline.get_elapsed_s()] * 2)
+        assert timeline.get_campaign_s() == pytest.approx(logged_s, abs=LOGGED_TIME_LAG_REAL_S + 0.1)
 
 
 def test_unsaved_view_does_not_reset_the_age(store):

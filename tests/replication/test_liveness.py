@@ -2,14 +2,18 @@
 
 import asyncio
 import contextlib
+import time
 from types import SimpleNamespace
 
 import pytest
 
+from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.etcd import store
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor import learner_timeout
+from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.progress import track_progress
+from tests.replication.cluster import Deployment
 from tests.replication.test_leadership import delay_fsync, needs_strace
 from tests.waiting import TIMEOUT_S, wait_until
 
@@ -177,3 +181,16 @@ def test_entries_that_a_member_applies_before_it_serves_count_as_progress(tmp_pa
     local = SimpleNamespace(client=client, is_available=False, last_progress_s=0, directory=directory)
     asyncio.run(asyncio.wait_for(apply_entries(), TIMEOUT_S))
     assert local.last_progress_s > 0
+
+
+def test_duration_of_an_admission_does_not_count_as_a_stall(tmp_path):
+    async def start_member():
+        local = LocalMember(deployment.get_configuration("a"), DataDirectory(tmp_path / "a"))
+        await local.refresh()
+        admitted_s = time.monotonic()
+        await local.start(local.start_token)
+        await local.close()
+        assert local.last_progress_s >= admitted_s
+
+    (deployment := Deployment(tmp_path, 3)).initialize()
+    asyncio.run(start_member())

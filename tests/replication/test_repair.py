@@ -116,3 +116,17 @@ def test_damaged_leader_of_a_fenced_pair_does_not_outvote_its_intact_follower(cr
     cluster.start("a", "b")  # The pair also repairs the damage without the third replica.
     cluster.assert_acknowledged_records()
     assert not is_outvoted()
+
+
+@pytest.mark.slow
+def test_damaged_voter_is_repaired_while_two_new_members_have_not_joined(create_cluster, monkeypatch):
+    monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
+    cluster = create_cluster(3)
+    cluster.members.update({name: cluster.create_member(name) for name in "de"})
+    cluster.write_configurations()
+    wait_until(lambda: "members are now" in cluster.read_output("a"), cluster.describe)
+    replace_in_place(get_database_path(cluster, "a"), b"record-", b"RECORD-")
+    save_requested_snapshots(cluster, "a")
+    cluster.kill("c")  # It is not fenced, and the new members join without it.
+    cluster.start("d", "e")
+    cluster.assert_acknowledged_records()

@@ -9,6 +9,7 @@ effects of the wall clock end with the next view.
 """
 
 import functools
+import math
 from pathlib import Path
 
 import msgspec
@@ -20,6 +21,7 @@ WALL_CLOCK_TOLERANCE_S = 60.0
 LOGGED_TIME_LAG_REAL_S = 5.0
 REPLY_TIME_RESOLUTION_REAL_S = 1.0
 """A held reply is dated by the snapshot before it."""
+MAX_MONOTONIC_DRIFT_RATE = 0.01
 MAX_PLAUSIBLE_DOWNTIME_S = 3 * DAY_S
 """Covers a long weekend. After a longer downtime, outcome windows stay open longer, which loses nothing."""
 MAX_CONSTANT_ERROR_S = 35 * DAY_S
@@ -65,6 +67,7 @@ class Timeline:
             downtime_s = estimate_s if estimate_s <= MAX_PLAUSIBLE_DOWNTIME_S else 0.0
             self._unproven_s += downtime_s
         self._elapsed_offset_s = record.elapsed_s + downtime_s - monotonic_s
+        self._last_correction_s = self.get_elapsed_s()
         self.missing_s = 0.0
         """The downtime that the wall clock shows and elapsed time lacks. It counts in the age of the view in use."""
         self.campaign_offset_s = record.campaign_offset_s or 0.0
@@ -98,19 +101,23 @@ class Timeline:
     def set_coordinator_time(self, time_s: float, request_s: float, reply_s: float) -> None:
         """Correct campaign time by a logged `time_s` that was read between the elapsed `request_s` and `reply_s`.
 
-        That only bounds the time. The store's own estimate stays if it is within the bounds.
+        That only bounds the time. The store's own estimate stays if it is within the bounds. After an outage, logged
+        time can follow a replica's slow clock, so it does not overrule both an earlier view and the wall clock.
         """
         scale, previous_offset_s = self.clock.scale, self._confirmed_offset_s
         self.follow_wall_clock()
         min_offset_s, request_offset_s = time_s - reply_s - REPLY_TIME_RESOLUTION_REAL_S * scale, time_s - request_s
         if self.campaign_offset_s > request_offset_s + LOGGED_TIME_LAG_REAL_S * scale:
-            self.campaign_offset_s = request_offset_s
+            drift_s = MAX_MONOTONIC_DRIFT_RATE * (reply_s - self._last_correction_s)
+            own_offset_s = min(self.campaign_offset_s - drift_s, self.clock.get_time_s() - self.get_elapsed_s())
+            self.campaign_offset_s = max(request_offset_s, -math.inf if self.follows_wall_clock else own_offset_s)
         elif self.campaign_offset_s < min_offset_s:  # Without an estimate, the later bound serves no ended offer.
             self.campaign_offset_s = request_offset_s if self.follows_wall_clock else time_s - reply_s
         if self._reboot_wall_offset_s is not None and previous_offset_s is not None:
             self.missing_s = max(0.0, self.campaign_offset_s - previous_offset_s)
             self.excess_s = min(self._unproven_s, self.excess_s + max(0.0, previous_offset_s - self.campaign_offset_s))
         self._confirmed_offset_s, self._reboot_wall_offset_s = self.campaign_offset_s, None
+        self._last_correction_s = reply_s
 
     def save_state(self, unsaved: Records) -> None:
         monotonic_s = self.clock.get_monotonic_s()

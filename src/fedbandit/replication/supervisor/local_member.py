@@ -67,7 +67,7 @@ class LocalMember:
         self.is_coordinating = False
         self._has_slow_disk = False
         self.last_progress_s = time.monotonic()
-        """When the member last worked, or had no leader to follow."""
+        """When the member last started, worked, or had no leader to follow."""
         self.last_failure = ""
         self.deferred_damage = ""
         """Why the running member must be replaced once the quorum can spare it, unless a snapshot repairs it."""
@@ -311,6 +311,7 @@ class LocalMember:
             )
             timeout_s = self.configuration.request_timeout_s
             self.client = EtcdClient(self._process.socket_path, timeout_s, self.notify_change)
+            self.last_progress_s = time.monotonic()
 
     async def adopt_epoch(self, epoch: int) -> None:
         """Archive the log of an earlier epoch, and continue with an empty disk."""

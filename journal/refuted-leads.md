@@ -1,0 +1,9 @@
+# Leads that were refuted
+
+## Replication
+
+- A crashing follower moves the leadership at each start, without harm: in 12 restarts within 60 s, the longest gap between
+  acknowledgements was 0.3 s, and the estimates were current at the end.
+- Three voters of five members need no fence or replacement: a damaged one is repaired by a snapshot, and the new members join without an
+  absent one (`test_damaged_voter_is_repaired_while_two_new_members_have_not_joined`).
+- Partitions during growth: two runs under load, with eight partitions each from the first join on, lost nothing. All five served within 6 s afterwards.
