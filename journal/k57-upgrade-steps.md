@@ -14,3 +14,6 @@ authority again with the same key and an early start, so old and new `store.toml
 releases' own programs.
 
 **Cost.** Going back takes one more step.
+
+**Later.** The way back now also moves `data` and `settings.backup` away, and removes the new settings. An old release refuses those, and would
+leave files of the abandoned epoch, such as `etcd.replaced`, for a second upgrade to read.

@@ -27,6 +27,7 @@ from fedbandit.coordinator.changes import (
 )
 from fedbandit.coordinator.commands import ApplyChange
 from fedbandit.coordinator.operator_records import ChangeRecords
+from fedbandit.coordinator.store_api import UPGRADE_REQUIRED
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message, load_toml
 from fedbandit.protocol.messages import ViewRequest
@@ -160,3 +161,8 @@ def test_finished_rotation_is_converted_for_a_release_without_rotations(tmp_path
     rows = runpy.run_path(str(CONVERTER_PATH))["list_repeatable_rows"](records.path)
     converted = [msgspec.json.decode(encoded, type=SetStoreToken) for _, _, encoded in rows]
     assert {change.store_id: change.token_hash for change in converted} == {"001": bytes(32), "002": None}
+
+
+def test_store_on_release_0_1_polls_for_recalls_at_least_every_13_minutes():
+    """After many refusals, that release waits up to 600 s plus 1.5 times `retry_after_s`."""
+    assert 600 + 1.5 * UPGRADE_REQUIRED.retry_after_s <= 13 * 60

@@ -29,7 +29,7 @@ from fedbandit.server.http import RequestParser, Response, encode_refusal
 UPGRADE_REQUIRED = Refusal(
     RefusalCode.NOT_FOUND,
     "upgrade fedbandit in this store; until then it receives changes of the offers, but no estimates",
-    retry_after_s=300.0,
+    retry_after_s=120.0,
 )
 """Answers an outdated store whose catalogue is current. The store shows it as `last_error`, and seals nothing."""
 UPGRADE_RESPONSE = encode_refusal(UPGRADE_REQUIRED)

@@ -34,11 +34,16 @@ def write_private_file(path: Path, content: bytes) -> None:
 def _replace_file(path: Path, content: bytes, mode: int, *, is_durable: bool) -> None:
     temporary_path = path.with_name(limit_file_name(f".{path.name}", ".tmp"))
     temporary_path.unlink(missing_ok=True)
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-        file.write(content)
-        if is_durable:
-            file.flush()
-            os.fsync(file.fileno())
+    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(content)
+            if is_durable:
+                file.flush()
+                os.fsync(file.fileno())
+    except OSError:
+        temporary_path.unlink(missing_ok=True)
+        raise
     temporary_path.replace(path)
 
 
