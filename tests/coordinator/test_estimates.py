@@ -11,6 +11,7 @@ from fedbandit.coordinator.admin.rankings import CHAIN
 from fedbandit.coordinator.admin.store_reports import MAX_ESTIMATOR_LAG_S, build_chain_status
 from fedbandit.coordinator.changes import (
     Enrolment,
+    RetireOffers,
     SetBudgets,
     SetCampaign,
     SetExcluded,
@@ -35,9 +36,10 @@ def connect_stores(coordinator, count):
     coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, tuple(coordinator.state.accounts)[:count]))
 
 
-def append_row(coordinator, index, redemption_count, offer_number=None):
+def append_row(coordinator, index, redemption_count, offer_number=None, age_s=0):
     offer_number = index % 3 if offer_number is None else offer_number
-    columns = (index, 1, 0, 6 * 10**7, 94 * 10**7, 1000 * START_S, 3000, 1.0, 1.0, 0.0, 30.0, SLOT_ID, index)
+    time_ms, slot_id = 1000 * (START_S + age_s), SLOT_ID + 2 * age_s
+    columns = (index, 1, 0, 6 * 10**7, 94 * 10**7, time_ms, 3000, 1.0, 1.0, 0.0, 30.0, slot_id, index)
     coordinator.state.evidence.extend(EVIDENCE_ROW.pack(*columns, offer_number, 100, 100, redemption_count))
 
 
@@ -178,6 +180,18 @@ def test_lifting_a_segment_limit_keeps_the_weight_of_earlier_rows():
     coordinator.apply_change(UpsertOffers((Offer("new"),)))
     actual = estimate_rate()
     assert (actual.rate, actual.rate_upper) == pytest.approx((expected.rate, expected.rate_upper), rel=0.03)
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_rows_from_before_a_longer_window_do_not_rule_out_a_delay(is_retired):
+    coordinator = create_pilot()
+    if is_retired:
+        coordinator.apply_change(RetireOffers(("tea",)))
+    coordinator.apply_change(UpsertOffers((Offer("tea", outcome_window_s=86_400),)))
+    coordinator.advance_time(2**14)
+    for index in range(100):
+        append_row(coordinator, index, 30 if index % 3 else 0, age_s=2**14)
+    assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
 
 
 def test_new_estimator_processes_share_one_limit_on_publications():

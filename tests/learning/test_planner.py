@@ -128,6 +128,16 @@ def test_no_plan_starts_without_a_recent_view_a_budget_and_an_upload_in_sight(fi
     assert not store.shared
 
 
+def test_plan_follows_the_wait_of_its_own_demand():
+    store, expected = PlannedStore(), PlannedStore()
+    store.model = replace(store.model, demands=(replace(DEMAND, panel_probability=0.0, wait_s=ONES), DEMAND))
+    store.restart_planner(None)
+    store.run_for(20)
+    store.planner.set_model(store.model, store.catalogue)
+    assert store.run_for(3_000) == expected.run_for(3_000)
+    assert store.now_s == expected.now_s
+
+
 def test_plan_keeps_its_wait_when_an_offer_leaves_the_model():
     store, expected = (PlannedStore(replace(DEMAND, wait_s=np.array([1.0, 1.0, 500.0]))) for _ in range(2))
     store.run_for(80)

@@ -110,10 +110,10 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
 def _record_segment_limits(state: CoordinatorState, catalogue: Catalogue) -> None:
     if not state.keeps_store_history:
         return
-    new_segments = {offer.number: offer.segments for offer in catalogue.offers}
+    new_terms = {offer.number: (offer.segments, offer.outcome_window_s) for offer in catalogue.offers}
     for offer in state.catalogue.offers:
-        if offer.segments != new_segments.get(offer.number, ()):
-            limits = (*state.past_segment_limits.get(offer.number, ()), SegmentLimit(state.time_ms, offer.segments))
+        if (terms := (offer.segments, offer.outcome_window_s)) != new_terms.get(offer.number):
+            limits = (*state.past_segment_limits.get(offer.number, ()), SegmentLimit(state.time_ms, *terms))
             state.past_segment_limits[offer.number] = limits[-RETAINED_SEGMENT_LIMIT_COUNT:]
 
 

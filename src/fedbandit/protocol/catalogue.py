@@ -58,10 +58,11 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
 
 
 class SegmentLimit(NamedTuple):
-    """The `segments` that an offer had until `end_ms`."""
+    """The `segments` and the `outcome_window_s` that an offer had until `end_ms`."""
 
     end_ms: int
     segments: tuple[str, ...]
+    outcome_window_s: float = DEFAULT_OUTCOME_WINDOW_S
 
 
 class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

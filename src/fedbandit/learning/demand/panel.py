@@ -15,14 +15,21 @@ from fedbandit.learning.demand.value import (
     compute_search_share,
     summarize_revenue,
 )
-from fedbandit.learning.estimation import reporting
+from fedbandit.learning.estimation import late_shares, reporting
 from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, MIN_DEADLINE_S, split_cost
 from fedbandit.learning.view import delay
-from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, MAX_SLOT_EXPONENT, MIN_SLOT_EXPONENT, Demand
+from fedbandit.learning.view.demand import (
+    MAX_RUN_COUNT,
+    MAX_RUN_LENGTH,
+    MAX_SLOT_EXPONENT,
+    MAX_WAIT_S,
+    MIN_SLOT_EXPONENT,
+    Demand,
+)
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.clock import DAY_S
@@ -30,6 +37,8 @@ from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MIN_PERIOD_LIMI
 
 LAUNCH_SLOT_EXPONENT = 12
 DEFAULT_CHECKOUTS_PER_DAY = 3000.0
+RESOLVED_LATE_VARIANCE = 0.01
+"""The survey waits for an offer's late redemptions until it knows their effect on the rate to about 10%."""
 
 
 class Request(NamedTuple):
@@ -124,11 +133,24 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
     weight = compute_chain_weight(chain.store_count) * supply.is_active * stock_probability
     need = Need._make(weight * each for each in need)
 
+    late_deficit, late_wait_s = _plan_late_check(fit, supply, probe_runs, offer_age_s)
+    survey_supply, usual_cycle_s = supply._replace(wait_s=np.maximum(supply.wait_s, late_wait_s)), survey_runs.cycle_s
+    _, survey_runs = _design_runs(fit, survey_supply, seen_share * rate, seen_share * test_rate, noise_variance)
     survey_s = min(constants.SURVEY_RUN_COUNT, max(supply.is_active.sum(), 1)) / survey_runs.runs_per_s
-    survey_rate = np.maximum(need.structure_deficit / survey_s, need.monitoring_rate)
-    survey = _create_demand(survey_rate, survey_runs, supply, survey_s, fit.slot_exponents[1])
+    # A few stores could supply that deficit, but their panel would get no weight.
+    late_deficit *= max(constants.MIN_PANEL_SIZE / ((late_deficit / survey_runs.information).sum() + 1e-9), 1.0)
+    late_rate = weight * late_deficit / survey_runs.cycle_s
+    panel_size = compute_chain_weight(chain.store_count) * constants.MIN_PANEL_SIZE * (late_wait_s > 0)
+    # As far as that wait slows the survey, the probes take over the monitoring.
+    usual_share = usual_cycle_s / survey_runs.cycle_s
+    survey_s = max(survey_s, survey_runs.cycle_s - usual_cycle_s)
+    survey_rate = np.maximum.reduce([need.structure_deficit / survey_s, usual_share * need.monitoring_rate, late_rate])
+    survey = _create_demand(
+        survey_rate, survey_runs, survey_supply, survey_s, fit.slot_exponents[1], min_panel_size=panel_size
+    )
     timely_rate = survey_rate * min(1.0, response_s / survey_runs.cycle_s) ** 2
     probe_rate = np.maximum(need.deficit / response_s - timely_rate, 0.0) + need.suspicion_rate
+    probe_rate = np.maximum.reduce([probe_rate, (1 - usual_share) * need.monitoring_rate, late_rate])
     probes = _create_demand(
         probe_rate, probe_runs, supply, probe_runs.cycle_s, fit.slot_exponents[0], survey.slot_exponent
     )
@@ -141,6 +163,19 @@ def plan_request(fit: Fit, rows: Rows, chain: ChainDescription, noise_variance_f
         )
     supplied = need.deficit * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LAUNCH_PANEL_SIZE)
     return Request((probes, survey), download_interval_s, supplied / (1 + supplied), response_s)
+
+
+def _plan_late_check(fit: Fit, supply: _Supply, probes: _Runs, offer_age_s: FloatArray) -> tuple[FloatArray, float]:
+    """Return, by offer, the information that each demand needs to show late redemptions, and the survey's wait.
+
+    The wait grows with the offer's age until it reaches the window, so a short delay shows early in a long window.
+    """
+    window_classes = fit.offers.window_classes
+    wait_s = np.minimum.reduce([2.0**window_classes, offer_age_s / 2, np.full(len(offer_age_s), MAX_WAIT_S)])
+    probe_age_s = supply.wait_s + max(probes.run_s, probes.plan_duration_s) / 2
+    variance = late_shares.compute_gain_variance(fit.late_posterior, window_classes, probe_age_s, wait_s)
+    is_checked = (supply.is_active * variance > RESOLVED_LATE_VARIANCE) & (wait_s < 2 * supply.remaining_s)
+    return constants.CHECK_INFORMATION * np.minimum(variance**0.5, 1.0) * is_checked, float((wait_s * is_checked).max())
 
 
 def _find_unstocked_offers(fit: Fit, rows: Rows, now_s: float) -> tuple[BoolArray, FloatArray]:
@@ -220,12 +255,14 @@ def _create_demand(
     slot_s: float,
     last_exponent: int,
     taken_exponent: int | None = None,
+    min_panel_size: float = 0.0,
 ) -> Demand:
     """Return the demand that yields `information_rates` per second, with slots of about `slot_s`."""
     run_rates = information_rates / runs.information
     total_rate = float(run_rates.sum()) + 1e-12
     # An offer is measured at most once in a slot, so the most needed one limits a slot's runs.
     max_run_count = constants.RUN_COUNT_SLACK * total_rate / (run_rates.max() + 1e-12)
+    max_run_count = min(max_run_count, total_rate * slot_s / (min_panel_size + 1e-300))
     run_count = int(np.clip(min(runs.runs_per_s * slot_s + 0.5, max_run_count), 1, MAX_RUN_COUNT))
     panel_size = min(constants.MIN_PANEL_SIZE, 3 * constants.FAULTY_SHARE * supply.store_count)
     exponent = math.log2(max(slot_s, min(panel_size * run_count / total_rate, 8 * slot_s)))

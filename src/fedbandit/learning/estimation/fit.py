@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, find_largest, sum_by_index
+from fedbandit.learning.arrays import FloatArray, IndexArray, find_largest, sum_by_index
 from fedbandit.learning.estimation import cycles as cycle_fit
-from fedbandit.learning.estimation import eligibility, reporting
+from fedbandit.learning.estimation import eligibility, late_shares, reporting
 from fedbandit.learning.estimation.availability import NO_AVAILABILITY, Availability, fit_availability
 from fedbandit.learning.estimation.cycles import Cycles
 from fedbandit.learning.estimation.eligibility import Eligibility
@@ -49,6 +49,10 @@ class Fit:
     eligibility: Eligibility
     reported_shares: FloatArray
     """By offer and bin of age."""
+    late_posterior: FloatArray
+    """By offer and hypothesis of `late_shares`. `reported_shares` includes its factors."""
+    class_shares: FloatArray
+    """By window class and bin of age, the reported share without any offer's late share."""
     refit_time_s: float = -np.inf
     refit_row_count: int = 0
     prepared: PreparedTable | None = None
@@ -57,6 +61,12 @@ class Fit:
     """Of the rows of the last fit."""
     rate_factors: FloatArray | float = 1.0
     """By offer, `DelayFit.rate_factor`. The paths and `reported_shares` assume that missing redemptions are late."""
+
+    def get_row_shares(self, rows: Rows) -> FloatArray:
+        """Return the reported shares. A row from before a change of its offer's window has that class's delay."""
+        is_current = rows.window_classes == self.offers.window_classes[rows.offers]
+        current = self.reported_shares[rows.offers, rows.age_bins]
+        return np.where(is_current, current, self.class_shares[rows.window_classes, rows.age_bins])
 
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
@@ -77,6 +87,9 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     for refits_slow_parts in COLD_PASSES if growth > 2 else (is_refit_due,):
         weighted = weigh_rows(rows, epochs, fit, chain.store_count)
         if refits_slow_parts:
+            # The delays come first, or a cycle would explain the same residuals a second time.
+            fit = _refit_delays(rows, weighted, fit)
+            weighted = weigh_rows(rows, epochs, fit, chain.store_count)
             fit = replace(
                 _refit_slow_parts(rows, weighted, fit, chain.now_s), refit_time_s=chain.now_s, refit_row_count=row_count
             )
@@ -90,14 +103,13 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
     count = len(offers.numbers)
     if previous is not None and previous.paths.segment.shape[1] != segment_count:
         previous = None
+    if previous is not None:
+        _, new, old = np.intersect1d(offers.numbers, previous.offers.numbers, return_indices=True)
+        if (offers.window_classes[new] != previous.offers.window_classes[old]).any():
+            previous = None  # Its delays refer to the earlier windows.
     if previous is not None and np.array_equal(previous.offers.numbers, offers.numbers):
         return replace(previous, offers=offers)
-    shares = np.array(
-        [
-            reporting.get_reported_shares(delay.normalize_log_weights(delay.compute_log_prior(each)))
-            for each in offers.window_classes
-        ]
-    )
+    shares = reporting.PRIOR_SHARES[offers.window_classes]
     fit = Fit(
         offers,
         create_paths(offers.prior, segment_count, now_s),
@@ -105,10 +117,11 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         cycle_fit.create_cycles(count),
         Eligibility(np.ones((segment_count, count)), np.zeros(count), np.ones(count)),
         shares,
+        late_shares.create_prior(offers.window_classes),
+        reporting.PRIOR_SHARES,
     )
     if previous is None:
         return fit
-    _, new, old = np.intersect1d(offers.numbers, previous.offers.numbers, return_indices=True)
 
     def carry_over(values: FloatArray, default: FloatArray | float) -> FloatArray:
         result = np.zeros((*values.shape[:-1], count)) + default
@@ -147,6 +160,8 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             carry_over(previous.eligibility.peak_shares, 1.0),
         ),
         carry_over(previous.reported_shares.T, shares.T).T,
+        carry_over(previous.late_posterior.T, fit.late_posterior.T).T,
+        previous.class_shares,
         refit_row_count=previous.refit_row_count,
         slot_exponents=previous.slot_exponents,
         rate_factors=carry_over(np.broadcast_to(previous.rate_factors, len(previous.offers.numbers)), 1.0),
@@ -183,7 +198,7 @@ def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> We
     eligible_shares, eligibility_variance = eligibility.predict_row_shares(scaled_rows, fit.eligibility)
     eligible_shares *= fit.availability.ratios
     eligibility_variance += fit.availability.relative_variance
-    rate = np.exp(log_rate) * cycle_factor * eligible_shares * fit.reported_shares[offers, rows.age_bins]
+    rate = np.exp(log_rate) * cycle_factor * eligible_shares * fit.get_row_shares(rows)
     expected, dispersion = rate * rows.decisions + 1e-9, np.maximum(1 - rate, constants.STORE.min_dispersion)
     spread = (structure.spread + structure.zero_probability / (1 - structure.zero_probability))[
         offers
@@ -252,51 +267,64 @@ def _fit_means(rows: Rows, epochs: IndexArray, weighted: WeightedRows, fit: Fit,
 
 def _refit_slow_parts(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Fit:
     count_trust = weighted.trust / fit.availability.weights  # Those weights concern only the sums.
-    reported_shares, rate_factors = _refit_delays(rows, weighted, fit)
     return replace(
         fit,
         eligibility=eligibility.fit_eligibility(rows, count_trust, fit.availability, len(fit.eligibility.shares)),
-        reported_shares=reported_shares,
-        rate_factors=rate_factors,
         cycles=_refit_cycles(rows, weighted, fit, now_s),
         structure=_refit_structure(rows, weighted, fit),
     )
 
 
-def _refit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> tuple[FloatArray, FloatArray]:
-    shares, rate_factors = fit.reported_shares.copy(), np.ones(len(fit.offers.numbers))
+def _refit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> Fit:
+    shares, rate_factors, paths = fit.class_shares.copy(), np.ones(len(fit.class_shares)), fit.paths
     # A store loses nothing by waiting for redemptions that never come, so the demand assumes that they are late.
-    for is_member, delay_fit in fit_delays(rows, weighted, fit):
-        shares[is_member] = reporting.get_reported_shares(delay_fit.late_posterior)
-        rate_factors[is_member] = delay_fit.rate_factor
-    return shares, rate_factors
+    for window_class, delay_fit in fit_delays(rows, weighted, fit):
+        shares[window_class] = reporting.get_reported_shares(delay_fit.assumed_posterior)
+        rate_factors[window_class] = delay_fit.rate_factor
+    # The offer's walk is left out, because it may have taken the first rows with long waits for a jump.
+    expected = weighted.expected * shares[rows.window_classes, rows.age_bins] / fit.get_row_shares(rows)
+    expected *= np.exp(-paths.offer[paths.find_epochs(rows.times_s), rows.offers])
+    weight, window_classes = _weigh_delay_rows(rows, weighted, fit), fit.offers.window_classes
+    columns = np.array([weight * weighted.observed, weight * expected, weight**2 * rows.sum_variance])
+    posterior = late_shares.fit_late_shares(rows, columns, window_classes)
+    return replace(
+        fit,
+        reported_shares=shares[window_classes] * late_shares.estimate_factors(posterior, window_classes),
+        late_posterior=posterior,
+        class_shares=shares,
+        rate_factors=rate_factors[window_classes],
+    )
 
 
-def fit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> Iterator[tuple[BoolArray, reporting.DelayFit]]:
-    """For each window class, yield a mask of its offers and the fit of its delay."""
-    shares, offers = fit.reported_shares, fit.offers
+def _weigh_delay_rows(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
+    variance = fit.structure.spread[rows.offers] + fit.structure.level_variance
+    return np.asarray(weighted.trust / (1 + variance * weighted.expected))
+
+
+def fit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> Iterator[tuple[int, reporting.DelayFit]]:
+    """Yield each window class of an offer or a row, with the fit of its delay."""
+    offers, weight, epochs = fit.offers, _weigh_delay_rows(rows, weighted, fit), fit.paths.find_epochs(rows.times_s)
     # The common level is left free, because it cannot be told from the share reported at one wait.
     relative = fit.paths.offer[0] - offers.prior.log_rate
-    weight = weighted.trust / (
-        1 + (fit.structure.spread[rows.offers] + fit.structure.level_variance) * weighted.expected
-    )
-    expected = (
-        weighted.expected
-        / shares[rows.offers, rows.age_bins]
-        * np.exp(-fit.paths.level[fit.paths.find_epochs(rows.times_s)])
-    )
-    for window_class in np.unique(offers.window_classes):
-        is_member = offers.window_classes == window_class
-        member_weight, fitted_level = weight * is_member[rows.offers], float(np.exp(relative[is_member].mean()))
+    expected = weighted.expected * np.exp(-fit.paths.level[epochs])
+    for window_class in np.flatnonzero(np.bincount(np.append(offers.window_classes, rows.window_classes))).tolist():
+        is_own, is_member = rows.window_classes == window_class, offers.window_classes == window_class
+        # Rows from an offer's earlier window have their own delay, and show its level as finished rows would.
+        is_used, shares = (
+            is_own | is_member[rows.offers],
+            np.where(is_own, fit.class_shares[window_class, rows.age_bins], 1.0),
+        )
+        is_member[rows.offers[is_own]] = True
+        member_weight, fitted_level = weight * is_used, float(np.exp(relative[is_member].mean()))
         delay_fit = reporting.fit_delay(
-            rows.age_bins,
+            np.where(is_own, rows.age_bins, delay.BIN_COUNT - 1),
             member_weight * weighted.observed,
-            member_weight * expected / fitted_level,
+            member_weight * expected / shares / fitted_level,
             member_weight**2 * rows.sum_variance,
             window_class,
             fitted_level,
         )
-        yield is_member, delay_fit
+        yield window_class, delay_fit
 
 
 def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Cycles:

@@ -7,9 +7,10 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
 from fedbandit.learning.view import delay
+from fedbandit.protocol.limits import MAX_TIME_S
 
-_AGE_S = delay.BIN_END_S * 2 ** (-0.5 / delay.BINS_PER_OCTAVE)
-_GRID_SHARE = delay.compute_reported_share(_AGE_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE)
+AGE_S = delay.BIN_END_S * 2 ** (-0.5 / delay.BINS_PER_OCTAVE)
+_GRID_SHARE = delay.compute_reported_share(AGE_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE)
 _LEVEL_GRID = np.linspace(-4, 3, 29)
 _LOW_LEVEL_GRID = np.linspace(-12, -3, 19)
 _LOW_LEVEL_ODDS = 0.05
@@ -23,13 +24,13 @@ class DelayFit(NamedTuple):
 
     Attributes:
         posterior: Over the grid of `view.delay`.
-        late_posterior: The same, given that the rates are not near 0.
-        rate_factor: Turns a rate that was fitted under `late_posterior` into the expected rate. It is 1 if rates near 0
-            are ruled out.
+        assumed_posterior: The same, given that the rates are not near 0.
+        rate_factor: Turns a rate that was fitted under `assumed_posterior` into the expected rate. It is 1 if rates
+            near 0 are ruled out.
     """
 
     posterior: FloatArray
-    late_posterior: FloatArray
+    assumed_posterior: FloatArray
     rate_factor: float
 
 
@@ -50,20 +51,31 @@ def fit_delay(
     bins = np.flatnonzero(totals[1] > 0)
     observed, expected, noise_variance = (each[bins, None, None] for each in totals)
     means = expected * _GRID_SHARE[bins, :, None] * np.exp(levels)
-    typical = (means + np.maximum(observed, 0)) / 2
-    deviance = ((observed - means) ** 2 / (typical + noise_variance + 3 * _AGE_VARIANCE * typical**2 + 1e-9)).sum(
-        axis=0
-    )
+    deviance = compute_deviance(observed, means, noise_variance).sum(axis=0)
     log_joint = log_prior - 0.5 * deviance + delay.compute_log_prior(window_class)[:, None]
     joint = delay.normalize_log_weights(log_joint.ravel()).reshape(log_joint.shape)
-    late_posterior = delay.normalize_log_weights(np.logaddexp.reduce(log_joint[:, :count], axis=1))
+    assumed_posterior = delay.normalize_log_weights(np.logaddexp.reduce(log_joint[:, :count], axis=1))
     reduction = joint[:, count:].sum(axis=0) @ np.maximum(1 - np.exp(_LOW_LEVEL_GRID) / fitted_level, 0.0)
-    return DelayFit(joint.sum(axis=1), late_posterior, float(1 - reduction))
+    return DelayFit(joint.sum(axis=1), assumed_posterior, float(1 - reduction))
+
+
+def compute_deviance(observed: FloatArray, means: FloatArray, noise_variance: FloatArray) -> FloatArray:
+    typical = (means + np.maximum(observed, 0)) / 2
+    return np.asarray((observed - means) ** 2 / (typical + noise_variance + 3 * _AGE_VARIANCE * typical**2 + 1e-9))
 
 
 def get_reported_shares(posterior: FloatArray) -> FloatArray:
     """Return, by bin of age, the expected share of redemptions that has been reported."""
     return np.maximum(_GRID_SHARE @ posterior, 1e-4)
+
+
+PRIOR_SHARES = np.array(
+    [
+        get_reported_shares(delay.normalize_log_weights(delay.compute_log_prior(window_class)))
+        for window_class in range(int(MAX_TIME_S).bit_length() + 1)
+    ]
+)
+"""By window class and bin of age."""
 
 
 def compute_share_quantiles(posterior: FloatArray, weights: FloatArray, probability: float) -> FloatArray:
@@ -74,4 +86,4 @@ def compute_share_quantiles(posterior: FloatArray, weights: FloatArray, probabil
 
 def choose_waits_s(shares: FloatArray, latency_s: float) -> FloatArray:
     """Return, by offer, the age at which to seal. Evidence that is `latency_s` late is worth a quarter."""
-    return np.asarray(_AGE_S[(shares / (1 + _AGE_S / latency_s) ** 2).argmax(axis=1)])
+    return np.asarray(AGE_S[(shares / (1 + AGE_S / latency_s) ** 2).argmax(axis=1)])

@@ -42,6 +42,8 @@ class Rows(NamedTuple):
     offers: IndexArray
     times_s: FloatArray
     age_bins: IndexArray
+    window_classes: IntArray
+    """Of the offer at the row's time."""
     decisions: FloatArray
     counts: FloatArray
     count_variance: FloatArray
@@ -122,6 +124,7 @@ def _select_rows(table: EvidenceTable, is_selected: BoolArray, offers: Offers, c
         offers=indexes[is_trusted],
         times_s=np.minimum(times_s[is_trusted], chain.now_s),
         age_bins=delay.get_delay_bins(table["wait_s"]),
+        window_classes=_find_window_classes(indexes[is_trusted], times_s[is_trusted], offers, chain),
         decisions=table["decision_count"].copy(),
         counts=counts,
         count_variance=count_variance,
@@ -132,6 +135,17 @@ def _select_rows(table: EvidenceTable, is_selected: BoolArray, offers: Offers, c
         keyless_shares=table["keyless_share"].astype(float),
         trust=trust[is_trusted],
     )
+
+
+def _find_window_classes(indexes: IndexArray, times_s: FloatArray, offers: Offers, chain: ChainDescription) -> IntArray:
+    window_classes = offers.window_classes[indexes]
+    for index in np.flatnonzero(np.isin(offers.numbers, list(chain.past_segment_limits))):
+        ends_ms, _, windows_s = zip(*chain.past_segment_limits[offers.numbers[index]], strict=True)
+        history = np.append(delay.get_window_classes(np.array(windows_s)), offers.window_classes[index])
+        if np.ptp(history):
+            rows = np.flatnonzero(indexes == index)
+            window_classes[rows] = history[np.searchsorted(ends_ms, 1000 * times_s[rows])]
+    return window_classes
 
 
 def _clip_to_possible(table: EvidenceTable, value_name: str, cost_name: str) -> tuple[FloatArray, FloatArray]:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray, sum_by_index
-from fedbandit.learning.estimation import reporting
+from fedbandit.learning.estimation import late_shares, reporting
 from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE, MIN_SHARE
 from fedbandit.learning.estimation.fit import Fit, WeightedRows, fit_delays, weigh_rows
 from fedbandit.learning.estimation.rows import Rows
@@ -101,18 +101,22 @@ def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> tupl
     The fit explains missing redemptions by a long delay. Here they can also be missing for good.
     Also return a mask of the offers whose rate is the prior's, because their rows were sealed too early to show any.
     """
-    shape, shares = fit.reported_shares.shape, fit.reported_shares
-    seen = sum_by_index(rows.offers * delay.BIN_COUNT + rows.age_bins, weighted.weight * weighted.expected, *shape)
-    exposure, factors = seen / shares, np.ones((3, shape[0]))
-    is_unreported = np.zeros(shape[0], bool)
-    for is_member, (posterior, _, _) in fit_delays(rows, weighted, fit):
-        if len(indexes := np.flatnonzero(is_member & (seen.sum(axis=1) > 0))):
-            weights = exposure[indexes] / exposure[indexes].sum(axis=1, keepdims=True)
-            factors[:, indexes] = (weights * shares[indexes]).sum(axis=1) / [
+    shape, window_classes = fit.reported_shares.shape, fit.offers.window_classes
+    information = weighted.weight * weighted.expected * (rows.window_classes == window_classes[rows.offers])
+    seen = sum_by_index(rows.offers * delay.BIN_COUNT + rows.age_bins, information, *shape)
+    factors, is_unreported = np.ones((3, shape[0])), np.zeros(shape[0], bool)
+    for window_class, (posterior, _, _) in fit_delays(rows, weighted, fit):
+        if len(indexes := np.flatnonzero((window_classes == window_class) & (seen.sum(axis=1) > 0))):
+            exposure = seen[indexes] / fit.class_shares[window_class]
+            weights = exposure / exposure.sum(axis=1, keepdims=True)
+            factors[:, indexes] = (weights @ fit.class_shares[window_class]) / [
                 reporting.compute_share_quantiles(posterior, weights, 1 - TAIL_PROBABILITY),
                 weights @ reporting.get_reported_shares(posterior),
                 reporting.compute_share_quantiles(posterior, weights, TAIL_PROBABILITY),
             ]
+            lower, upper = late_shares.bound_share_ratios(fit.late_posterior[indexes], window_class, seen[indexes])
+            factors[::2, indexes] /= [upper, lower]
             is_early = reporting.compute_share_quantiles(posterior, weights, 0.5) < MIN_RESOLVED_SHARE
-            is_unreported[indexes] = is_early & (seen[indexes].sum() < INTERVAL_SD**2)
+            total = (weighted.weight * weighted.expected)[np.isin(rows.offers, indexes)].sum()
+            is_unreported[indexes] = is_early & (total < INTERVAL_SD**2)
     return factors, is_unreported

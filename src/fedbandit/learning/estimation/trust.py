@@ -184,7 +184,7 @@ def _count_serving_members(
     sorted_numbers, (start_s, end_s) = rows["offer_number"][order], lottery.get_slot_spans_s(rows["slot_id"])
     for offer in chain.catalogue.offers:
         since_ms = -np.inf
-        for until_ms, segments in (*chain.past_segment_limits.get(offer.number, ()), (np.inf, offer.segments)):
+        for until_ms, segments, _ in (*chain.past_segment_limits.get(offer.number, ()), (np.inf, offer.segments, 0)):
             if segments and any(is_served := [name in segments for name in chain.segment_names]):
                 indexes = order[slice(*np.searchsorted(sorted_numbers, [offer.number, offer.number + 1]))]
                 indexes = indexes[(1000 * start_s[indexes] < until_ms) & (1000 * end_s[indexes] > since_ms)]

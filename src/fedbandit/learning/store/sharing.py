@@ -172,7 +172,8 @@ class SharingPolicy:
             offers = self.offers[stores]
             indexes = np.searchsorted(offer_numbers[:-1], offers)
             is_known = offer_numbers[indexes] == offers
-            waits_s = np.min([demand.wait_s for demand in demands], axis=0)[indexes]
+            demand_indexes = (self.panel_slot_ids[stores, : len(demands)] == self.slot_id[stores, None]).argmax(axis=1)
+            waits_s = np.array([demand.wait_s for demand in demands])[demand_indexes[:, None], indexes]
             wait_s, seal_s = self._compute_waits_s(stores, (waits_s * is_known).max(axis=1)), self.seal_s[stores]
             # An offer that has ended is in no view, but its redemptions are still due.
             lacks_offer = (~is_known & (self.run_lengths[stores] > 0)).any(axis=1)

@@ -1,0 +1,53 @@
+"""The redemptions of one offer arrive later than those of the others, or only some of them are late."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from fedbandit.learning import constants
+from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.learning.samples import START_S, describe_chain, draw_evidence
+
+RATES = np.array([0.18, 0.1, 0.08, 0.06])
+STORE_COUNT, WINDOW_S = 1000, 2.0**17
+CHAIN = describe_chain(STORE_COUNT, len(RATES), START_S + 4 * DAY_S, outcome_window_s=WINDOW_S)
+
+
+def draw_panels(waits_s, get_reported_share, rng):
+    """Return one panel of 120 stores for each wait. Only the first offer has a delay."""
+    tables = []
+    for index, wait_s in enumerate(waits_s):
+        rates, store_waits_s = np.tile(RATES, (120, 1)), wait_s * np.geomspace(0.7, 1.4, 120)
+        rates[:, 0] *= get_reported_share(store_waits_s)
+        tables.append(draw_evidence(CHAIN, rates, START_S + 3 * index * HOUR_S, rng, 60, store_waits_s))
+    return np.concatenate(tables)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_interval_allows_any_late_share_until_rows_have_waited_for_the_window(seed):
+    rng = np.random.default_rng(seed)
+    early_share = rng.choice([0.0, rng.random()])
+    late = stats.lognorm(rng.uniform(0.1, 0.8), scale=WINDOW_S * 2 ** -rng.uniform(2, 5))
+    table = draw_panels((60, 600, WINDOW_S), lambda wait_s: early_share + (1 - early_share) * late.cdf(wait_s), rng)
+    early, final = (
+        summarize_estimate(estimate_models(rows, CHAIN, None), CHAIN)
+        for rows in (table[table["wait_s"] < HOUR_S], table)
+    )
+    assert early.upper[0, 0] > RATES[0]
+    assert final.rate[0] == pytest.approx(RATES, rel=0.2)
+    assert (final.upper[0] < 2 * RATES).all()
+
+
+def test_survey_waits_ever_longer_until_it_has_seen_the_whole_window():
+    def get_demands(waits_s, age_s):
+        table = draw_panels(waits_s, np.ones_like, np.random.default_rng(0))
+        return estimate_models(table, replace(CHAIN, now_s=START_S + age_s), None).request.demands
+
+    for age_s, expected_wait_s in ((8 * HOUR_S, 4 * HOUR_S), (4 * DAY_S, WINDOW_S)):
+        probes, survey = get_demands((60, 600), age_s)
+        assert survey.wait_s == pytest.approx(expected_wait_s) and probes.wait_s.max() < HOUR_S
+        assert survey.panel_probability * STORE_COUNT > constants.MIN_PANEL_SIZE / 2
+    assert all(each.wait_s.max() < HOUR_S for each in get_demands((60, 600, WINDOW_S), 4 * DAY_S))
