@@ -46,6 +46,15 @@ def test_pilot_keeps_its_weight_after_the_rollout_also_in_rows_that_arrive_late(
     assert rows.trust[rows.times_s == PILOT_S].sum() > 95
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resent row cannot be told from a backdated one")
+def test_pilot_keeps_its_weight_if_it_is_resent_after_the_rollout(rng):
+    chain = describe_rollout()
+    pilot = draw_single_runs(chain, np.full((100, 2), 0.3), PILOT_S, rng)
+    rollout = draw_single_runs(chain, np.full((4000, 2), 0.3), chain.now_s, rng)
+    rows = get_trusted_rows(np.concatenate([rollout, pilot]), chain)
+    assert rows.trust[rows.times_s == PILOT_S].sum() > 95
+
+
 @pytest.mark.parametrize(("first_store", "time_s"), [(100, PILOT_S), (0, PILOT_S + 5 * HOUR_S)])
 def test_faulty_stores_cannot_backdate_rows_into_the_pilot(rng, first_store, time_s):
     chain = describe_rollout()

@@ -52,13 +52,6 @@ def view_rows(evidence: bytes | bytearray) -> NDArray[np.void]:
     return np.frombuffer(evidence, EVIDENCE_ROW_DTYPE)
 
 
-def find_first_arrivals_ms(evidence: bytearray) -> dict[int, int]:
-    """Return, by store index, a lower bound on the time at which its oldest row was merged."""
-    rows = view_rows(evidence)
-    stores, indexes = np.unique(rows["owner_index"], return_index=True)
-    return dict(zip(stores.tolist(), np.maximum.accumulate(rows["time_ms"])[indexes].tolist(), strict=True))
-
-
 def evict_rows(evidence: bytearray, kept_count: int) -> None:
     """Keep at most `kept_count` rows, in order. Increments go whole, from the stores that hold the most rows."""
     is_kept = _choose_kept_rows(view_rows(evidence), kept_count)

@@ -25,7 +25,6 @@ from fedbandit.coordinator.commands import (
     Tick,
 )
 from fedbandit.coordinator.epochs import apply_settings_report
-from fedbandit.coordinator.evidence import find_first_arrivals_ms
 from fedbandit.coordinator.operator_commands import apply_operator_command
 from fedbandit.coordinator.state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
 from fedbandit.coordinator.uploads import apply_merge, apply_resend, apply_reserve
@@ -80,22 +79,11 @@ class CoordinatorMachine:
         self.state = snapshots.restore_state(parts)
 
 
-def _start_store_history(state: CoordinatorState) -> None:
-    """Before log format 4, a contact had no first time. Use the earliest time at which the state shows each store."""
-    state.keeps_store_history = True
-    arrivals_ms = find_first_arrivals_ms(state.evidence)
-    for store_id, account in state.accounts.items():
-        if (contact := state.contacts.get(store_id)) is not None:
-            first_time_ms = min(arrivals_ms.get(account.index, contact.time_ms), contact.time_ms)
-            state.contacts[store_id] = replace(contact, first_time_ms=first_time_ms)
-
-
 def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     previous_ms, state.logged_time = state.time_ms, state.logged_time.apply_tick(tick)
     if state.recovery is not None:  # Logged time skips the intervals that a restore lost, once the clocks are right.
         state.resend_allowance += (state.time_ms - previous_ms) // max(1, state.upload_interval_ms)
-    if tick.new_catalogue_tags is not None and not state.keeps_store_history:
-        _start_store_history(state)
+    state.keeps_store_history |= tick.new_catalogue_tags is not None
     contacts, time_ms = state.contacts, state.time_ms
     first = Contact(time_ms, tick.catalogue_revision, first_time_ms=time_ms if state.keeps_store_history else 0)
     for store_id in tick.contacted_store_ids:

@@ -37,7 +37,7 @@ def is_estimator_needed(state: CoordinatorState) -> bool:
 
 def is_estimation_due(state: CoordinatorState) -> bool:
     basis = state.estimation_basis
-    if not (is_estimator_needed(state) and state.keeps_store_history):  # An upgrade's first tick dates the contacts.
+    if not is_estimator_needed(state):
         return False
     if state.change_count != basis.change_count or state.estimator_error:
         return True

@@ -96,7 +96,7 @@ class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Read only while `catalogue_tag` is None."""
     client_version: str | None = None
     first_time_ms: int = 0
-    """Of the first view. If that was before log format 4, of the oldest row or the last view at the upgrade."""
+    """Of the first view, or 0 if that was before log format 4."""
     catalogue_tag: bytes | None = None
     """Of the catalogue that the store has confirmed. Empty while a reply with another one is unconfirmed."""
     is_budget_exhausted: bool = False
