@@ -14,4 +14,6 @@
   lasting fall of the eligible share to a half, new rows count a quarter until the older ones are evicted.
 - **Open:** A stock-out within a launch's first 40 s gives 9% to 12% for a true 18% for some minutes. In one process, 20
   short runs before it and 40 during it give 0.55 times the truth, as the mean of 12 seeds.
+  One defect was that only the rate 0 counted as an end of redemptions, although short runs cannot tell it from 1%. With each rate below a tenth of the peak,
+  it is 0.67, and over 40 seeds 0.83 instead of 0.74. A prior on the share that depends on the redemptions gave 0.73, but could take a delay for a stock-out, and was dropped.
   `test_stock_out_after_the_first_runs_of_a_launch_keeps_the_rate` is expected to fail with the stock-out, and passes without it.

@@ -21,5 +21,4 @@ Independent testers and developers (all models) read these in the code, or saw t
 - A best offer that cannot be redeemed in its first three days is found only after up to two weeks.
 - A valuable offer that is never redeemed, alone in a 30-day window class, takes all checkouts for three days.
 - With a fixed delay of 7 days, or half of the reports monthly, a store can drop its best offer for days.
-- After an upgrade from 0.2, an ended offer with 4 increments went from 13.8% to 5.8%, against a true 9%.
 - No tester has read `estimation/availability.py`.
