@@ -3,10 +3,12 @@
 import errno
 import itertools
 import os
+import resource
 import shutil
 import sqlite3
 import subprocess
 import sys
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -16,8 +18,9 @@ from hypothesis import strategies as st
 from fedbandit import OutcomeResult
 from fedbandit.client import database_reader
 from fedbandit.client.audit import read_releases
-from fedbandit.client.database import FILE_NAME
+from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.engine import CHECKPOINT_INTERVAL_REAL_S
+from fedbandit.client.records import Records, Section, Table
 from fedbandit.protocol.errors import StorageError
 from tests.client.harness import Coordinator, ManualClock, Store, fail_writes
 
@@ -144,6 +147,7 @@ def test_lost_commits_are_reported_and_a_restart_gets_a_consistent_state(store, 
 
 def test_file_that_was_overwritten_during_a_disk_fault_is_reported(store):
     content = (store.directory / FILE_NAME).read_bytes()
+    save_outcome(store, 2 * CHECKPOINT_INTERVAL_REAL_S + 2)
     with fail_writes():
         save_outcome(store)
     (store.directory / FILE_NAME).write_bytes(content)
@@ -157,8 +161,10 @@ def test_failing_checkpoint_is_reported_while_commits_succeed(store):
         store.serve_customers(2_000, is_private=True)
         store.run_for(CHECKPOINT_INTERVAL_REAL_S)
     store.run_for(CHECKPOINT_INTERVAL_REAL_S)
-    with fail_writes((store.directory / FILE_NAME).stat().st_size):
-        store.serve_customers(2_000, is_private=True)
+    size = (store.directory / FILE_NAME).stat().st_size
+    store.serve_customers(2_000, is_private=True)
+    store.run_for(1)
+    with fail_writes(size):
         store.run_for(CHECKPOINT_INTERVAL_REAL_S + 2)
         assert "may not survive a power cut" in store.status.storage_error
     store.run_for(CHECKPOINT_INTERVAL_REAL_S + 2)
@@ -252,3 +258,102 @@ def test_file_that_changes_during_a_commit_is_reported(store, fault):
     store.link.is_down = True
     store.start_client()
     assert (store.status.storage_error, store.status.decision_count) == (None, 0)
+
+
+def commit_row(database, number):
+    records = Records()
+    records.tables[Table.DECISION_BLOCKS][number] = bytes(50_000)
+    records.put_section(Section.SNAPSHOT_NUMBER, number)
+    database.commit_records(records, is_durable=False)
+
+
+def read_row_ids(path):
+    return sorted(database_reader.read_records(path, set(Table)).tables[Table.DECISION_BLOCKS])
+
+
+@pytest.fixture
+def grown_database(tmp_path, monkeypatch):
+    """A database with row 1 in its file and row 2 in its log, and the file's size before row 2."""
+    monkeypatch.setattr(database_reader, "READ_RETRY_DELAYS_S", ())
+    with closing(Database(tmp_path)) as database:
+        commit_row(database, 1)
+        database.checkpoint_log()
+        size = (tmp_path / FILE_NAME).stat().st_size
+        commit_row(database, 2)
+        yield database, size
+
+
+def test_file_is_complete_without_its_log_once_the_disk_is_full(grown_database, tmp_path):
+    database, _ = grown_database
+    with fail_writes((tmp_path / FILE_NAME).stat().st_size), pytest.raises(StorageError):
+        commit_row(database, 3)
+    assert read_row_ids(shutil.copy(tmp_path / FILE_NAME, tmp_path / "copy")) == [1, 2]
+
+
+@pytest.mark.parametrize("has_failed_commit", [False, True])
+@pytest.mark.parametrize("is_disk_repaired", [False, True])
+@pytest.mark.parametrize(("name", "fault"), [each for each in RECOVERABLE_FAULTS if each[1] != "replace"])
+def test_fault_after_a_failed_checkpoint_loses_no_commit(
+    grown_database, tmp_path, name, fault, is_disk_repaired, has_failed_commit
+):
+    def fail_commit():
+        with fail_writes(size), pytest.raises(StorageError):
+            commit_row(database, 3)
+
+    database, size = grown_database
+    with fail_writes(size), pytest.raises(StorageError):
+        database.checkpoint_log()
+    if has_failed_commit:
+        fail_commit()
+    if is_disk_repaired:
+        commit_row(database, 3)
+    FILE_FAULTS[fault](tmp_path / name, None)
+    if not is_disk_repaired:
+        fail_commit()
+    commit_row(database, 3)
+    assert read_row_ids(tmp_path / FILE_NAME) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("name", [FILE_NAME, LOG_NAME])
+def test_touch_without_free_descriptors_keeps_the_log(grown_database, tmp_path, name):
+    (database, _), limits = grown_database, resource.getrlimit(resource.RLIMIT_NOFILE)
+    os.utime(tmp_path / name, (0, 0))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        with suppress(StorageError):
+            commit_row(database, 3)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    commit_row(database, 3)
+    assert read_row_ids(tmp_path / FILE_NAME) == [1, 2, 3]
+
+
+@settings(derandomize=True, deadline=None, max_examples=100)
+@given(
+    st.lists(
+        st.tuples(
+            st.sampled_from([None, *(each for each in RECOVERABLE_FAULTS if each[1] != "replace")]),
+            st.sampled_from([0, 40_000, 80_000, 130_000, 10**9]),
+            st.booleans(),
+        ),
+        max_size=12,
+    )
+)
+def test_no_sequence_of_write_errors_and_recoverable_faults_loses_a_commit(tmp_path_factory, steps):
+    directory, committed_ids = tmp_path_factory.mktemp("state"), {1, 2, 100}
+    with pytest.MonkeyPatch.context() as patch, closing(Database(directory)) as database:
+        patch.setattr(database_reader, "READ_RETRY_DELAYS_S", ())
+        commit_row(database, 1)
+        database.checkpoint_log()
+        commit_row(database, 2)
+        for number, (fault, max_file_bytes, is_checkpoint) in enumerate(steps, 3):
+            if fault is not None and (directory / fault[0]).exists():
+                FILE_FAULTS[fault[1]](directory / fault[0], None)
+            with fail_writes(max_file_bytes), suppress(StorageError):
+                if is_checkpoint:
+                    database.checkpoint_log()
+                else:
+                    commit_row(database, number)
+                    committed_ids.add(number)
+        commit_row(database, 100)
+        assert set(read_row_ids(directory / FILE_NAME)) >= committed_ids

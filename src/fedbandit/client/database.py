@@ -3,14 +3,17 @@
 Invariants:
 - A commit is atomic, and a durable commit survives power loss together with every earlier commit.
 - A commit succeeds only in files that hold every earlier one. `Records.snapshot_number` shows whether they do.
+- An incomplete checkpoint leaves a file that is valid only with its log. So a commit first allocates the space for its
+  checkpoint, and after a disk error the log stays open until a checkpoint completes.
 """
 
+import errno
 import fcntl
 import os
 import sqlite3
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -22,6 +25,7 @@ from fedbandit.protocol.errors import ConfigurationError, StorageError
 FILE_NAME = "store.sqlite3"
 _LOST_INODE = -1
 """Matches no file, because a new file can reuse the inode of the deleted one."""
+_DISK_ERRORS = (sqlite3.Error, OSError, StorageError)
 
 # A store writes a few small rows each second. Small pages and a short log bound its disk traffic and page cache.
 _WRITER_PRAGMAS = (
@@ -43,9 +47,13 @@ class Database:
         self._connection: sqlite3.Connection | None = None
         self._log_descriptor: int | None = None
         """Open with `_connection`. SQLite holds no lock on the log, so closing it releases none."""
+        self._file_descriptor: int | None = None
+        """Closed only after `_connection`, whose POSIX locks that would release."""
         self._stamps: tuple[FileStamp | None, FileStamp | None, int | None] = (None, None, None)
         """Of the open files, as of this object's last write to each. A change during a write must not enter them."""
         self._checkpointed_number = self._committed_number = 0
+        self._attempted_number = 0
+        """A commit whose sync has failed can be in the log all the same."""
         self._is_durable: bool | None = None
         self._lock_descriptor: int | None = None
         self._connection_lock = threading.RLock()
@@ -90,9 +98,11 @@ class Database:
             if is_durable != self._is_durable:
                 connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
                 self._is_durable = is_durable
+            self._attempted_number = records.snapshot_number
             with connection:
                 for table, rows in records.tables.items():
                     _write_rows(connection, table, rows)
+                self._allocate_pages(connection)
             self._committed_number = max(self._committed_number, records.snapshot_number)
 
     def checkpoint_log(self) -> bool:
@@ -101,16 +111,7 @@ class Database:
         The next commit syncs the log's new header. After a `StorageError`, the log keeps its commits.
         """
         with self._guard_write():
-            if self._connection is None:
-                return False
-            cursor = self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
-            ((is_busy, frame_count, copied_count),) = cursor.fetchall()
-            if (stamp := read_file_stamp(self._path)) is not None and stamp.inode == self._inode:
-                self._stamps = (stamp, *self._stamps[1:])
-            if is_busy or frame_count != copied_count:
-                return False
-            self._checkpointed_number = self._committed_number
-            return True
+            return self._connection is not None and self._run_checkpoint(self._connection)
 
     def close(self) -> None:
         with self._connection_lock:
@@ -124,15 +125,58 @@ class Database:
         with self._connection_lock:
             try:
                 self._check_files()
-                yield
+                try:
+                    yield
+                finally:
+                    if self._log_descriptor is not None:
+                        self._stamps = (self._stamps[0], read_file_stamp(self._log_descriptor), self._stamps[2])
                 if self._log_descriptor is not None:
-                    self._stamps = (self._stamps[0], read_file_stamp(self._log_descriptor), self._stamps[2])
                     self._check_files()
                     if self._connection is None:
                         self._connect()
-            except (sqlite3.Error, OSError, StorageError) as error:
-                self._disconnect()
+            except _DISK_ERRORS as error:
+                with suppress(*_DISK_ERRORS):  # The connection then stays open.
+                    self._disconnect_after_error()
                 raise StorageError(f"cannot write {self._path}: {error}") from error
+
+    def _disconnect_after_error(self) -> None:
+        if self._log_descriptor is not None:
+            self._check_files()
+            if self._connection is not None and not self._run_checkpoint(self._connection):
+                return
+        self._disconnect()
+
+    def _allocate_pages(self, connection: sqlite3.Connection) -> None:
+        """Extend the file to the open transaction's size. SQLite ignores the pages beyond its header's page count."""
+        assert self._file_descriptor is not None
+        page_count, page_size = (connection.execute(f"PRAGMA page_{each}").fetchone()[0] for each in ("count", "size"))
+        stamp = read_file_stamp(self._file_descriptor)
+        if stamp is None or stamp != self._stamps[0]:
+            return
+        zeros = bytes(max(0, page_count * page_size - stamp.size))  # Its length depends on outcomes, so no call may.
+        written_count = os.write(self._file_descriptor, zeros)
+        new_stamp = read_file_stamp(self._file_descriptor)
+        if written_count and new_stamp is not None and new_stamp.size == stamp.size + written_count:
+            self._stamps = (new_stamp, *self._stamps[1:])
+        if written_count < len(zeros):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def _run_checkpoint(self, connection: sqlite3.Connection) -> bool:
+        """Return False if a reader has kept a part of the log from being copied."""
+        is_complete = False
+        try:
+            ((is_busy, frame_count, copied_count),) = connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+            is_complete = not is_busy and frame_count == copied_count
+        finally:
+            if (stamp := read_file_stamp(self._path)) is not None and stamp.inode == self._inode:
+                self._stamps = (stamp, *self._stamps[1:])
+            if is_complete:
+                self._checkpointed_number = self._committed_number
+            else:  # A mix of old and new pages can lack the row with the number.
+                with suppress(StorageError):
+                    number = self._read_number_once(ReadMode.WITHOUT_LOG)
+                    self._checkpointed_number = min(self._checkpointed_number, number)
+        return is_complete
 
     def _read_stamps(self) -> tuple[FileStamp | None, FileStamp | None, int | None]:
         """Readers write to the shared index, so only its inode counts."""
@@ -142,11 +186,15 @@ class Database:
     def _check_files(self) -> None:
         """Disconnect if another program has changed a file. `_connect` then checks that no commit is missing.
 
-        The disconnection copies the log into the file, also from the descriptor of a deleted log.
+        A deleted log exists only while it is open, so it is first copied into the file.
         """
         if self._log_descriptor is not None and (stamps := self._read_stamps()) != self._stamps:
-            if not self._is_log_valid(*stamps[:2], read_file_stamp(self._log_descriptor)):
+            assert self._connection is not None
+            open_log_stamp = read_file_stamp(self._log_descriptor)
+            if not self._is_log_valid(*stamps[:2], open_log_stamp):
                 os.ftruncate(self._log_descriptor, 0)  # Otherwise SQLite would mix the pages of two states.
+            elif stamps[1] != open_log_stamp and not self._run_checkpoint(self._connection):
+                raise OSError("its log was deleted, and a reader delays the checkpoint")
             self._disconnect()
         self._check_inode()
 
@@ -158,22 +206,28 @@ class Database:
             return file_stamp is None or log_stamp != open_log_stamp
         if file_stamp != self._stamps[0]:
             number = self._read_snapshot_number(ReadMode.WITHOUT_LOG)
-            if not self._checkpointed_number <= number <= self._committed_number:
+            if number < 0:
+                return self._is_intact_with_log()
+            if number < self._checkpointed_number or number > max(self._committed_number, self._attempted_number):
                 return False
         if open_log_stamp == self._stamps[1]:
             return True
-        return self._read_snapshot_number(reader.select_owner_mode(self._path)) == self._committed_number
+        return self._is_latest_number(self._read_snapshot_number(reader.select_owner_mode(self._path)))
+
+    def _is_intact_with_log(self) -> bool:
+        mode = reader.select_owner_mode(self._path)
+        number = _read_unless_damaged(lambda: reader.read_tables(self._path, set(Table), mode).snapshot_number)
+        return self._is_latest_number(number)
+
+    def _is_latest_number(self, number: int) -> bool:
+        return self._committed_number <= number <= max(self._committed_number, self._attempted_number)
 
     def _read_snapshot_number(self, mode: ReadMode) -> int:
-        """Return -1 if the file is unreadable."""
+        return _read_unless_damaged(lambda: self._read_number_once(mode))
 
-        def read_number() -> int:
-            with reader.convert_read_errors(self._path), reader.open_reader(self._path, mode) as connection:
-                return reader.read_snapshot_number(connection, self._path)
-
-        with suppress(StorageError):
-            return reader.retry_read(read_number)
-        return -1
+    def _read_number_once(self, mode: ReadMode) -> int:
+        with reader.convert_read_errors(self._path), reader.open_reader(self._path, mode) as connection:
+            return reader.read_snapshot_number(connection, self._path)
 
     def _check_snapshot_number(self, connection: sqlite3.Connection) -> None:
         if reader.read_snapshot_number(connection, self._path) < self._committed_number:
@@ -224,24 +278,27 @@ class Database:
             statements = "".join(f"{reader.define_table(table)};" for table in new_tables)
             connection.executescript(f"BEGIN; {statements} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
         self._log_paths = reader.resolve_log_paths(self._path)
+        self._file_descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND)
         self._log_descriptor = os.open(self._log_paths[0], os.O_WRONLY)
-        self._stamps = self._read_stamps()
+        file_stamp, _, index_inode = stamps = self._read_stamps()
+        self._stamps = (file_stamp, read_file_stamp(self._log_descriptor), index_inode or _LOST_INODE)
         self._check_inode()
-        if None in self._stamps:
+        if None in stamps:
             raise OSError("its log or the log's index was deleted while it was being opened")
         return connection
 
     def _verify_and_disconnect(self) -> None:
-        with suppress(OSError):  # The next commit reports it.
+        with suppress(*_DISK_ERRORS):  # The next commit reports it.
             self._check_files()
         self._disconnect()
 
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
-        if self._log_descriptor is not None:
-            os.close(self._log_descriptor)
-        self._connection = self._log_descriptor = self._is_durable = None
+        for descriptor in (self._file_descriptor, self._log_descriptor):
+            if descriptor is not None:
+                os.close(descriptor)
+        self._connection = self._file_descriptor = self._log_descriptor = self._is_durable = None
 
 
 _databases: weakref.WeakSet[Database] = weakref.WeakSet()
@@ -269,6 +326,17 @@ os.register_at_fork(
     after_in_parent=lambda: _finish_fork(is_child=False),
     after_in_child=lambda: _finish_fork(is_child=True),
 )
+
+
+def _read_unless_damaged(read_number: Callable[[], int]) -> int:
+    """Return -1 if the content is damaged. An I/O error says nothing about the content, and raises `StorageError`."""
+    try:
+        return reader.retry_read(read_number)
+    except StorageError as error:
+        code = getattr(error.__cause__, "sqlite_errorcode", 0) & 0xFF
+        if isinstance(error.__cause__, OSError) or code in (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN):
+            raise
+        return -1
 
 
 def _write_rows(connection: sqlite3.Connection, table: Table, rows: dict[int, bytes | None]) -> None:
