@@ -124,18 +124,37 @@ export class Terminal {
   }
 
   #selectFromRanking() {
-    const { offers, requestedS, restoredUnixTimeS, store_tag, view_version } = this.#ranking;
+    const { offers, store_tag, view_version, allowed } = this.#ranking;
+    const [minAgeS, isClockBehind] = this.#measureAge();
+    const hasEnded = (offer) => offer.ends_in_s !== null && (isClockBehind || minAgeS >= offer.ends_in_s);
+    const isBlocked = readBlocklist(this.#options.blocklistPath ?? this.#findAgentBlocklist());
+    const allowedIds = new Set((allowed?.offers ?? offers).filter((each) => !hasEnded(each)).map((each) => each.offer_id));
+    const offer = offers.find((each) => !hasEnded(each) && allowedIds.has(each.offer_id) && !isBlocked(each.offer_id));
+    const view_age_s = view_version && this.#ranking.view_age_s + minAgeS;
+    if (!offer) return { decision_id: null, offer_id: null, coupon_code: null, view_version, view_age_s };
+    if (this.#offlineCount % 100 === 0) this.#offlinePrefix = `t${store_tag}${drawHex(5)}`;
+    const index = this.#offlineCount++ % 100;
+    const decision_id = `${this.#offlinePrefix}-${index}:${offer.offer_id}`;
+    const coupon_code = formatOfflineCouponCode(this.#offlinePrefix.slice(1), index);
+    this.#queuedReports.push({ decision_id });
+    return { decision_id, offer_id: offer.offer_id, coupon_code, view_version, view_age_s };
+  }
+
+  // Returns the ranking's age, and whether it is only a lower bound, because the wall clock has gone back.
+  #measureAge() {
+    const { requestedS, restoredUnixTimeS } = this.#ranking;
     const measuredAgeS = uptime() - requestedS;
     const wallAgeS = restoredUnixTimeS === undefined ? measuredAgeS : Date.now() / 1000 - restoredUnixTimeS;
-    const ageS = wallAgeS < measuredAgeS - WALL_CLOCK_TOLERANCE_S ? Infinity : Math.max(measuredAgeS, wallAgeS);
-    const hasEnded = (offer) => offer.ends_in_s !== null && ageS >= offer.ends_in_s;
-    const isBlocked = readBlocklist(this.#options.blocklistPath ?? this.#findAgentBlocklist());
-    const offer = offers.find((each) => !hasEnded(each) && !isBlocked(each.offer_id));
-    if (!offer) return { decision_id: null, offer_id: null, view_version };
-    if (this.#offlineCount % 100 === 0) this.#offlinePrefix = `t${store_tag}${drawHex(5)}`;
-    const decision_id = `${this.#offlinePrefix}-${this.#offlineCount++ % 100}:${offer.offer_id}`;
-    this.#queuedReports.push({ decision_id });
-    return { decision_id, offer_id: offer.offer_id, view_version };
+    return [Math.max(measuredAgeS, wallAgeS), wallAgeS < measuredAgeS - WALL_CLOCK_TOLERANCE_S];
+  }
+
+  // An agent that cannot save never adopts a newer view, but it receives recalls.
+  async #refreshAllowedOffers(timeoutMs) {
+    const [ranking, [ageS]] = [this.#ranking, this.#measureAge()];
+    const { catalogue_version, offers } = await this.#callAgent("/v2/allowed-offers", undefined, timeoutMs);
+    if (isOlder(catalogue_version, ranking.allowed?.catalogue_version ?? ranking.view_version)) return;
+    const addAge = (offer) => (offer.ends_in_s === null ? offer : { ...offer, ends_in_s: offer.ends_in_s + ageS });
+    ranking.allowed = { catalogue_version, offers: offers.map(addAge) };
   }
 
   #findAgentBlocklist() {
@@ -147,7 +166,10 @@ export class Terminal {
   async #refreshRanking(timeoutMs, headers) {
     const [requestedS, knownVersion] = [uptime(), this.#ranking.view_version];
     const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs, headers), this.#ranking];
-    if (isOlder(reply.view_version, knownVersion)) throw new Error("its view is older than the terminal's");
+    if (isOlder(reply.view_version, knownVersion)) {
+      await this.#refreshAllowedOffers(timeoutMs);
+      throw new Error("its view is older than the terminal's");
+    }
     const [[instanceId, number], previousRevision] = [reply.offers_revision, previous.offers_revision];
     const isOvertaken = instanceId === previousRevision?.[0] && number < previousRevision[1];
     if (isOvertaken || isOlder(reply.view_version, previous.view_version)) return;
@@ -221,6 +243,18 @@ function buildHeaders() {
 
 function drawHex(byteCount) {
   return randomBytes(byteCount).toString("hex");
+}
+
+// Crockford's base 32 of the prefix, the offline flag and a 14-bit index, then a check digit over GF(32).
+function formatOfflineCouponCode(prefix, index) {
+  const number = (BigInt(`0x${prefix}`) << 15n) | BigInt(0x4000 | index);
+  const digits = [...number.toString(32).padStart(19, "0")].map((each) => parseInt(each, 32));
+  let checkDigit = 0;
+  for (const digit of digits) {
+    checkDigit = (checkDigit ^ digit) << 1;
+    if (checkDigit & 32) checkDigit ^= 0b100101;
+  }
+  return [...digits, checkDigit].map((each) => "0123456789ABCDEFGHJKMNPQRSTVWXYZ"[each]).join("");
 }
 
 function isOlder(version, other) {

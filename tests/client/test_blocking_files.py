@@ -136,9 +136,46 @@ def test_hung_disk_is_reported_obeys_recalls_and_recovers(open_client, gate, coo
 def test_close_raises_on_a_hung_disk(open_client, gate, monkeypatch):
     client = open_client(create_gated_class(gate))
     monkeypatch.setattr(state_writer, "DISK_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(store_client, "CLOSE_TIMEOUT_S", 1.0)
     gate.opened.clear()
-    with pytest.raises(StorageError, match="are lost"):
+    with pytest.raises(StorageError, match="has not saved"):
         client.close()
+
+
+@pytest.mark.parametrize("method_name", ["commit_records", "close"])
+def test_close_waits_for_a_slow_disk_and_unlocks_the_directory(open_client, monkeypatch, method_name):
+    def call_slowly(*arguments, **options):
+        time.sleep(0.5)
+        method(*arguments, **options)
+
+    client, method = open_client(), getattr(Database, method_name)
+    with monkeypatch.context() as patch:
+        patch.setattr(state_writer, "DISK_TIMEOUT_S", 0.01)
+        patch.setattr(Database, method_name, call_slowly)
+        decision_id = record_redemption(client)
+        client.close()
+    assert open_client().record_outcome(decision_id, True) is OutcomeResult.DUPLICATE
+
+
+def test_recalls_arrive_while_a_commit_waits_for_the_disk(coordinator, tmp_path, gate, monkeypatch):
+    monkeypatch.setattr(engine, "PERSIST_INTERVAL_REAL_S", 0.05)
+    monkeypatch.setattr(state_writer, "DISK_TIMEOUT_S", 1_000.0)
+    monkeypatch.setattr(store_client, "HttpsTransport", lambda config: FakeLink(coordinator))
+    with create_gated_class(gate)(create_config(), tmp_path) as client:
+        wait_until(lambda: client.get_status().view_version)
+        version = client.get_status().view_version
+        gate.opened.clear()
+        try:
+            client.request_sync()
+            wait_until(gate.reached.is_set)
+            for offer_id in ("apple", "bread"):
+                coordinator.apply_change(UpdateOffers((offer_id,), is_paused=True))
+                wait_until(lambda offer_id=offer_id: client.select_offer([offer_id]).offer_id is None)
+            assert client.get_status().view_version == version
+        finally:
+            gate.opened.set()
+        wait_until(lambda: client.get_status().view_version > version)  # The view from before both recalls.
+        assert client.select_offer(["apple", "bread"]).offer_id is None
 
 
 def test_step_that_does_not_complete_is_reported_and_close_raises(open_client, gate, monkeypatch):

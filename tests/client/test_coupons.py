@@ -1,6 +1,7 @@
 """Coupon codes, and outcomes that are reported in another store."""
 
 import itertools
+import shutil
 from contextlib import suppress
 
 import msgspec
@@ -162,3 +163,26 @@ def test_any_settlement_file_is_read_or_refused(tmp_path_factory, content):
     path.write_bytes(b"coupon_code,redeemed\n" + content)
     with suppress(InputError):
         assert all(len(each.coupon_code) == CODE_LENGTH for each in read_settlement(path, "utf-8"))
+
+
+@pytest.fixture
+def import_arguments(tmp_path, tls_files):
+    """For one coupon of a stopped store that has a decision log."""
+    config_path, csv_path = tmp_path / "store.toml", tmp_path / "coupons.csv"
+    config_path.write_bytes(msgspec.toml.encode(create_config(ca_certificate=tls_files.ca_path.read_text())))
+    with StoreClient.open(config_path, start_thread=False, decision_log_path=tmp_path / "log") as client:
+        csv_path.write_text(f"coupon_code\n{client.select_offer().coupon_code}\n")
+    return "import", csv_path, config_path
+
+
+def test_import_into_a_stopped_store_appends_to_its_decision_log(import_arguments, tmp_path):
+    for expected in ("1 recorded", "1 already recorded"):
+        assert expected in run_command(*import_arguments).stdout
+        assert (tmp_path / "log").read_text().count('"outcome"') == 1
+
+
+def test_import_creates_no_state(import_arguments, tmp_path):
+    """The agent restores its token only into a new state."""
+    shutil.rmtree(tmp_path / "state")
+    assert "nothing was imported" in run_command(*import_arguments).stderr
+    assert not (tmp_path / "state").exists()

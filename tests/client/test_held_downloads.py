@@ -264,3 +264,12 @@ def test_holds_on_a_slow_link_keep_its_timeout(store):
     for _ in range(1_000):
         store.run_for(0.5)
         assert store.status.last_error is None
+
+
+def test_recall_reaches_a_store_whose_copy_ends_its_holds(store):
+    store.link.max_hold_s = 0.5
+    for is_paused in (True, False) * 4:
+        store.run_for(3)
+        pause_bread(store, is_paused)
+        store.run_for(7)
+        assert is_bread_active(store) != is_paused

@@ -15,6 +15,7 @@ from fedbandit.cli.main import main
 from fedbandit.client.agent import api
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.client.agent.terminal_state import TerminalStateFile
+from fedbandit.client.coupon_codes import format_coupon_code
 from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.protocol.errors import StorageError
 from tests.client.harness import Store, fail_writes
@@ -396,3 +397,38 @@ def test_terminal_decides_without_a_free_file_descriptor(open_terminal):
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     assert not decision.decision_id.startswith("t")
+
+
+def recall_at_an_agent_without_a_view(store, agent, offer_ids):
+    store.client.close()
+    shutil.rmtree(store.directory)
+    store.coordinator.apply_change(UpdateOffers(offer_ids, is_paused=True))
+    with fail_writes():
+        store.start_client()
+    agent.client = store.client
+    assert store.status.view_version is None
+
+
+def test_terminal_obeys_the_recalls_of_an_agent_with_an_older_view(store, agent, open_terminal):
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        version = terminal.select_offer().view_version
+    recall_at_an_agent_without_a_view(store, agent, ("apple", "bread"))
+    for agent.is_down in (False, True):
+        with open_terminal() as terminal:
+            wait_until(lambda: len(terminal.select_offers(3)) == 1)
+            decision = terminal.select_offer()
+        assert (decision.offer_id, decision.view_version) == ("cheese", version)
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+def test_javascript_offline_decision_obeys_recalls_and_has_an_age_and_a_code(store, agent, tmp_path):
+    command = ["node", EXAMPLE_PATH, agent.url, tmp_path / "terminal.json"]
+    store.run_for(30)
+    first = json.loads(subprocess.check_output(command))
+    recall_at_an_agent_without_a_view(store, agent, (first["offer_id"],))
+    for agent.is_down in (False, True):
+        decision = json.loads(subprocess.check_output(command))
+        assert decision["offer_id"] not in (None, first["offer_id"])
+        assert decision["coupon_code"] == format_coupon_code(decision["decision_id"])
+        assert decision["view_age_s"] >= 30

@@ -193,7 +193,7 @@ class Database:
             open_log_stamp = read_file_stamp(self._log_descriptor)
             if not self._is_log_valid(*stamps[:2], open_log_stamp):
                 os.ftruncate(self._log_descriptor, 0)  # Otherwise SQLite would mix the pages of two states.
-            elif stamps[1] != open_log_stamp and not self._run_checkpoint(self._connection):
+            elif not self._run_checkpoint(self._connection) and stamps[1] != open_log_stamp:
                 raise OSError("its log was deleted, and a reader delays the checkpoint")
             self._disconnect()
         self._check_inode()

@@ -21,11 +21,11 @@ from fedbandit.client.offer_codes import OfferCodes
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import OpenDecisions
 from fedbandit.client.records import Records, Section, Table
-from fedbandit.client.results import Decision, OutcomeResult, RankedOffer
+from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer
 from fedbandit.client.shared_decisions import SharedDecision, SharedDecisions
 from fedbandit.client.timeline import Timeline
 from fedbandit.client.traffic import Traffic
-from fedbandit.client.views import DecodedView
+from fedbandit.client.views import DecodedView, LatestCatalogue
 from fedbandit.client.withholding import Withholding, restrict_catalogue
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
@@ -64,7 +64,7 @@ class Decider:
         self._decision_log = decision_log
         self._initial_catalogue = catalogue
         self._blocklist = blocklist
-        self._latest_catalogue: Catalogue | None = None
+        self._latest_catalogue: LatestCatalogue | None = None
         self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
         self._next_learner_save_s = -math.inf
         self._saved_plan = b""
@@ -209,6 +209,17 @@ class Decider:
             offers = [self._offers[offer_id] for offer_id in ranking]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
 
+    def get_allowed_offers(self) -> AllowedOffers:
+        if (latest := self._latest_catalogue) is None:
+            return AllowedOffers(None, [])
+        campaign_s, withholding = self._timeline.get_campaign_s(), self._create_withholding(latest.catalogue)
+        offers = [
+            RankedOffer(offer.offer_id, withholding.get_remaining_s(offer, campaign_s))
+            for offer in withholding.pause_offers(campaign_s).offers
+            if offer.is_active(campaign_s)
+        ]
+        return AllowedOffers(latest.version, offers)
+
     def describe_withholding(self) -> list[str]:
         """Return the errors about offers that are withheld, or should be."""
         lines = self._withholding.unmatched_lines
@@ -242,13 +253,13 @@ class Decider:
             self.view, self._timeline.missing_s = view, 0.0
             self._apply_offers()
 
-    def recall_offers(self, catalogue: Catalogue) -> None:
-        """Until the next call, serve only what `catalogue` allows too. No view is newer than `catalogue`."""
+    def recall_offers(self, latest: LatestCatalogue) -> None:
+        """Until the next call, serve only what `latest` allows too. No view is newer than `latest`."""
         with self._lock:
-            if catalogue is not self._latest_catalogue:
-                self._latest_catalogue = catalogue
-                if restrict_catalogue(self._get_catalogue(), catalogue) is not self._restricted_catalogue:
-                    self._apply_offers()
+            previous, self._latest_catalogue = self._latest_catalogue, latest
+            is_new = previous is None or latest.catalogue is not previous.catalogue
+            if is_new and restrict_catalogue(self._get_catalogue(), latest.catalogue) is not self._restricted_catalogue:
+                self._apply_offers()
 
     def apply_blocklist(self) -> None:
         with self._lock:
@@ -422,13 +433,18 @@ class Decider:
     def _get_catalogue(self) -> Catalogue:
         return self._initial_catalogue if self.view is None else self.view.catalogue
 
+    def _create_withholding(self, catalogue: Catalogue) -> Withholding:
+        view, timeline = self.view, self._timeline
+        view_time_s = -math.inf if view is None else view.confirmed_s + timeline.campaign_offset_s - timeline.missing_s
+        return Withholding(catalogue, view_time_s, self._blocklist)
+
     def _set_offers(self, campaign_s: float) -> None:
         """Make the learner, the planner and `_windows_s` agree on the offers that are active at `campaign_s`."""
         view, timeline = self.view, self._timeline
         catalogue, model = self._get_catalogue(), None if view is None else view.model
-        self._restricted_catalogue = catalogue = restrict_catalogue(catalogue, self._latest_catalogue or catalogue)
-        view_time_s = -math.inf if view is None else view.confirmed_s + timeline.campaign_offset_s - timeline.missing_s
-        self._withholding = Withholding(catalogue, view_time_s, self._blocklist)
+        if self._latest_catalogue is not None:
+            catalogue = restrict_catalogue(catalogue, self._latest_catalogue.catalogue)
+        self._restricted_catalogue, self._withholding = catalogue, self._create_withholding(catalogue)
         catalogue = self._withholding.pause_offers(campaign_s)
         is_unchanged = (
             self._applied is not None

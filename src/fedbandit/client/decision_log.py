@@ -8,6 +8,8 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.client.arguments import JSON_ENCODER
+from fedbandit.client.overflow_file import read_saved_records
+from fedbandit.client.records import Section
 
 MAX_BUFFERED_EVENT_COUNT = 1_000_000
 MAX_UNWRITTEN_BYTES = 64 * 1024 * 1024
@@ -33,7 +35,7 @@ class _WithdrawalEvent(msgspec.Struct, tag_field="event", tag="withdrawal", gc=F
 
 class DecisionLog:
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self.path = path
         self._events: deque[_DecisionEvent | _OutcomeEvent | _WithdrawalEvent] = deque(maxlen=MAX_BUFFERED_EVENT_COUNT)
         self._unwritten = bytearray()
         self._dropped_count = 0
@@ -49,7 +51,7 @@ class DecisionLog:
         self._events.append(_WithdrawalEvent(time_s, decision_id))
 
     def report_blocked_write(self) -> None:
-        self.error = f"cannot write the decision log {self._path}: the write does not return"
+        self.error = f"cannot write the decision log {self.path}: the write does not return"
 
     def write_events(self) -> None:
         """Append whole lines only. Events that cannot be written wait in memory, up to `MAX_UNWRITTEN_BYTES`."""
@@ -64,14 +66,14 @@ class DecisionLog:
                 self._append_unwritten()
             errors = []
         except OSError as error:
-            errors = [f"cannot write the decision log {self._path}: {error.strerror}"]
+            errors = [f"cannot write the decision log {self.path}: {error.strerror}"]
         if self._dropped_count:
-            errors.append(f"the decision log {self._path} lacks at least {self._dropped_count} events")
+            errors.append(f"the decision log {self.path} lacks at least {self._dropped_count} events")
         self.error = "; ".join(errors) or None
 
     def _append_unwritten(self) -> None:
         """Open the file for each write, so that it can be rotated. Read access would keep a pipe from breaking."""
-        descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        descriptor = os.open(self.path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         written_count = 0
         try:
             size = os.fstat(descriptor).st_size
@@ -88,5 +90,11 @@ class DecisionLog:
             os.close(descriptor)
 
     def _read_byte(self, offset: int) -> bytes:
-        with self._path.open("rb") as file:
+        with self.path.open("rb") as file:
             return os.pread(file.fileno(), 1, offset)
+
+
+def read_decision_log_path(state_directory: Path) -> Path | None:
+    """Return the decision log of the store's last start, or raise `StorageError`."""
+    path = read_saved_records(state_directory, ()).decode_section(Section.DECISION_LOG_PATH, bytes)
+    return Path(os.fsdecode(path)) if path else None

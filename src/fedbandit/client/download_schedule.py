@@ -26,6 +26,8 @@ MAX_HOLD_LIMIT_REAL_S = 20.0
 """With the grace period and the next request, a recall bypasses a hung replica within 30 s."""
 HOLD_LIMIT_GROWTH = 1.02
 RECALL_POLL_INTERVAL_REAL_S = 15.0
+DISPLACED_HOLD_INTERVAL_REAL_S = 5.0
+"""Copies of a store end each other's holds on a replica. This bounds both their traffic and the delay of a recall."""
 
 
 class DownloadSchedule:
@@ -82,9 +84,10 @@ class DownloadSchedule:
         self._bucket_full_s = min(max(self._bucket_full_s, now_s), empty_s) + cost_s
         self._pause_end_s = -math.inf
 
-    def record_unchanged_view(self, hold: Hold, sent_s: float) -> None:
+    def record_unchanged_view(self, hold: Hold, sent_s: float, *, was_held: bool = False) -> None:
         """A replica that is full answers at once, and the store then asks again only when the hold would have ended."""
-        self._pause_end_s = sent_s + hold.timeout_s * self._clock.scale
+        interval_s = min(hold.timeout_s, DISPLACED_HOLD_INTERVAL_REAL_S) if was_held else hold.timeout_s
+        self._pause_end_s = sent_s + interval_s * self._clock.scale
         self._hold_limit_real_s = min(MAX_HOLD_LIMIT_REAL_S, self._hold_limit_real_s * HOLD_LIMIT_GROWTH)
         self._was_hold_lost = False
 

@@ -30,6 +30,7 @@ from fedbandit.client.exchanger import Exchanger, Result
 from fedbandit.client.failover import Failover
 from fedbandit.client.file_task import FileTask
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
+from fedbandit.client.recall_poller import RecallPoller
 from fedbandit.client.records import Records, Section
 from fedbandit.client.releases import ReleaseTable
 from fedbandit.client.results import ReachedLimit, SaveProgress, StoreStatus
@@ -69,6 +70,7 @@ STEP_PADDING_PER_REPLY_BYTE_REAL_S = 5e-7
 class Dependencies:
     clock: Clock
     transport: Transport
+    recall_poller: RecallPoller | None
     create_sampler: Callable[[], Sampler]
     random_source: random.Random
     create_planner: Callable[[bytes | None], StorePlanner]
@@ -109,6 +111,9 @@ class Engine:
         self._unsaved = Records() if self._database is None else self._database.recovered
         self._is_durable_commit_due = bool(self._unsaved.tables)
         self._unsaved.put_section(Section.STORE_ID, config.store_id)
+        log_path = b"" if dependencies.decision_log is None else bytes(dependencies.decision_log.path)
+        if log_path != (saved.decode_section(Section.DECISION_LOG_PATH, bytes) or b""):
+            self._unsaved.put_section(Section.DECISION_LOG_PATH, log_path)
         self.reply_descriptor: int | None = None
         """When it is readable, the next step is due."""
         self.padding_end_s = -math.inf
@@ -150,12 +155,13 @@ class Engine:
             blocklist=dependencies.blocklist,
             decision_log=dependencies.decision_log,
         )
+        self._failover = Failover(config.replica_urls, dependencies.random_source, clock.scale)
         self.synchronizer = Synchronizer(
             config.store_id,
             is_masking=config.privacy.aggregator_key is not None,
             uploader=self._uploader,
             accountant=self._accountant,
-            failover=Failover(config.replica_urls, dependencies.random_source, clock.scale),
+            failover=self._failover,
             schedule=DownloadSchedule(
                 clock,
                 config.min_download_interval_s,
@@ -290,6 +296,7 @@ class Engine:
     def _start_slot(self, now_s: float) -> None:
         self._next_persist_s = self._find_snapshot_after_s(now_s)
         self._timeline.follow_wall_clock()
+        self._recall_offers()
         self._renew_budget()
         self._blocklist_task.run_unless_busy()
         if self._blocklist_task.is_blocked and self._dependencies.blocklist.mark_unreadable("the read does not return"):
@@ -321,6 +328,9 @@ class Engine:
         """Return the real seconds until the next snapshot."""
         assert self._database is not None
         if (now_s := self._timeline.get_elapsed_s()) >= self._next_persist_s:
+            if (poller := self._dependencies.recall_poller) is not None:
+                is_exhausted = not self._accountant.budget_left
+                poller.count_blocked_slot(now_s, self._failover.replica_url, is_budget_exhausted=is_exhausted)
             self._start_slot(now_s)
             self._take_snapshot(now_s)
         if self._database.write_overflow(self._unsaved):
@@ -429,6 +439,8 @@ class Engine:
             return
         (status, body), change_count = result.reply, self._unsaved.change_count
         self.synchronizer.handle_reply(request, status, body, now_s)
+        if self._dependencies.recall_poller is not None and request.release is None:
+            self._dependencies.recall_poller.record_download(now_s)
         self._recall_offers()
         self._padding_real_s = max(self._padding_real_s, self._get_step_padding_real_s())  # For a larger catalogue.
         self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * len(body)
@@ -439,8 +451,10 @@ class Engine:
             self._schedule_download(max(request.sent_s, -math.inf if view is None else view.confirmed_s))
 
     def _recall_offers(self) -> None:
-        if (latest := self.synchronizer.latest_catalogue) is not None:
-            self.decider.recall_offers(latest.catalogue)
+        poller = self._dependencies.recall_poller
+        candidates = (self.synchronizer.latest_catalogue, None if poller is None else poller.latest_catalogue)
+        if (latest := max(filter(None, candidates), key=lambda each: each.version, default=None)) is not None:
+            self.decider.recall_offers(latest)
 
     def _advance_plan(self, now_s: float) -> None:
         earliest_seal_s = self._get_earliest_seal_s()

@@ -40,6 +40,8 @@ class Section(enum.IntEnum):
     MARKER = 14
     LATE_REDEMPTION_COUNT = 40
     LATEST_CATALOGUE = 60
+    DECISION_LOG_PATH = 71
+    """Of the last start, for `coupons import`."""
     SNAPSHOT_NUMBER = 90
     FIRST_LAST_CHECKOUT = 10_000
     """Starts the range of `last_checkouts`, which has one row for each stream."""

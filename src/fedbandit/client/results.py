@@ -38,6 +38,13 @@ class RankedOffer(msgspec.Struct, frozen=True):
     """Until its end date or `max_view_age_s`. Relative, so that it holds on a terminal whose clock is wrong."""
 
 
+class AllowedOffers(msgspec.Struct, frozen=True):
+    """What the newest catalogue that a store has received allows, even if the store cannot use that view."""
+
+    catalogue_version: ViewVersion | None
+    offers: list[RankedOffer]
+
+
 class SaveProgress(msgspec.Struct, frozen=True):
     """Counts one process's snapshots, which follow a schedule that depends on no outcome."""
 

@@ -41,6 +41,8 @@ class StateWriter:
         self._overflow_worker = Worker("fedbandit-overflow", is_threaded=is_threaded)
         self._committed_number = self._snapshot_number = self._timeout_count = 0
         self._has_overflow = self._is_timeout_disabled = False
+        self.is_closing = False
+        """Any thread may set it. No later commit could repeat a call that timed out, so calls then have no timeout."""
         self.recovered = Records()
         """The part of `load_records` that is not committed yet."""
 
@@ -98,15 +100,14 @@ class StateWriter:
         return bool(wait([future], QUICK_IO_TIMEOUT_S).done) and future.exception() is None
 
     def close(self) -> None:
-        """On a hung disk, the state directory stays locked until the outstanding call completes."""
-        is_blocked = self._database_worker.is_busy
+        """Return once the state directory is unlocked, however long the disk takes."""
         futures = [
             self._overflow_worker.submit_call(lambda: None) if self._overflow_worker.is_busy else None,
             self._database_worker.submit_call(self._database.close),
         ]
         self._database_worker.close()
         self._overflow_worker.close()
-        wait(filter(None, futures), 0.0 if is_blocked else DISK_TIMEOUT_S)
+        wait(filter(None, futures))
 
     def _number_snapshot(self, unsaved: Records) -> Records:
         self._snapshot_number += 1
@@ -117,14 +118,14 @@ class StateWriter:
     def _run_call(self, function: Callable[[], T], on_wait: OnWait = lambda: QUICK_IO_TIMEOUT_S) -> T:
         if self._is_timeout_disabled:
             return function()
-        if self._database_worker.is_busy:
+        if self._database_worker.is_busy and not self.is_closing:
             on_wait()
             raise StorageError(f"cannot access {self._path}: an earlier call has not completed")
         future, timeout_s = self._database_worker.submit_call(function), DISK_TIMEOUT_S * 2**self._timeout_count
         delay_s = waited_s = QUICK_IO_TIMEOUT_S  # A clock would also count a suspend of the process.
         while not wait([future], delay_s).done:
             delay_s = on_wait()
-            if waited_s >= timeout_s:
+            if waited_s >= timeout_s and not self.is_closing:
                 self._timeout_count += 1
                 raise StorageError(f"cannot access {self._path}: the disk has not responded within {timeout_s:.0f} s")
             waited_s += delay_s

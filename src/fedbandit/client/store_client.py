@@ -23,8 +23,9 @@ from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.process_hooks import ProcessHooks
+from fedbandit.client.recall_poller import RecallPoller
 from fedbandit.client.records import Records
-from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
+from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
 from fedbandit.client.state_writer import StateWriter
 from fedbandit.client.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.uploader import Uploader
@@ -86,9 +87,11 @@ class StoreClient:
                 default_planner.restore_state(state)
             return default_planner
 
+        can_poll = transport is None and start_thread and config.download_mode == "held"
         self._dependencies = Dependencies(
             clock=clock,
             transport=transport or HttpsTransport(config),
+            recall_poller=RecallPoller(config, HttpsTransport(config)) if can_poll else None,
             create_sampler=lambda: sampler or self.noise_pool_class().add_noise,
             random_source=random_source,
             create_planner=create_planner,
@@ -204,6 +207,11 @@ class StoreClient:
         self._process.check_owner()
         return self._decider.get_ranking()
 
+    def get_allowed_offers(self) -> AllowedOffers:
+        """For a terminal whose view is newer than this store's."""
+        self._process.check_owner()
+        return self._decider.get_allowed_offers()
+
     def request_sync(self) -> None:
         """Contact the coordinator now, for example when the link returns. Never call it in reaction to an outcome."""
         self._process.check_owner()
@@ -232,7 +240,7 @@ class StoreClient:
         if self._has_close_returned or self._process.is_inherited:
             return
         with self._decider.refuse_calls():
-            self._is_closed = True
+            self._is_closed = self._writer.is_closing = True
             self._wakeup.interrupt_wait()
             if not self._dependencies.is_threaded:
                 self._save_and_release()
@@ -243,7 +251,7 @@ class StoreClient:
         self._has_close_returned = True
         self._process.cancel_exit_hook()
         if not self._is_finished:
-            raise StorageError(f"the background thread has not saved the state within {CLOSE_TIMEOUT_S:.0f} s")
+            raise StorageError(f"the background thread has not saved and released the state in {CLOSE_TIMEOUT_S:.0f} s")
         if self._close_error is not None:
             raise self._close_error
         if (decision_log := self._dependencies.decision_log) is not None and decision_log.error is not None:
@@ -281,6 +289,8 @@ class StoreClient:
         except Exception as error:
             self._close_error = error
         self._is_finished = True
+        if self._dependencies.recall_poller is not None:
+            self._dependencies.recall_poller.close()
 
     def _run_thread(self) -> None:
         self._run_steps()

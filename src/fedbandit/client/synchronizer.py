@@ -220,14 +220,14 @@ class Synchronizer:
         is_unchanged = previous is not None and view.known == previous.known
         if hold is not None and request.is_heartbeat and is_unchanged:
             self._check_version(view.version)
-            self.schedule.record_unchanged_view(hold, request.sent_s)
+            self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
             if view.version.epoch > self._uploader.epoch:
                 self.schedule.request_download()
             return
         self._observe_ledger(reply.view.version, reply.ledger)
         self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + reply_byte_count)
         if hold is not None and self.view is view and is_unchanged:
-            self.schedule.record_unchanged_view(hold, request.sent_s)
+            self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
 
     def _handle_grant(self, release: Release, grant: messages.Grant, now_s: float) -> None:
         release.check_answer(grant)

@@ -14,6 +14,8 @@ from fedbandit.client import settlement
 from fedbandit.client.agent import api
 from fedbandit.client.agent.connection import AgentEndpoint, AgentError
 from fedbandit.client.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.database import FILE_NAME
+from fedbandit.client.decision_log import read_decision_log_path
 from fedbandit.client.kept_outcomes import read_kept_outcomes
 from fedbandit.client.results import OutcomeResult, SaveProgress
 from fedbandit.client.store_client import StoreClient, load_store_config
@@ -94,7 +96,8 @@ def import_coupons(
     if agent_url is None:
         config, state_directory = load_store_config(config_path)
         outcomes, skipped_count = _select_outcomes(coupons, config.store_id)
-        with StoreClient(config, state_directory, start_thread=False) as client:
+        log_path = _find_decision_log(state_directory)
+        with StoreClient(config, state_directory, decision_log_path=log_path, start_thread=False) as client:
             _check_storage(client.get_status().storage_error)
             results = [client.record_outcome(each.decision_id, bool(each.redeemed)) for each in outcomes]
     else:
@@ -115,6 +118,16 @@ def import_coupons(
         f"Coupons: {counts[OutcomeResult.RECORDED]:,} recorded, {counts[OutcomeResult.DUPLICATE]:,} already recorded, "
         f"{counts[OutcomeResult.UNKNOWN]:,} unknown or expired, {skipped_count:,} of other stores."
     )
+
+
+def _find_decision_log(state_directory: Path) -> Path | None:
+    """Also refuses a missing state. A new one would know no coupon, and would hide the loss from the agent."""
+    if not (path := state_directory / FILE_NAME).exists():
+        raise click.ClickException(f"nothing was imported, because the store's state {path} does not exist")
+    log_path = read_decision_log_path(state_directory)
+    if log_path is not None and log_path.is_fifo():
+        raise click.ClickException(f"nothing was imported, because the decision log {log_path} is a pipe; use --agent")
+    return log_path
 
 
 def _select_outcomes(coupons: Sequence[settlement.SettledCoupon], store_id: str) -> tuple[list[api.Report], int]:

@@ -10,6 +10,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from http.client import HTTPConnection
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from fedbandit.client.agent import api
 from fedbandit.client.agent.connection import (
     BACKGROUND_TIMEOUT_S,
@@ -21,11 +24,15 @@ from fedbandit.client.agent.connection import (
 from fedbandit.client.agent.dated_ranking import DatedRanking
 from fedbandit.client.agent.decision_channel import DecisionChannel
 from fedbandit.client.agent.report_queue import ReportQueue
-from fedbandit.client.results import Decision
+from fedbandit.client.results import AllowedOffers, Decision
 from fedbandit.protocol.clock import read_uptime_s
 from fedbandit.protocol.view import ViewVersion
 
 REFRESH_INTERVAL_S = 1.0
+
+
+class _OlderViewError(AgentError):
+    """The agent's `view_version` is below the terminal's."""
 
 
 class AgentLink:
@@ -78,6 +85,9 @@ class AgentLink:
             self._renew_channel(timeout_s)
         except Exception as error:  # Whatever the cause, the connections' state is unknown.
             self.error = describe_error(error)
+            if isinstance(error, _OlderViewError):
+                with suppress(AgentError):  # An agent of release 0.2 lacks the path.
+                    self._refresh_allowed_offers(timeout_s)
             self._close_connections()
         return start_s + REFRESH_INTERVAL_S - read_uptime_s()
 
@@ -111,10 +121,28 @@ class AgentLink:
             self._on_new_offers()
         return ranking
 
+    def _refresh_allowed_offers(self, timeout_s: float) -> None:
+        """An agent that cannot save never adopts a newer view, but it receives recalls."""
+        start_s, connection = read_uptime_s(), self._connection.ensure_open(timeout_s)
+        allowed = self._endpoint.send_request(connection, api.ALLOWED_OFFERS_PATH, None, AllowedOffers)
+        with self._ranking_lock:
+            ranking, age_s = self.dated_ranking.ranking, self.dated_ranking.measure_age()[0] + start_s - read_uptime_s()
+            known = ranking.allowed_offers
+            known_version = ranking.view_version if known is UNSET else known.catalogue_version
+            if (allowed.catalogue_version or ()) < (known_version or ()):
+                return
+            offers = [
+                each if each.ends_in_s is None else replace(each, ends_in_s=each.ends_in_s + age_s)
+                for each in allowed.offers
+            ]
+            ranking = replace(ranking, allowed_offers=replace(allowed, offers=offers))
+            self.dated_ranking = self.dated_ranking._replace(ranking=ranking)
+        self._on_new_offers()
+
 
 def _check_version(version: ViewVersion | None, known_version: ViewVersion | None) -> None:
     if (version or ()) < (known_version or ()):
-        raise AgentError(
+        raise _OlderViewError(
             f"the agent's view {version} is older than the terminal's {known_version}, so the terminal decides alone; "
             "for a new chain, delete state_path and restart the terminal"
         )

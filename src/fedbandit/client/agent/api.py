@@ -1,13 +1,14 @@
 """The agent's JSON messages. The path prefix is the API's version."""
 
 import ipaddress
+import math
 import re
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
-from fedbandit.client.results import Decision, OutcomeResult, RankedOffer, SaveProgress
+from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
 from fedbandit.protocol.view import ViewVersion
 
@@ -16,6 +17,7 @@ RECEIPTS_PATH = "/v2/receipts"
 OUTCOMES_PATH = "/v2/outcomes"
 REPORTS_PATH = "/v2/reports"
 RANKING_PATH = "/v2/ranking"
+ALLOWED_OFFERS_PATH = "/v2/allowed-offers"
 DEPARTURES_PATH = "/v2/departures"
 STATUS_PATH = "/v2/status"
 HEALTH_PATH = "/healthz"
@@ -114,6 +116,31 @@ class Ranking(msgspec.Struct, frozen=True):
     storage_error: str | None = None
     offers_revision: OffersRevision | None = None
     """Read before `offers`."""
+    allowed_offers: AllowedOffers | msgspec.UnsetType = msgspec.UNSET
+    """Only a terminal sets it, while its agent has an older view. Its ends count from this ranking's request."""
+
+    def list_active_ids(self, age_s: float) -> list[str]:
+        """Return the offers that may be served `age_s` after this ranking's request, best first."""
+
+        def list_ids(offers: list[RankedOffer]) -> list[str]:
+            return [each.offer_id for each in offers if each.ends_in_s is None or age_s < each.ends_in_s]
+
+        if self.allowed_offers is msgspec.UNSET:
+            return list_ids(self.offers)
+        allowed_ids = set(list_ids(self.allowed_offers.offers))
+        return [each for each in list_ids(self.offers) if each in allowed_ids]
+
+    def has_same_limits(self, other: "Ranking") -> bool:
+        """Compare `allowed_offers`, whose ends vary with the duration of each request."""
+        if self.allowed_offers is msgspec.UNSET or other.allowed_offers is msgspec.UNSET:
+            return self.allowed_offers is other.allowed_offers
+        ends_s, other_ends_s = (
+            {offer.offer_id: math.inf if offer.ends_in_s is None else offer.ends_in_s for offer in each.offers}
+            for each in (self.allowed_offers, other.allowed_offers)
+        )
+        return ends_s.keys() == other_ends_s.keys() and all(
+            math.isclose(end_s, other_ends_s[offer_id], abs_tol=1.0) for offer_id, end_s in ends_s.items()
+        )
 
     def has_same_revision(self, other: "Ranking") -> bool:
         return (self.view_version, self.offers_revision) == (other.view_version, other.offers_revision)

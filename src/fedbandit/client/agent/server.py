@@ -155,6 +155,7 @@ _ROUTES: dict[str, tuple[str, Callable[[StoreClient, _Request], object]]] = {
     api.OUTCOMES_PATH: ("POST", _record_outcome),
     api.REPORTS_PATH: ("POST", _record_reports),
     api.RANKING_PATH: ("GET", _get_ranking),
+    api.ALLOWED_OFFERS_PATH: ("GET", lambda client, request: client.get_allowed_offers()),
     api.DEPARTURES_PATH: ("POST", _record_departure),
     api.STATUS_PATH: ("GET", lambda client, request: client.get_status()),
     api.HEALTH_PATH: ("GET", _check_health),

@@ -8,6 +8,7 @@ Invariants:
 
 import functools
 import itertools
+import math
 import os
 import secrets
 import threading
@@ -251,13 +252,11 @@ class TerminalClient:
         dated_ranking = self._link.dated_ranking
         ranking, (age_s, is_lower_bound) = dated_ranking.ranking, dated_ranking.measure_age()
         view_age_s = None if ranking.view_age_s is None else ranking.view_age_s + age_s
-        offers = ranking.offers if self._blocklist_task.error is None else []  # An unread list may name any offer.
+        active_ids = ranking.list_active_ids(math.inf if is_lower_bound else age_s)
         offer_ids = (
-            offer.offer_id
-            for offer in offers
-            if (offer.ends_in_s is None or (age_s < offer.ends_in_s and not is_lower_bound))
-            and offer.offer_id not in self._blocked_ids
-            and (eligible_offer_ids is None or offer.offer_id in eligible_offer_ids)
+            offer_id
+            for offer_id in (active_ids if self._blocklist_task.error is None else [])  # An unread list may name any.
+            if offer_id not in self._blocked_ids and (eligible_offer_ids is None or offer_id in eligible_offer_ids)
         )
         decisions = []
         for offer_id in itertools.islice(offer_ids, count):

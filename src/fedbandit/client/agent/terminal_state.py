@@ -45,6 +45,7 @@ class SavedRanking(msgspec.Struct, frozen=True):
             and (self.format_version, self.terminal_id) == (other.format_version, other.terminal_id)
             and self.ranking.store_tag == other.ranking.store_tag
             and self.ranking.has_same_revision(other.ranking)
+            and self.ranking.has_same_limits(other.ranking)
             and [offer.offer_id for offer in self.ranking.offers] == [offer.offer_id for offer in other.ranking.offers]
         )
 

@@ -1,0 +1,8 @@
+# Terminals served a recalled offer while their agent had an older view
+
+- **Found by** an independent tester (a model) of the clients.
+- **Symptom.** The agent restarted with an empty, read-only state directory. It obeyed a recall, and its terminals never did.
+- **Cause.** An agent never uses an unsaved view, so it cannot catch up. A terminal dropped every reply of an older agent.
+- **Fix.** Such a terminal fetches `/v2/allowed-offers`, from the agent's newest catalogue. Unless that catalogue is older than
+  the terminal's own, it limits the ranking, and is saved with it. `terminal.mjs` does the same.
+- **Tests.** `test_terminal_obeys_the_recalls_of_an_agent_with_an_older_view` and its JavaScript twin.
