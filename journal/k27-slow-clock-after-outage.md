@@ -12,7 +12,8 @@ tell one slow clock from one fast clock, and following the faster one cannot be 
 speed of logged time while that lags another replica's report.
 
 The store is a third witness. A view no longer sets its time back if both an earlier view plus its monotonic clock, and its wall
-clock, show a later time; 1% of the time between views is allowed for drift. After a reboot only the wall clock is left, so such a
+clock, show a later time; it follows a difference that a drift of 1% explains, and otherwise yields at most 5 s a view. (Yielding the whole 1%
+revived an offer for 18 minutes after two days, as an independent tester showed.) After a reboot only the wall clock is left, so such a
 store still follows the view. Rejected: a replica whose clock is behind logged time repeats the other's report. A skew of seconds
 would then let one fast clock move logged time for good.
 

@@ -145,11 +145,12 @@ def test_neither_a_late_reply_nor_a_wrong_clock_moves_an_end_date(coordinator, t
     assert ends_in_s == pytest.approx(START_S + DAY_S - store.clock.true_s, abs=0.1)
 
 
-def test_logged_time_that_has_missed_an_outage_revives_no_ended_offer(coordinator, tmp_path):
-    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + HOUR_S),)))
+@pytest.mark.parametrize("outage_s", [2 * HOUR_S, 2 * DAY_S])
+def test_logged_time_that_has_missed_an_outage_revives_no_ended_offer(coordinator, tmp_path, outage_s):
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + outage_s - 60),)))
     store = Store(coordinator, tmp_path)
     coordinator.clock = copy.copy(store.clock)
-    store.skip_time(2 * HOUR_S)
+    store.skip_time(outage_s)
     store.client.request_sync()
     store.run_for(600)
     decision = store.client.select_offer(["dates"])

@@ -1,20 +1,20 @@
 """The checks of a running member's database, against flipped bits in its file."""
 
 import asyncio
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
 
 import pytest
 from aetcd import rpc
 
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.configuration import find_etcd
-from fedbandit.replication.etcd import integrity, offline, store
+from fedbandit.replication.etcd import integrity, offline, store, wal
 from fedbandit.replication.etcd.client import CompactedError, EtcdClient
 from fedbandit.replication.etcd.process import EtcdProcess
 from fedbandit.replication.log import Snapshot
 from tests.replication.cluster import MAX_INLINE_BUCKET_BYTES
 from tests.replication.test_damage import get_database_path, replace_in_place
-from tests.waiting import TIMEOUT_S
+from tests.waiting import TIMEOUT_S, wait_until
 
 
 @asynccontextmanager
@@ -147,3 +147,27 @@ def test_damaged_version_of_the_last_entry_is_found_after_a_restart(tmp_path):
 
     with pytest.raises(DamagedDataError, match="wrong version"):
         asyncio.run(restart_and_verify())
+
+
+@pytest.mark.parametrize(
+    ("position", "old", "new"),
+    [(None, b"key", b"key"), (0, b"key", b"kex"), (4, b"key", b"kex"), (0, b"1/manifest", b"1/manifesT")],
+    ids=["no genesis yet", "lost bucket", "lost bucket after a compaction", "lost manifest"],
+)
+def test_stopped_database_without_a_manifest_is_damaged_unless_it_never_had_one(tmp_path, position, old, new):
+    async def verify_stopped_member():
+        async with open_single_member(tmp_path) as client:
+            if position is not None:
+                await store.save_snapshot(client, Snapshot(0, b"genesis"))
+                assert await store.append_record(client, b"") == 4
+                await store.save_snapshot(client, Snapshot(position, b"state"), is_repair=True)
+            await store.write_barrier(client, "last")
+            wait_until(lambda: b"1/barrier/last" in path.read_bytes())
+            await client.read(store.ENTRY_KEY)  # A read waits until the database's commit has ended.
+        replace_in_place(path, old, new)
+        offline._prepare_copy(tmp_path / "etcd", tmp_path / "copy", wal.read_raft_state(tmp_path / "etcd"))
+        return await offline._read_copy(find_etcd(), tmp_path / "copy", compare_with_wal=True)
+
+    path = tmp_path / "etcd/member/snap/db"
+    with nullcontext() if position is None else pytest.raises(DamagedDataError, match=r"manifest|its WAL"):
+        assert asyncio.run(verify_stopped_member()) == []

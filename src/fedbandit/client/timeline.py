@@ -9,7 +9,6 @@ effects of the wall clock end with the next view.
 """
 
 import functools
-import math
 from pathlib import Path
 
 import msgspec
@@ -108,9 +107,7 @@ class Timeline:
         self.follow_wall_clock()
         min_offset_s, request_offset_s = time_s - reply_s - REPLY_TIME_RESOLUTION_REAL_S * scale, time_s - request_s
         if self.campaign_offset_s > request_offset_s + LOGGED_TIME_LAG_REAL_S * scale:
-            drift_s = MAX_MONOTONIC_DRIFT_RATE * (reply_s - self._last_correction_s)
-            own_offset_s = min(self.campaign_offset_s - drift_s, self.clock.get_time_s() - self.get_elapsed_s())
-            self.campaign_offset_s = max(request_offset_s, -math.inf if self.follows_wall_clock else own_offset_s)
+            self.campaign_offset_s = self._limit_backward_step(request_offset_s, reply_s)
         elif self.campaign_offset_s < min_offset_s:  # Without an estimate, the later bound serves no ended offer.
             self.campaign_offset_s = request_offset_s if self.follows_wall_clock else time_s - reply_s
         if self._reboot_wall_offset_s is not None and previous_offset_s is not None:
@@ -132,6 +129,15 @@ class Timeline:
             self.excess_s,
         )
         unsaved.put_section(Section.TIME, record)
+
+    def _limit_backward_step(self, view_offset_s: float, reply_s: float) -> float:
+        """Return the new campaign offset. An error that drift cannot explain is corrected by a few seconds a view."""
+        drift_s = MAX_MONOTONIC_DRIFT_RATE * (reply_s - self._last_correction_s)
+        lag_s = LOGGED_TIME_LAG_REAL_S * self.clock.scale
+        if self.follows_wall_clock or self.campaign_offset_s - view_offset_s <= drift_s + lag_s:
+            return view_offset_s
+        wall_offset_s = self.clock.get_time_s() - self.get_elapsed_s()
+        return max(view_offset_s, min(self.campaign_offset_s - min(drift_s, lag_s), wall_offset_s))
 
     def _estimate_missing_s(self, wall_offset_s: float) -> float:
         """The wall clock has the same error as before the reboot, unless only a corrected one explains its time."""

@@ -68,7 +68,8 @@ async def verify_checksums(client: EtcdClient) -> None:
     an index in memory, which hides a damaged name until a restart or a copy rebuilds that index from the file.
     """
     if await client.read_local(store.ENTRY_KEY) is None and not await store.has_snapshot(client):
-        return
+        with suppress(CompactedError):
+            return await _verify_history(client, store.Cursor())
     cursor = store.Cursor()
     while True:
         await store.load_snapshot(client, cursor)  # A compaction is damage unless a newer snapshot explains it.
@@ -106,7 +107,8 @@ async def verify_against_wal(client: EtcdClient, etcd_directory: Path, barrier: 
     del logged[logged.index((barrier.key, barrier.nonce)) + 1 :]
     pairs = await _read_retained_history(client, revision)
     applied = [(pair.key, pair.value) for pair in pairs if pair.version and pair.key not in store.CONDITIONAL_KEYS]
-    count = min(len(logged), len(applied))
+    is_compacted = not pairs or pairs[0].mod_revision > INITIAL_REVISION + 1
+    count = min(len(logged), len(applied)) if is_compacted else len(logged)
     if logged[-count:] != applied[-count:]:
         raise DamagedDataError("the database differs from the writes in its WAL")
 

@@ -97,13 +97,15 @@ async def _read_copy(executable: Path, etcd_directory: Path, compare_with_wal: b
                         )
                     raise DamagedDataError(f"etcd exited: {process.last_error}")
                 await asyncio.sleep(BUSY_POLL_INTERVAL_S)
-            if not await store.has_snapshot(client):
-                return []
+            has_snapshot = await store.has_snapshot(client)
             if compare_with_wal:
                 barrier, revision = await integrity.write_unique_barrier(client, "@offline")
                 await integrity.verify_against_wal(client, etcd_directory, barrier, revision)
-                await store.append_record(client, b"")  # Only a write shows the version that the index has for a key.
+                if has_snapshot:
+                    await store.append_record(client, b"")  # Only a write shows a key's version in the index.
                 await integrity.verify_checksums(client)
+            if not has_snapshot:
+                return []
             commit_position = await store.read_commit_position(client)
             async with aclosing(store.follow(client, store.Cursor())) as items:
                 return await read_until(items, commit_position)

@@ -50,9 +50,9 @@ class Verifier:
             if genesis_state is not None and await store.read_commit_position(client) == 0:
                 await store.save_snapshot(client, Snapshot(0, genesis_state))
             await self._compare_with_majority(client)
+        await self._verify_checksums(client)  # A majority can agree on damage that etcd has copied.
         if not await store.has_snapshot(client):
             raise LogUnavailableError("waiting for the replica that has the genesis to store it")
-        await self._verify_checksums(client)  # A majority can agree on damage that etcd has copied.
         await asyncio.to_thread(directory.remove_genesis)
         await self._local.mark_verified(client)
 
