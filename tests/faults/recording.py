@@ -6,6 +6,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterable
+from concurrent.futures import Future
 
 from fedbandit.client.results import OutcomeResult
 from fedbandit.simulation.fleet.stall_meter import MAX_STALL_S, StallMeter
@@ -21,7 +22,7 @@ class Recorder:
         self, write_event: Callable[[events.Event], None], get_time_s: Callable[[], float], store_id: str = ""
     ) -> None:
         self.customers = Customers(store_id)
-        self.client = None
+        self._client_future = Future()
         self.decision_count = 0
         self.decision_thread: threading.Thread | None = None
         self.run_call = operator.call
@@ -32,9 +33,18 @@ class Recorder:
         self._last_state = None
         self._next_decision_record_s = 0.0
 
+    @property
+    def client(self):
+        """Waits for the assignment, because the client's thread can send a request before its constructor returns."""
+        return self._client_future.result()
+
+    @client.setter
+    def client(self, client) -> None:
+        self._client_future.set_result(client)
+
     def record_request(self, replica_url: str, path: str, body: bytes, is_from_client: bool = False) -> int:
         exchange_id = next(self._exchange_ids)
-        status = self.client.get_status() if is_from_client and self.client else None
+        status = self.client.get_status() if is_from_client else None
         self._write_event(
             events.RequestSent(
                 self._get_time_s(),
