@@ -6,8 +6,8 @@ retired or limited to another segment.
 **Cause.** A holdout's catalogue paused every other offer, and its own only had to be listed.
 
 **Fix.** A holdout that cannot serve its offers is refused. A later recall must not be refused, so the other offers
-start when the last fixed one ends, or at once if none is left. The `offers` commands warn of it. A fixed offer that is
-withheld for its `max_view_age_s`, or whose start is moved to a later date, still has no substitute.
+start when the last fixed one ends, or at once if none is left. The `offers` commands warn of it.
+[Withheld and postponed offers](n-postponed-offer-empties-holdout.md) got substitutes later.
 
 **Test.** `test_holdout_serves_the_other_offers_once_its_own_is_unavailable` and two tests in
 `tests/admin/test_overlapping_changes.py`.

@@ -4,6 +4,8 @@
 - **Cause.** The other offers' period depended only on the fixed offers' ends.
 - **Fix.** They get the next period in which no fixed offer is active. The catalogue changes when logged time passes a fixed offer's start.
 - **Test.** `test_holdout_serves_the_other_offers_exactly_while_no_fixed_offer_is_active`.
-- **Cost.** An offer has one period, so a store that is offline from before a fixed offer's start serves nothing after its end.
-- **Open.** The other offers would need two periods. Stores on 0.1 and 0.2 refuse both a new field and a repeated offer, and a store cannot
-  derive the second period, because the first replaces the offer's real end. A fix needs one catalogue format per client version, and was not tried.
+- **Second find,** by a tester of learning. A holdout also served nothing while its fixed offer was on the blocklist or stale, or had
+  ended while the store was offline. The coordinator knows none of that, and an offer has only one period.
+- **Second fix.** The catalogue names the `fixed_offer_ids`, and the store derives the period after it has withheld offers. Stores on
+  0.1 and 0.2 refuse that field, so it goes only to those whose request has `decodes_fixed_offers`. Tests: `tests/client/test_holdout.py`.
+- **Cost.** One byte per request.

@@ -10,7 +10,6 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 - Reports share the link and the agent's CPU with checkouts, so a large batch could change an increment's time or counts.
 - A redemption makes a terminal notice a dead connection up to 1 s earlier, which changes the checkouts that the agent counts.
-- A suspend of the agent counts towards its wait for terminals.
 - On a loaded machine, ended offers were served for 0.7 s, and a blocklist took 1.3 s.
 - The stalls of decisions in a storm of 4,000 stores have not been measured since their fix.
 

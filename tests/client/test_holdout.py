@@ -4,7 +4,8 @@ from collections import Counter
 
 import pytest
 
-from fedbandit.coordinator.changes import SetHoldout
+from fedbandit.coordinator.changes import SetHoldout, UpsertOffers
+from fedbandit.protocol.catalogue import Offer
 from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, Store
 
 
@@ -45,3 +46,25 @@ def test_fixed_policy_serves_its_offer_or_none(store):
     assert count_offers(store, 100) == {"cheese": 100}
     assert count_offers(store, 100, eligible_offer_ids=["bread"]) == {None: 100}
     assert [offer.offer_id for offer in store.client.get_ranking()] == ["cheese"]
+
+
+def test_other_offers_replace_a_blocked_fixed_offer(store):
+    set_holdout(store, (STORE_ID,), ("cheese",))
+    for blocklist_text, expected in (("cheese", {"apple", "bread"}), ("", {"cheese"})):
+        (store.directory / "blocklist.txt").write_text(blocklist_text)
+        store.run_for(1)
+        assert count_offers(store, 100).keys() == expected
+
+
+@pytest.mark.parametrize("limit_name", ["end_s", "max_view_age_s"])
+def test_offline_holdout_serves_other_offers_before_and_after_a_postponed_fixed_offer(store, limit_name):
+    now_s = store.clock.true_s
+    limit = {limit_name: 2_000 + (now_s if limit_name == "end_s" else 0)}
+    store.coordinator.apply_change(SetHoldout((STORE_ID,), ("cheese",)))
+    store.coordinator.apply_change(UpsertOffers((Offer("cheese", start_s=now_s + 1_000, **limit),)))
+    store.skip_time(100)
+    store.link.is_down = True
+    store.restart_after_crash()
+    for expected in ({"apple", "bread"}, {"cheese"}, {"apple", "bread"}):
+        assert count_offers(store, 100).keys() == expected
+        store.skip_time(1_100)

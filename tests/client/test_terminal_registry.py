@@ -157,3 +157,17 @@ def test_terminal_that_becomes_silent_during_a_hold_is_awaited_too(tmp_path, ter
         clock.advance_time(1)
         hold_s += 1
     assert hold_s == expected_hold_s + 1
+
+
+@pytest.mark.parametrize("is_save_first", [False, True])
+def test_suspension_of_the_agent_does_not_count_towards_a_hold(tmp_path, is_save_first):
+    clock, hold_s = ManualClock(), 0
+    registry = TerminalRegistry(tmp_path, clock.get_monotonic_s)
+    registry.record_contact("terminal")
+    while registry.get_report_lag_s() == math.inf:
+        registry.save_ids()
+        clock.advance_time(2 * MAX_TOTAL_HOLD_S if hold_s == 100 else 1)
+        if is_save_first:
+            registry.save_ids()
+        hold_s += 1
+    assert hold_s == MAX_HOLD_S + 2

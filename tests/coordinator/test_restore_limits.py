@@ -6,7 +6,6 @@ import pytest
 
 from fedbandit.coordinator.commands import ReportSettings
 from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.refusals import Refusal
 from tests.aggregator.harness import InMemoryDriver
 from tests.aggregator.test_cohorts import upload_masked
@@ -68,8 +67,3 @@ def test_resend_of_a_lost_batch_is_refused_below_many_gaps_in_its_stores_sequenc
     coordinator.restore_backup(backup)
     InMemoryDriver(coordinator, aggregator).run_steps()
     assert isinstance(coordinator.resend(lost), Refusal)
-
-
-def test_offline_holdout_serves_other_offers_after_the_end_of_a_postponed_fixed_offer():
-    catalogue = Catalogue((Offer("tea", start_s=10, end_s=20), Offer("coffee"))).specialize("city", ("tea",), 5)
-    assert any(offer.is_active(25) for offer in catalogue.offers)

@@ -123,7 +123,7 @@ class Coordinator:
         """A reply can be lost, so only the store's next request confirms the catalogue in it."""
         state, known = self._machine.state, request.known
         if known is not None and (account := authenticate_store(state, request.store_id, request.token_hash)):
-            tag = state.get_store_catalogue(account, request.is_outdated).tag
+            tag = state.get_store_catalogue(account, request.is_outdated, known.decodes_fixed_offers).tag
             self._clock_reporter.catalogue_tags[account.store_id] = tag if known.catalogue_tag == tag else b""
             if request.is_budget_exhausted is not None:
                 self._clock_reporter.exhaustion_flags[account.store_id] = request.is_budget_exhausted

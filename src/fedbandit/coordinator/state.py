@@ -244,7 +244,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
     row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
     """The rows that `flushed_evidence` and the segments' `flushed_totals` lack. The checksums include them."""
-    store_catalogues: dict[tuple[str, bool, bool, int, float], Section] = {}
+    store_catalogues: dict[tuple[str, bool, bool, int, float | None], Section] = {}
     """The cache of `get_store_catalogue`."""
 
     @property
@@ -295,12 +295,18 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         """Whether the aggregator may hold batches that an earlier epoch merged, and this one has not."""
         return self.aggregation.replayed_epoch < self.version.epoch
 
-    def get_store_catalogue(self, account: Account, is_released_format: bool = False) -> Section:
+    def get_store_catalogue(
+        self, account: Account, is_released_format: bool = False, decodes_fixed_offers: bool = False
+    ) -> Section:
         fixed_ids = self.holdout_offer_ids if account.is_holdout else None
-        start_s = self.catalogue.find_latest_start(fixed_ids, self.time_ms / 1000) if fixed_ids else 0.0
+        needs_periods = is_released_format or not decodes_fixed_offers
+        start_s = (
+            self.catalogue.find_latest_start(fixed_ids, self.time_ms / 1000) if fixed_ids and needs_periods else None
+        )
         key = (account.segment, account.is_holdout, is_released_format, self.version.epoch, start_s)
         if key not in self.store_catalogues:
-            catalogue = self.catalogue.specialize(account.segment, fixed_ids, start_s)
+            catalogue = self.catalogue.limit_to_store(account.segment, fixed_ids)
+            catalogue = catalogue if start_s is None else catalogue.limit_substitutes(start_s)
             encoded = _encode_released_catalogue(catalogue, key[3]) if is_released_format else encode_message(catalogue)
             self.store_catalogues[key] = Section.from_bytes(encoded)
         return self.store_catalogues[key]
@@ -312,7 +318,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         if (tag := contact.catalogue_tag) is None:
             return contact.catalogue_revision == self.catalogue_revision
         return bool(tag) and (
-            tag == self.get_store_catalogue(account).tag or tag == self.get_store_catalogue(account, True).tag
+            tag == self.get_store_catalogue(account).tag
+            or tag == self.get_store_catalogue(account, True).tag
+            or tag == self.get_store_catalogue(account, decodes_fixed_offers=True).tag
         )
 
     def list_populated_segments(self) -> list[str]:

@@ -185,7 +185,7 @@ def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float
     account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
     if request.hold is None or account is None or known is None:
         return 0.0
-    if known.catalogue_tag != state.get_store_catalogue(account).tag:
+    if known.catalogue_tag != state.get_store_catalogue(account, decodes_fixed_offers=known.decodes_fixed_offers).tag:
         return 0.0
     if known.estimates_tag != _get_model(state, account).tag:
         return min(request.hold.estimates_delay_s, request.hold.timeout_s)
@@ -237,7 +237,7 @@ def _get_model(state: CoordinatorState, account: Account) -> Section:
 def _build_view(state: CoordinatorState, account: Account, request: StoreRequest) -> View:
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
-    catalogue = state.get_store_catalogue(account, request.is_outdated)
+    catalogue = state.get_store_catalogue(account, request.is_outdated, known.decodes_fixed_offers)
     model = _get_model(state, account)
     is_deferred = request.defers_estimates and known.catalogue_tag == catalogue.tag
     estimates = None if is_deferred or known.estimates_tag == model.tag else model.encoded

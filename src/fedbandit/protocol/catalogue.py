@@ -74,6 +74,8 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     """Whether offers are served only within the campaign's period."""
     is_holdout: bool = False
     """Only in a store's catalogue: the store selects uniformly among the active offers, and shares nothing."""
+    fixed_offer_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = ()
+    """Only in a holdout's catalogue, for `limit_substitutes`. Releases up to 0.2.0 refuse it."""
 
     def __post_init__(self) -> None:
         for offer_id, count in Counter(offer.offer_id for offer in self.offers).most_common(1):
@@ -88,20 +90,30 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
         return replace(self, offers=offers, limits_offers=False)
 
     def specialize(self, segment: str, holdout_offer_ids: Collection[str] | None = None, time_s: float = 0.0) -> Self:
+        """Like `limit_to_store`, for a reader that refuses `fixed_offer_ids`."""
+        return self.limit_to_store(segment, holdout_offer_ids).limit_substitutes(time_s)
+
+    def limit_to_store(self, segment: str, holdout_offer_ids: Collection[str] | None) -> Self:
         """Return what a store of `segment` receives. An offer that it must not serve is paused.
 
         `holdout_offer_ids` is None unless the store is in the holdout. It is empty if the holdout serves every offer.
-        Otherwise the other offers get the first period from `time_s` on in which `segment` serves none of these.
         """
-        offers = [
+        offers = tuple(
             replace(offer, segments=(), is_paused=offer.is_paused or not offer.is_in_segment(segment))
             for offer in self.limit_to_campaign().offers
-        ]
-        fixed_ids = set(holdout_offer_ids or ())
+        )
+        is_holdout, fixed_ids = holdout_offer_ids is not None, tuple(sorted(holdout_offer_ids or ()))
+        return replace(self, offers=offers, limits_offers=False, is_holdout=is_holdout, fixed_offer_ids=fixed_ids)
+
+    def limit_substitutes(self, time_s: float) -> Self:
+        """Give the other offers the first period from `time_s` on in which none of `fixed_offer_ids` is active."""
+        if not self.fixed_offer_ids:
+            return self
+        fixed_ids, offers = set(self.fixed_offer_ids), list(self.offers)
         if fixed_offers := [each for each in offers if each.offer_id in fixed_ids and not each.is_paused]:
             period = _find_uncovered_period(fixed_offers, time_s)
             offers = [each if each.offer_id in fixed_ids else each.limit_period(*period) for each in offers]
-        return replace(self, offers=tuple(offers), limits_offers=False, is_holdout=holdout_offer_ids is not None)
+        return replace(self, offers=tuple(offers), fixed_offer_ids=())
 
     def find_latest_start(self, offer_ids: Collection[str], time_s: float) -> float:
         """Return the last time up to `time_s` at which the result of `specialize` for this holdout may have changed."""

@@ -43,6 +43,8 @@ class TerminalRegistry:
         self._silence_starts_s: dict[str, float] = {}
         """The last contact before each terminal's first silence in the current hold."""
         self._has_save_failed = False
+        self._running_s = math.inf
+        """When this process last ran, once `save_ids` is called regularly."""
 
     def record_contact(self, terminal_id: str) -> None:
         with self._lock:
@@ -65,6 +67,7 @@ class TerminalRegistry:
     def get_report_lag_s(self) -> float:
         with self._lock:
             now_s = self._get_time_s()
+            self._skip_suspension(now_s)
             for terminal_id, time_s in self._contact_times_s.items():
                 if now_s - time_s > SILENCE_TIMEOUT_S:
                     self._silence_starts_s.setdefault(terminal_id, time_s)
@@ -81,7 +84,8 @@ class TerminalRegistry:
     def save_ids(self) -> float:
         """Return the seconds until the next call."""
         with self._lock:
-            terminal_ids = sorted(self._contact_times_s)
+            self._skip_suspension(now_s := self._get_time_s())
+            self._running_s, terminal_ids = now_s, sorted(self._contact_times_s)
         if terminal_ids != self._saved_ids:
             try:
                 write_private_file(self._path, "\n".join(terminal_ids).encode())
@@ -91,6 +95,15 @@ class TerminalRegistry:
                     logger.warning("cannot write %s: %s", self._path, error)
                 self._has_save_failed = True
         return SAVE_INTERVAL_S
+
+    def _skip_suspension(self, now_s: float) -> None:
+        """No terminal can deliver while this process is suspended, so that time does not count towards a hold."""
+        if (gap_s := now_s - self._running_s) > SILENCE_TIMEOUT_S:
+            self._hold_start_s += gap_s
+            self._silence_starts_s = {each: time_s + gap_s for each, time_s in self._silence_starts_s.items()}
+            for terminal_id, time_s in self._contact_times_s.items():
+                self._silence_starts_s.setdefault(terminal_id, min(time_s + gap_s, now_s))
+        self._running_s = max(self._running_s, now_s)
 
     def _end_silence(self, terminal_id: str, now_s: float) -> None:
         """Remove the terminal's last contact, and wait for its backlog if it was silent."""
