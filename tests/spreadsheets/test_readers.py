@@ -301,3 +301,30 @@ def test_exported_ranking_sets_no_segments(read_text, segment):
 def test_unquoted_decimal_comma_in_a_short_row_is_not_misread(read_text):
     with contextlib.suppress(InputError):
         assert read_text("offer_id,name,value,outcome_window_s\ntea,Tea,1,80\n")[0].value == 1.8
+
+
+@pytest.mark.parametrize("segment", ["+24h", "-", "=a", "@home"])
+def test_escaped_segment_of_an_export_is_refused(read_text, segment):
+    with pytest.raises(InputError, match=r"line 2: segment .* remove the '"):
+        read_text(f"store_id,segment\n1,'{segment}\n", read_stores)
+    assert read_text(f"store_id,segment\n1,{segment}\n2,'t Zand\n", read_stores) == {"1": segment, "2": "'t Zand"}
+
+
+@given(index=st.integers(0, 3), suffix=st.sampled_from(["", ","]), note_count=st.integers(1, 3))
+def test_unquoted_comma_before_empty_cells_is_refused(read_text, index, suffix, note_count):
+    header = "store_id,address,segment" + ",note" * note_count + "\n"
+    rows = [f"{store_id},High St,city{',' * note_count}{suffix}\n" for store_id in range(4)]
+    assert set(read_text(header + "".join(rows), read_stores).values()) == {"city"}
+    rows[index] = rows[index].replace("High St", "High St, Leeds")
+    with pytest.raises(InputError, match=f"line {index + 2}: .* double quotes"):
+        read_text(header + "".join(rows), read_stores)
+
+
+def test_comma_after_a_required_last_column_is_harmless(read_text):
+    assert read_text("store_id,segment\n1,city,\n2,town\n", read_stores) == {"1": "city", "2": "town"}
+
+
+@given(st.permutations([('"Offer\nID"', "a"), ("name", "Tea"), ("value", "2"), ('"Supplier\r\ncode"', "x")]))
+def test_titles_may_contain_line_breaks(read_text, columns):
+    header, row = map(",".join, zip(*columns, strict=True))
+    assert read_text(f"Spring offers\n{header}\n{row}\n") == [Offer("a", name="Tea", value=2)]

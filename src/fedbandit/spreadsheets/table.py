@@ -88,6 +88,7 @@ def read_table(
     table.titles = {name: _normalize_title(header[index]) for name, index in used.items()}
     titled_count = max(index for index, title in enumerate(header) if title) + 1
     numeric_indexes = [used[column.name] for column in columns if column.is_numeric and column.name in used]
+    line_numbers_by_cell_count: dict[int, int] = {}
     for line_number, cells in records:
         if not any(cells) or cells == header:
             continue
@@ -104,8 +105,17 @@ def read_table(
                 )
         if len(table.rows) == max_row_count:
             raise InputError(f"{path}, line {line_number}: more than the limit of {max_row_count:,} rows")
+        line_numbers_by_cell_count.setdefault(max(len(cells), len(header)), line_number)
         cells += [""] * (titled_count - len(cells))
         table.rows.append(Row(line_number, {name: cells[index] for name, index in used.items()}))
+    # An unquoted delimiter shifts the last cell out of its row. If that cell can be empty, only the length shows it.
+    is_last_required = any(column.is_required and used[column.name] == titled_count - 1 for column in columns)
+    if len(line_numbers_by_cell_count) > 1 and not is_last_required:
+        cell_count, line_number = max(line_numbers_by_cell_count.items())
+        raise InputError(
+            f"{path}, line {line_number}: {cell_count} cells, which is more than the header and other rows have; "
+            f"put a cell that contains {delimiter!r} in double quotes, or delete the last {delimiter!r}"
+        )
     if not (table.rows or may_be_empty):
         raise InputError(f"{path}: no rows below the header on line {header_line_number}")
     return table
@@ -135,9 +145,11 @@ def _find_header(path: Path, lines: Sequence[str], columns: Sequence[Column]) ->
     required = [column.name for column in columns if column.is_required]
     fewest_missing = len(required)
     detail = f"the file starts with {_shorten_text(lines[0].strip())!r}" if lines else "the file is empty"
+    first_lines = [line[: csv.field_size_limit()] for line in lines[: 2 * MAX_LINES_BEFORE_HEADER]]
     for line_index, line in enumerate(lines[: MAX_LINES_BEFORE_HEADER + 1]):
+        text = "".join(first_lines[line_index:])[: csv.field_size_limit()]  # A quoted title can span lines.
         for delimiter in _DELIMITERS:
-            titles = next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True), [])
+            titles = next(csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True), [])
             found = _map_columns(titles, columns)
             missing = [name for name in required if name not in found]
             if not missing:

@@ -7,6 +7,7 @@ from fedbandit.spreadsheets.table import Row
 
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[Ee]\+\d+")
 _TEXT_MARKER = re.compile(r"['\u2018\u2019].*|=\".*\"")
+_ESCAPED_FORMULA = re.compile(r"'[=+\-@]")
 _TOTAL_LABEL = re.compile(r"((grand|sub) ?)?totals?:?|sum:?", re.IGNORECASE)
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
@@ -27,6 +28,8 @@ def parse_identifier(text: str) -> str:
         raise ValueError("contains an invisible character; type the cell again")
     if _ROUNDED_NUMBER.fullmatch(text):
         raise ValueError("was rounded by the spreadsheet program; format the column as text and enter it again")
+    if _ESCAPED_FORMULA.match(text):
+        raise ValueError("has a spreadsheet's marker for text; remove the '")
     return text
 
 
