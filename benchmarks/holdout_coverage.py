@@ -15,7 +15,9 @@ from fedbandit.cli.output import print_table
 SEGMENT_SHARES = (0.4, 0.25, 0.15, 0.1, 0.06, 0.04)
 DAY_COUNT = 7
 CASES = [
+    (40, 0.05, 0.0),
     (40, 0.2, 0.0),
+    (100, 0.05, 0.0),
     (200, 0.05, 0.0),
     (1_000, 0.05, 0.0),
     (1_000, 0.1, 0.1),

@@ -49,12 +49,12 @@ def test_t_quantile(degrees):
     assert compute_t_quantile(degrees) == pytest.approx(stats.t.ppf(0.975, degrees), rel=1e-3)
 
 
-def test_one_block_of_equal_traffic_gives_welchs_interval():
+def test_one_block_of_equal_traffic_gives_welchs_error_with_the_smaller_groups_degrees_of_freedom():
     holdout, learning = np.array([9.0, 11, 13]), np.array([14.0, 15, 17, 22])
     totals = {str(value): (100, value) for value in [*holdout, *learning]}
     result = compare_groups([Block(list(totals)[:3], [*list(totals)[3:], "absent"])], totals)
-    welch = stats.ttest_ind(learning / learning.mean(), holdout / holdout.mean(), equal_var=False)
-    expected = learning.mean() / holdout.mean() * np.exp(welch.confidence_interval()) - 1
+    error = np.hypot(stats.sem(learning / learning.mean()), stats.sem(holdout / holdout.mean()))
+    expected = learning.mean() / holdout.mean() * np.exp(stats.t.interval(0.95, 2, scale=error)) - 1
     assert (result.gain_lower, result.gain_upper) == pytest.approx(expected, rel=1e-3)
     assert result.gained_value == pytest.approx(4 * (17 - 11))
 
@@ -64,6 +64,11 @@ def test_interval_covers_the_true_gain(store_count, share, missing_share):
     """Three standard errors of 600 draws are 2.7%. An interval twice as wide as needed would cover all of them."""
     coverage, _ = measure_coverage(store_count, share, missing_share, 600)
     assert 0.95 - 0.027 <= coverage <= 0.995
+
+
+@pytest.mark.parametrize("store_count", [40, 60])
+def test_interval_of_two_or_four_stores_is_not_too_narrow(store_count):
+    assert measure_coverage(store_count, 0.05, 0, 600)[0] >= 0.95 - 0.027
 
 
 @pytest.mark.parametrize(
@@ -98,6 +103,7 @@ def test_holdout_on_a_running_chain(tmp_path):
         result = json.loads((tmp_path / "json").read_text())
         assert result["holdout_value_per_checkout"] == pytest.approx(0.25, abs=0.025)
         assert 0 < result["gain_lower"] < result["gain"] < 1.3 and "Gain: +" in output
+        assert chain.run_command("holdout", "compare", totals_path) == output
 
         chain.run_command("holdout", "stop")
         assert not chain.admin.get_stores(condition="holdout")

@@ -39,6 +39,8 @@ class _GroupEstimate(NamedTuple):
     log_variance: float
     variance_of_variance: float
     """Half of it, which is the denominator of Satterthwaite's formula."""
+    degrees: int
+    """Stores minus blocks. It caps that formula, which is too high when a few stores are similar by chance."""
 
 
 def compare_groups(blocks: Iterable[Block], totals: StoreTotals) -> Comparison:
@@ -49,7 +51,7 @@ def compare_groups(blocks: Iterable[Block], totals: StoreTotals) -> Comparison:
     holdout = _estimate_group([block.holdout_ids for block in blocks], sizes, totals, "holdout")
     variance = learning.log_variance + holdout.log_variance
     degrees = variance**2 / (learning.variance_of_variance + holdout.variance_of_variance) if variance else 1.0
-    margin = compute_t_quantile(degrees) * math.sqrt(variance)
+    margin = compute_t_quantile(min(degrees, learning.degrees, holdout.degrees)) * math.sqrt(variance)
     ratio = learning.value_per_checkout / holdout.value_per_checkout
     learning_ids = [store_id for block in blocks for store_id in block.learning_ids]
     return Comparison(
@@ -98,5 +100,8 @@ def _estimate_group(groups: list[list[str]], sizes: list[int], totals: StoreTota
     residuals -= (np.bincount(block_indexes, residuals) / counts)[block_indexes]
     variances = np.bincount(block_indexes, residuals**2) * counts / (counts - 1)
     return _GroupEstimate(
-        float(values.sum() / checkouts.sum()), float(variances.sum()), float(np.sum(variances**2 / (counts - 1)))
+        float(values.sum() / checkouts.sum()),
+        float(variances.sum()),
+        float(np.sum(variances**2 / (counts - 1))),
+        int(np.sum(counts - 1)),
     )

@@ -11,7 +11,7 @@ from fedbandit.admin.holdout.assignment import FILE_NAME, Assignment, draw_block
 from fedbandit.admin.holdout.comparison import compare_groups
 from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
-from fedbandit.cli.admin_options import parse_argument_id, session_option
+from fedbandit.cli.admin_options import create_config_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, decimal_mark_option, encoding_option
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.admin.formatting import format_minute, format_value
@@ -96,19 +96,25 @@ def stop_holdout(session: AdminSession) -> None:
 
 @command.command("compare")
 @click.argument("csv_path", metavar="TOTALS.csv", type=INPUT_FILE)
-@click.option("--draw", "draw_path", type=Path, default=FILE_NAME, show_default=True, help="The file from `start`.")
+@click.option("--draw", "draw_path", type=Path, help=f"The file from `start`.  [default: {FILE_NAME} beside --config]")
+@create_config_option("config_path")
 @json_option
 @encoding_option
 @decimal_mark_option
 def compare_holdout(
-    csv_path: Path, draw_path: Path, json_path: Path | None, encoding: str, decimal_mark: str | None
+    csv_path: Path,
+    draw_path: Path | None,
+    config_path: Path,
+    json_path: Path | None,
+    encoding: str,
+    decimal_mark: str | None,
 ) -> None:
     """Estimate the gain, with a 95% interval. Needs no cluster.
 
     Columns: store_id, checkouts, and the value of the redeemed coupons that the store printed, all for one period
     within the holdout's.
     """
-    assignment = load_assignment(draw_path)
+    assignment = load_assignment(draw_path or (config_path if config_path.is_dir() else config_path.parent) / FILE_NAME)
     totals = read_store_totals(csv_path, CsvOptions(encoding, decimal_mark), has_value=True)
     store_ids = {store_id for block in assignment.blocks for store_id in block.holdout_ids + block.learning_ids}
     absent_ids, other_ids = sorted(store_ids - totals.keys()), sorted(totals.keys() - store_ids)
