@@ -44,7 +44,7 @@ groups:
       # Links drop for hours, and uploads are rare by design. Only a whole day without a download is a fault.
       - alert: FedbanditStoresOffline
         expr: >-
-          max(fedbandit_stores_by_last_contact{range="over_24h"})
+          max(fedbandit_stores_silent)
           / max(fedbandit_stores_enrolled - fedbandit_stores_revoked) > 0.05
         for: 1h
         labels: {severity: warning}

@@ -11,6 +11,7 @@ tests:
       - {series: 'fedbandit_stores_revoked{instance="a"}', values: 0x120}
       - {series: 'fedbandit_stores_by_last_contact{instance="a", range="2h_to_24h"}', values: 33x120}
       - {series: 'fedbandit_stores_by_last_contact{instance="a", range="over_24h"}', values: 2x120}
+      - {series: 'fedbandit_stores_silent{instance="a"}', values: 2x120}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2h, exp_samples: []}
   - name: every fault raises its alert
@@ -26,7 +27,8 @@ tests:
       - {series: 'fedbandit_estimator_running{job="fedbandit", instance="a"}', values: 0x120}
       - {series: 'fedbandit_stores_enrolled{instance="a"}', values: 100x120}
       - {series: 'fedbandit_stores_revoked{instance="a"}', values: 0x120}
-      - {series: 'fedbandit_stores_by_last_contact{instance="a", range="over_24h"}', values: 6x120}
+      - {series: 'fedbandit_stores_by_last_contact{instance="a", range="never"}', values: 6x120}
+      - {series: 'fedbandit_stores_silent{instance="a"}', values: 6x120}
       - {series: 'fedbandit_budget_exhaustion_timestamp_seconds{instance="a"}', values: 86400x120}
       - {series: 'fedbandit_budget_left_ratio{instance="a"}', values: 0.1x120}
     promql_expr_test:

@@ -76,6 +76,18 @@ def test_exhaustion_extrapolates_the_last_day_until_the_renewal(renewal_days, ex
     assert (budget.left_fraction, budget.exhaustion_s) == (1 if renewal_days else 0.8, None)
 
 
+@pytest.mark.parametrize(
+    ("store_ids", "expected"), [(("c",), (START_S + 5 * DAY_S, None)), (("b", "c"), (None, START_S + 3 * DAY_S))]
+)
+def test_forecast_follows_the_renewal_of_most_stores(store_ids, expected):
+    coordinator = InMemoryCoordinator()
+    coordinator.apply_change(SetBudgets(store_ids, renewal_ms=3 * DAY_S * 1000))
+    coordinator.exchange(seal_increment("a", 1, cost=600))
+    coordinator.advance_time(DAY_S)
+    budget = summarize_stores(coordinator).budget
+    assert (budget.exhaustion_s, budget.renewal_s) == pytest.approx(expected, abs=1)
+
+
 def test_store_with_customer_keys_spends_its_number_of_increments():
     coordinator = InMemoryCoordinator(budget=10**9)
     coordinator.apply_change(SetBudgets(("a", "b", "c"), max_increment_count=10))

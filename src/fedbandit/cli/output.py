@@ -1,5 +1,7 @@
 """Tables on standard output, and the option --json."""
 
+import contextlib
+import sys
 import unicodedata
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -7,11 +9,23 @@ from pathlib import Path
 import click
 import msgspec
 
+_JSON_STREAM_KEY = f"{__name__}.json_stream"
+
+
+def _reserve_stdout(context: click.Context, _parameter: click.Parameter, path: Path | None) -> Path | None:
+    """With `--json -`, the command's text goes to standard error."""
+    if path == Path("-"):
+        context.meta[_JSON_STREAM_KEY] = sys.stdout
+        context.with_resource(contextlib.redirect_stdout(sys.stderr))
+    return path
+
+
 json_option = click.option(
     "--json",
     "json_path",
     type=click.Path(dir_okay=False, allow_dash=True, path_type=Path),
-    help="Also write the result to this file as JSON.",
+    callback=_reserve_stdout,
+    help="Also write the result as JSON to this file, or with - to standard output.",
 )
 format_option = click.option(
     "--format", "output_format", type=click.Choice(["table", "csv", "json"]), default="table", show_default=True
@@ -20,12 +34,16 @@ format_option = click.option(
 
 def write_json(path: Path | None, result: object, *, is_private: bool = False) -> None:
     """With `is_private`, only the owner can read a regular file, also one that existed."""
-    if path is not None:
-        if is_private and path != Path("-") and (path.is_file() or not path.exists()):
-            path.touch(0o600)
-            path.chmod(0o600)
-        with click.open_file(path, "wb") as file:
-            file.write(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+    if path is None:
+        return
+    data = msgspec.json.format(msgspec.json.encode(result))
+    if path == Path("-"):
+        click.echo(data, click.get_current_context().meta[_JSON_STREAM_KEY])
+        return
+    if is_private and (path.is_file() or not path.exists()):
+        path.touch(0o600)
+        path.chmod(0o600)
+    path.write_bytes(data + b"\n")
 
 
 def print_table(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

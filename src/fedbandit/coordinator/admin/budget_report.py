@@ -4,6 +4,7 @@ A store often spends much of its budget on one increment, so only the chain's sp
 """
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -25,7 +26,7 @@ class BudgetTally:
         self._cost_per_ms = _compute_cost_per_ms(state)
         self._counts = np.zeros(len(_LIMITS), np.int64)
         self._limit_sum = self._left_sum = 0.0
-        self._renewal_schedules: set[tuple[int, int]] = set()
+        self._renewal_schedules: Counter[tuple[int, int]] = Counter()
 
     def add_accounts(self, accounts: Sequence[Account]) -> None:
         left_fractions = np.array(list(map(self._state.compute_left_fraction, accounts)))
@@ -38,8 +39,7 @@ class BudgetTally:
         )
 
     def build_summary(self) -> BudgetSummary:
-        state = self._state
-        renewal_s = min((state.get_period_end_ms(*each) / 1000 for each in self._renewal_schedules), default=None)
+        state, renewal_s = self._state, self._find_renewal_s()
         duration_ms = self._left_sum / self._cost_per_ms if self._cost_per_ms else math.inf
         is_exhausted = sum(self._counts) == self._counts[0] > 0
         exhaustion_s = (state.time_ms + (0 if is_exhausted else duration_ms)) / 1000
@@ -49,6 +49,16 @@ class BudgetTally:
             exhaustion_s=exhaustion_s if exhaustion_s < (renewal_s or MAX_TIME_S) else None,
             renewal_s=renewal_s,
         )
+
+    def _find_renewal_s(self) -> float | None:
+        """Return the time by which more than half of the stores have renewed."""
+        ends = sorted((self._state.get_period_end_ms(*each), count) for each, count in self._renewal_schedules.items())
+        renewed_count = 0
+        for end_ms, count in ends:
+            renewed_count += count
+            if 2 * renewed_count > self._counts.sum():
+                return end_ms / 1000
+        return None
 
 
 def count_in_ranges(values: ArrayLike, upper_limits: Sequence[float]) -> NDArray[np.int64]:
