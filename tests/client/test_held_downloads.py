@@ -273,3 +273,14 @@ def test_recall_reaches_a_store_whose_copy_ends_its_holds(store):
         pause_bread(store, is_paused)
         store.run_for(7)
         assert is_bread_active(store) != is_paused
+
+
+@pytest.mark.parametrize("lead_s", [0.001, 0.01, 0.1, 0.5])
+def test_blocklist_applies_within_a_second_whenever_a_held_reply_arrives(store, lead_s):
+    """The reply arrives `lead_s` before a snapshot."""
+    store.run_for(store.client.run_step() + 0.05)
+    (store.directory / "blocklist.txt").write_text("apple")
+    store.clock.advance_time(delay_s := PERSIST_INTERVAL_REAL_S - 0.05 - lead_s)
+    pause_bread(store)
+    store.run_for(1 - delay_s)
+    assert store.client.select_offer(["apple"]).offer_id is None

@@ -202,6 +202,7 @@ class Engine:
             if held_result:
                 if self.padding_end_s > self._next_persist_s:  # That snapshot is skipped.
                     self._commit_state(now_s, is_durable=False)
+                    self._poll_blocklist()
                 self.padding_end_s = self._find_snapshot_after_s(self.padding_end_s)
         self.reply_descriptor = self.exchanger.get_reply_descriptor()
         next_step_s = min(self._get_next_request_s(), self._next_persist_s)
@@ -298,6 +299,9 @@ class Engine:
         self._timeline.follow_wall_clock()
         self._recall_offers()
         self._renew_budget()
+        self._poll_blocklist()
+
+    def _poll_blocklist(self) -> None:
         self._blocklist_task.run_unless_busy()
         if self._blocklist_task.is_blocked and self._dependencies.blocklist.mark_unreadable("the read does not return"):
             self.decider.apply_blocklist()
