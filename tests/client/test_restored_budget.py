@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator.changes import ConfirmNewStores, Enrolment, SetBudgets, UpsertStores
-from fedbandit.coordinator.commands import ReportSettings
+from fedbandit.coordinator.commands import ReportSettings, Tick
 from fedbandit.coordinator.epochs import capture_settings
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import encode_message
@@ -301,3 +301,18 @@ def test_store_shares_after_another_client_took_the_highest_sequence_number_that
 
     assert reserve_sequence(coordinator, bisect.bisect(range(1, 2**31), False, key=is_refused), 1)
     assert spend_budget(store) == 4
+
+
+@pytest.mark.parametrize("has_connected", [False, True])
+def test_wiped_store_spends_nothing_in_an_epoch_that_an_old_release_began(coordinator, tmp_path, has_connected):
+    coordinator.restore_backup(coordinator.create_backup())
+    state = coordinator.machine.state
+    state.recovery, state.keeps_store_history = None, False
+    state.accounts[STORE_ID] = replace(coordinator.account, recovery=None)
+    coordinator.apply_command(Tick("replica", 1, state.time_ms, (STORE_ID,) * has_connected))
+    coordinator.apply_command(Tick("replica", 1, state.time_ms, new_catalogue_tags={}))
+    store = Store(coordinator, tmp_path)
+    assert spend_budget(store) == (0 if has_connected else 5)
+    coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
+    coordinator.apply_command(Tick("replica", 1, state.time_ms, new_catalogue_tags={}))
+    assert spend_budget(store) == 5

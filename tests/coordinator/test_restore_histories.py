@@ -316,3 +316,20 @@ def test_view_of_a_moved_store_includes_its_masked_increments_after_a_restore(tm
     history.restore_backup()
     history.advance_time()
     assert history.restored.resend(*increments).view.checksum.row_count == len(segments)
+
+
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_second_restore_gives_no_rows_to_the_store_that_took_a_lost_index(tmp_path, has_copy):
+    history = History(tmp_path, 0)
+    lost, other = (changes.UpsertStores((changes.Enrolment(each, "city", hash_token(each), 1_000),)) for each in "de")
+    history.submit_change("lost", lost)
+    history.restored.exchange(seal_increment("d", 1, mask=MASK))
+    history.advance_time()
+    history.restore_backup()
+    history.start_command(other)
+    history.finish_command()
+    if has_copy:
+        history.record_settings()
+    history.restore_backup()
+    history.advance_time()
+    assert describe_state(history.restored.state)["evidence"] == []

@@ -51,6 +51,7 @@ def capture_settings(state: CoordinatorState) -> Settings:
         reporter_names=() if state.recovery is None else state.recovery.reporter_names,
         aggregator_keys=state.aggregation.aggregator_keys,
         may_lack_stores=state.may_lack_stores,
+        store_count=None if state.recovery is None else state.recovery.store_count,
         write_epochs={} if state.recovery is None else _copy_write_epochs(state.recovery),
         contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in state.contacts.items()},
         past_segment_limits=state.past_segment_limits.copy(),
@@ -76,6 +77,15 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     return state.recovery
 
 
+def mark_released_restore(state: CoordinatorState) -> None:
+    """Call it at the upgrade. An earlier release did not record that its restore may have lost grants."""
+    if state.recovery is None and state.resend_allowance:
+        for store_id in state.contacts.keys() & state.accounts.keys():
+            state.accounts[store_id] = replace(
+                state.accounts[store_id], recovery=AccountRecovery(may_have_connected=True)
+            )
+
+
 def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
     current = capture_settings(state)
     state.admin_token_hash, recovery.admin_token_epoch = select_admin_token(settings, current)
@@ -86,7 +96,9 @@ def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settin
         _write_settings(state, settings)
         state.change_outcomes, state.change_receipts = settings.change_outcomes.copy(), settings.change_receipts.copy()
         state.change_count, recovery.change_counts = settings.last_change.number, settings.change_counts
-        recovery.store_count, recovery.write_epochs = len(state.accounts), _copy_write_epochs(settings)
+        recovery.write_epochs = _copy_write_epochs(settings)
+        store_count = len(state.accounts) if settings.store_count is None else settings.store_count
+        recovery.store_count = max(recovery.store_count, store_count)
     elif not current.includes_changes(settings):
         _adopt_late_settings(state, recovery, combine_settings(settings, current))
     for account in list(state.accounts.values()):

@@ -24,7 +24,7 @@ from fedbandit.coordinator.commands import (
     Reserve,
     Tick,
 )
-from fedbandit.coordinator.epochs import apply_settings_report
+from fedbandit.coordinator.epochs import apply_settings_report, mark_released_restore
 from fedbandit.coordinator.operator_commands import apply_operator_command
 from fedbandit.coordinator.state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
 from fedbandit.coordinator.uploads import apply_merge, apply_resend, apply_reserve
@@ -83,7 +83,9 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     previous_ms, state.logged_time = state.time_ms, state.logged_time.apply_tick(tick)
     if state.recovery is not None:  # Logged time skips the intervals that a restore lost, once the clocks are right.
         state.resend_allowance += (state.time_ms - previous_ms) // max(1, state.upload_interval_ms)
-    state.keeps_store_history |= tick.new_catalogue_tags is not None
+    if tick.new_catalogue_tags is not None and not state.keeps_store_history:
+        state.keeps_store_history = True
+        mark_released_restore(state)
     contacts, time_ms = state.contacts, state.time_ms
     first = Contact(time_ms, tick.catalogue_revision, first_time_ms=time_ms if state.keeps_store_history else 0)
     for store_id in tick.contacted_store_ids:

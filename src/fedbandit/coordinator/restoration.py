@@ -103,7 +103,8 @@ def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRe
         report.skipped.append((record, str(error)))
     state.logged_time, state.change_count = logged_time, number
     recovery.change_counts = recovery.change_counts | {epoch: number}
-    recovery.store_count = len(state.accounts)
+    if len(recovery.change_counts) == 1 and not report.missing_change_count:  # Otherwise an enrolment may be lost.
+        recovery.store_count = len(state.accounts)
 
 
 def _omit_unknown_ids(state: CoordinatorState, change: changes.Change) -> changes.Change:

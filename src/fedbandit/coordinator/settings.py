@@ -34,6 +34,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     reporter_names: tuple[str, ...] = ()
     aggregator_keys: tuple[str, ...] = ()
     may_lack_stores: bool = False
+    store_count: int | None = None
     write_epochs: dict[str, dict[str, int]] = {}
     contacts: dict[str, tuple[int, int, str | None]] = {}
     """The `first_time_ms`, `time_ms` and `client_version` of each `Contact`."""

@@ -176,7 +176,7 @@ class Recovery(msgspec.Struct):
     admin_token_epoch: int = 0
     """The last epoch that began with a new admin token."""
     store_count: int = 0
-    """A store index from this one on meant another store in the earlier epochs."""
+    """A store index from this one on may have meant another store in the earlier epochs."""
     reporter_names: tuple[str, ...] = ()
     """The replicas whose copies of the settings it includes."""
     write_epochs: dict[str, dict[str, int]] = {}
