@@ -10,7 +10,7 @@ import pytest
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.etcd import store
 from fedbandit.replication.log import LogUnavailableError
-from fedbandit.replication.supervisor import learner_timeout
+from fedbandit.replication.supervisor import learner_timeout, progress
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.progress import track_progress
 from tests.replication.cluster import Deployment
@@ -94,6 +94,8 @@ def test_client_reconnects_after_its_last_stream_id_and_a_failed_comparison_take
         revision = (await client.put(store.REMOVAL_KEY, b"0")).revision
         assert not await client.compare_and_put(store.REMOVAL_KEY, None, b"1")
         assert (await client.put(store.REMOVAL_KEY, b"0")).revision >= revision + 2
+        await client.refresh_status()
+        assert client.revision >= revision + 2
 
     create_cluster(3).run_etcd_client("a", exhaust_stream_ids)
 
@@ -169,18 +171,23 @@ def test_timeout_of_a_running_learner_doubles_until_no_replica_waits(monkeypatch
     assert asyncio.run(list_expiry_times_s()) == [70, 210, 470, 1_070]
 
 
-def test_entries_that_a_member_applies_before_it_serves_count_as_progress(tmp_path):
+@pytest.mark.parametrize(("revision_step", "is_progress"), [(1, True), (0, False)], ids=["applied", "skipped"])
+def test_entries_that_a_member_applies_before_it_serves_count_as_progress(
+    tmp_path, monkeypatch, revision_step, is_progress
+):
     async def apply_entries():
         task = asyncio.create_task(track_progress(local))
-        while not local.last_progress_s:
-            local.client.applied_index += 1
-            await asyncio.sleep(0.1)
+        for _ in range(100):
+            client.applied_index += 1
+            client.revision += revision_step
+            await asyncio.sleep(0.001)
         task.cancel()
 
-    client, directory = SimpleNamespace(applied_index=0), SimpleNamespace(etcd_directory=tmp_path)
+    monkeypatch.setattr(progress, "POLL_INTERVAL_S", 0)
+    client, directory = SimpleNamespace(applied_index=0, revision=0), SimpleNamespace(etcd_directory=tmp_path)
     local = SimpleNamespace(client=client, is_available=False, last_progress_s=0, directory=directory)
-    asyncio.run(asyncio.wait_for(apply_entries(), TIMEOUT_S))
-    assert local.last_progress_s > 0
+    asyncio.run(apply_entries())
+    assert (local.last_progress_s > 0) == is_progress
 
 
 def test_duration_of_an_admission_does_not_count_as_a_stall(tmp_path):

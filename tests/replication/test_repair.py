@@ -1,7 +1,9 @@
 """Damage that etcd has copied to a majority is repaired: from memory, or from the last intact database."""
 
+
 import pytest
 
+from fedbandit.replication.data_directory import DataDirectory
 from tests.replication.cluster import retry_until
 from tests.replication.test_damage import (
     commit_more_than_etcd_retains,
@@ -130,3 +132,28 @@ def test_damaged_voter_is_repaired_while_two_new_members_have_not_joined(create_
     cluster.kill("c")  # It is not fenced, and the new members join without it.
     cluster.start("d", "e")
     cluster.assert_acknowledged_records()
+
+
+@pytest.mark.slow
+def test_cold_start_replaces_a_database_whose_verification_times_out(create_cluster):
+    cluster = create_cluster(5)
+    cluster.kill("d", "e")
+    cluster.append("a")
+    commit_more_than_etcd_retains(cluster, "a")
+    cluster.kill(*"abc")
+    replace_in_place(get_database_path(cluster, "b"), b"consistent_index\0", b"consistent_index\1")
+    cluster.start(*"bcde")
+    cluster.assert_acknowledged_records()
+
+
+@pytest.mark.parametrize(("has_moved_log", "expected_name"), [(False, "previous"), (True, "received")])
+def test_crash_during_the_installation_of_a_database_leaves_one_whole_log(tmp_path, has_moved_log, expected_name):
+    directory = DataDirectory(tmp_path)
+    (directory.etcd_directory / "previous").mkdir(parents=True)
+    with directory.replace_etcd_data() as path:
+        (path / "received").mkdir(parents=True)
+        if has_moved_log:
+            directory.retain_etcd_data()
+        with DataDirectory(tmp_path).lock():  # The next process.
+            assert [item.name for item in directory.etcd_directory.glob("*")] == [expected_name]
+            assert not path.exists()

@@ -48,6 +48,7 @@ class DataDirectory:
         self.etcd_directory = self.path / "etcd"
         self.replaced_directory = self.path / "etcd.replaced"
         """The member's previous log, until the copy that replaces it is verified."""
+        self._received_directory = self.path / "etcd.received"
         self._etcd_version_path = self.path / "etcd-version"
         self.socket_directory = self.path / "etcd-socket"
         self._staged_directory = self.path / "staged"
@@ -57,7 +58,7 @@ class DataDirectory:
 
     @contextmanager
     def lock(self) -> Iterator[None]:
-        """Create the directory if it is missing, exclude other processes, and finish an interrupted `replace_log`."""
+        """Create the directory if it is missing, exclude other processes, and finish an interrupted replacement."""
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
         try:
@@ -65,6 +66,7 @@ class DataDirectory:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise StorageError(f"data_directory {self.path} is in use by another process") from None
+            self._install_received_log()
             self._install_staged_log()
             yield
         finally:
@@ -141,15 +143,20 @@ class DataDirectory:
     @contextmanager
     def replace_etcd_data(self) -> Iterator[Path]:
         """Yield the path at which to create a copy of the log, which then replaces it."""
-        received_directory = self.path / "etcd.received"
-        shutil.rmtree(received_directory, ignore_errors=True)
         try:
-            yield received_directory
+            yield self._received_directory
             self.retain_etcd_data()
-            received_directory.rename(self.etcd_directory)
-            sync_directory(self.path)
         finally:
-            shutil.rmtree(received_directory, ignore_errors=True)
+            self._install_received_log()
+
+    def _install_received_log(self) -> None:
+        """The previous log is moved away only after its copy is complete. An earlier interruption discards the copy."""
+        if self._received_directory.exists():
+            if self.etcd_directory.exists():
+                shutil.rmtree(self._received_directory)
+            else:
+                self._received_directory.rename(self.etcd_directory)
+            sync_directory(self.path)
 
     def remove_replaced_log(self) -> None:
         self._remove_log_directory(self.replaced_directory)

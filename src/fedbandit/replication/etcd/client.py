@@ -58,7 +58,7 @@ class EtcdClient:
         self.has_space_alarm = False
         self.has_applied_all = False
         """Whether the member has applied every entry that it knows to be committed."""
-        self.applied_index = 0
+        self.applied_index = self.revision = 0
         self.last_slow_call_s = -math.inf
         self._monitor_task = asyncio.create_task(self._monitor_leader())
 
@@ -228,6 +228,7 @@ class EtcdClient:
             self.member_id, self.is_learner = status.header.member_id, status.isLearner
             self.leader_id, self.term = status.leader, status.raftTerm
             self.cluster_id, self.applied_index = status.header.cluster_id, status.raftAppliedIndex
+            self.revision = status.header.revision
             self.has_applied_all = status.raftAppliedIndex >= status.raftIndex
             self.has_space_alarm = any("NOSPACE" in error for error in status.errors)
         if (self.leader_id, self.term) != previous:

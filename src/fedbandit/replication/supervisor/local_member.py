@@ -284,6 +284,12 @@ class LocalMember:
                 if self._is_log_unchanged(signature):
                     self._count_failure(f"the disk is damaged: {error}", is_damage=True)
                 raise
+            except (LogUnavailableError, OSError) as error:
+                cause = f"the verification of its log did not complete: {str(error) or 'timeout'}"
+                if self._is_log_unchanged(signature):
+                    self._count_failure(cause, is_damage=False)
+                    self.failure_count = MAX_FAILURE_COUNT  # A second attempt can take longer than FAILURE_MEMORY_S.
+                raise LogUnavailableError(cause) from error
         if not self._is_log_unchanged(signature):
             raise LogUnavailableError("its log changed during the verification")
         self.cold_start_count -= 1

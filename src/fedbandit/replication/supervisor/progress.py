@@ -13,12 +13,15 @@ POLL_INTERVAL_S = 2.0
 
 
 async def track_progress(local: LocalMember) -> None:
-    """A member must apply entries, answer a quorum read, or receive part of a database."""
-    applied_index = received_bytes = 0
+    """A member must apply writes, answer a quorum read, or receive part of a database.
+
+    Raft's applied index does not count, because it also advances while a damaged member skips every write.
+    """
+    revision = received_bytes = 0
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)
-        if (client := local.client) and client.applied_index != applied_index:
-            applied_index, local.last_progress_s = client.applied_index, time.monotonic()
+        if (client := local.client) and client.revision != revision:
+            revision, local.last_progress_s = client.revision, time.monotonic()
             continue
         await probe_progress(local)
         previous_bytes = received_bytes
