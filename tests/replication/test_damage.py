@@ -282,7 +282,7 @@ def assert_intact_copy(cluster, name, damaged_content):
 
     content = wait_until(lambda: has_reported_damage() or read_current_database(), cluster.describe)
     is_damaged = has_reported_damage() or damaged_content in content
-    assert not is_damaged
+    assert not is_damaged, cluster.describe()
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="etcd has no hook before it sends its database")
@@ -303,10 +303,12 @@ def test_damaged_key_name_is_not_copied(create_cluster, monkeypatch):
     cluster = create_cluster(3)
     with pause_replica(cluster, "c"):
         cluster.append("a")
-        path = get_database_path(cluster, cluster.wait_for_leader())
+        (follower,) = {"a", "b"} - {leader := cluster.wait_for_leader()}
+        path = get_database_path(cluster, leader)
         key = wait_until(lambda: re.search(rb"1/chunk/\d{20}/[0-9a-f]{16}/0", path.read_bytes()))[0]
         replace_in_place(path, key, key.upper())
-        commit_more_than_etcd_retains(cluster, "a")  # The leader scrubs meanwhile.
+        retry_until(lambda: cluster.call(follower, "get_status")["is_leader"], cluster.describe)  # After a scrub.
+        commit_more_than_etcd_retains(cluster, "a")
         cluster.append("a")
     assert_intact_copy(cluster, "c", key.upper())
 

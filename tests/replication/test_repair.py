@@ -1,6 +1,5 @@
 """Damage that etcd has copied to a majority is repaired: from memory, or from the last intact database."""
 
-
 import pytest
 
 from fedbandit.replication.data_directory import DataDirectory
