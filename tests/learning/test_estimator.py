@@ -8,7 +8,7 @@ from scipy import stats
 
 from fedbandit.learning import constants
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, create_evidence_table
-from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.estimator import estimate_models, summarize_estimate
 from fedbandit.learning.view import delay
 from fedbandit.learning.view import demand as lottery
 from fedbandit.learning.view.model import decode_model, encode_model
@@ -158,11 +158,13 @@ def test_ineligible_customers_do_not_lower_a_rate(rng):
 
 
 @pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("window_s", [30.0, 7 * DAY_S])
 @pytest.mark.filterwarnings("error")
-def test_extreme_rows_give_a_finite_model(seed):
+def test_extreme_rows_give_a_finite_model(seed, window_s):
     """All stores send them, so that the lottery's check does not simply drop them."""
     rng, fit = np.random.default_rng(seed), None
-    chain, table = describe_chain(30, OFFER_COUNT, START_S + 40 * DAY_S), create_evidence_table()
+    chain = describe_chain(30, OFFER_COUNT, START_S + 40 * DAY_S, outcome_window_s=window_s)
+    table = create_evidence_table()
     extremes = {
         "decision_count": [1, 300, 40_000],
         "noised_count": [-(2**31), 0, 2**31],
@@ -182,3 +184,5 @@ def test_extreme_rows_give_a_finite_model(seed):
         fit, model = estimate.fit, estimate.models[0]
         assert np.isfinite([model.prior.log_path[-1], model.prior.mean_variance, model.prior.store_variance]).all()
         assert len(decode_model(encode_model(model)).offer_numbers) == OFFER_COUNT
+        summary = summarize_estimate(estimate, chain)
+        assert ((summary.lower <= summary.rate) & (summary.rate <= summary.upper)).all()
