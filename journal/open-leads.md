@@ -19,3 +19,8 @@ Independent testers and developers (all models) read these in the code, or saw t
 - A valuable offer that is never redeemed, alone in a 30-day window class, takes all checkouts for three days.
 - With a fixed delay of 7 days, or half of the reports monthly, a store can drop its best offer for days.
 - No tester has read `estimation/availability.py`.
+
+## The way back
+
+- After changes of the renewal period, the way back raised `period_index` from 2 to 5, because the converted records have no times.
+  The stores' own periods should still bind.

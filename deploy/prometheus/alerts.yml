@@ -65,8 +65,14 @@ groups:
         annotations:
           summary: A masked increment has waited for an hour. Read the leader's log, and check the aggregator.
       - alert: FedbanditReplayStalled
-        expr: min(fedbandit_replaying_batches) == 1
+        expr: max(fedbandit_replaying_batches) == 1
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: Masked resends wait for the aggregator's batches. Read the leader's log, and check the aggregator.
+      - alert: FedbanditSettingsUnsaved
+        expr: fedbandit_settings_unsaved == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica cannot write its settings_path, which a restore needs. Run `fedbandit status` for the cause.

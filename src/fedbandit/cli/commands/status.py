@@ -42,7 +42,7 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     for replica in (report.status for report in reports):
         if replica is not None and replica.settings_error:
             click.echo(f"Warning: a restore can lose changes, because {replica.name} {replica.settings_error}")
-    if all(report.status.is_replaying_batches for report in reports if report.status and report.is_available):
+    if any(report.status.is_replaying_batches for report in reports if report.status and report.is_available):
         click.echo(
             "Warning: this epoch has not read the aggregator's batches yet, so masked uploads and resends wait. "
             "If that lasts, read the leader's log, and check the aggregator."

@@ -59,6 +59,7 @@ class Scrape(Collector):
             ("offers_estimated", "Active offers that have trusted evidence.", chain.estimated_offer_count),
             ("pending_increments", "Masked increments that wait for their cohort.", chain.pending_count),
             ("pending_age_seconds", "How long the oldest of them has waited.", chain.pending_age_s),
+            ("settings_unsaved", "1 while the replica cannot write settings_path.", bool(replica.settings_error)),
             ("replaying_batches", "1 until the epoch has read the aggregator's batches.", replica.is_replaying_batches),
             ("offers_active", "Offers that can be shown now.", chain.active_offer_count),
             ("stores_enrolled", "Enrolled stores, revoked ones included.", stores.enrolled_count),
