@@ -1,6 +1,7 @@
 """Settlement files: the outcomes of coupons as CSV, on their way to the stores that printed them."""
 
 import logging
+import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import NamedTuple
 from urllib.parse import quote
 
 from fedbandit.client.coupon_codes import Coupon, compute_store_tag
+from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import limit_file_name
 from fedbandit.spreadsheets.table import Column, Row, read_table
 from fedbandit.spreadsheets.text_cells import is_total_label
@@ -29,6 +31,11 @@ class SettledCoupon(NamedTuple):
 def read_settlement(path: Path, encoding: str) -> list[SettledCoupon]:
     """Without the column `redeemed`, every row is a redemption."""
     table = read_table(path, _COLUMNS, encoding, MAX_ROW_COUNT, may_be_empty=True)
+    for line_number, line in enumerate(table.lines_above_header, 1):
+        if code := next(filter(Coupon.parse_reference, re.findall(r"[\w-]+", line)), None):
+            raise InputError(
+                f"{path}, line {line_number}: coupon {code} is above the header; move the header to the top"
+            )
     if table.rows and is_total_label(table.rows[-1].cells.get("coupon_code", "")):
         table.rows.pop()
     has_outcomes = any("redeemed" in row.cells for row in table.rows)

@@ -53,6 +53,7 @@ class Table:
     ignored_columns: list[str] = field(default_factory=list)
     titles: dict[str, str] = field(default_factory=dict)
     """The normalized title in the file, by column name."""
+    lines_above_header: list[str] = field(default_factory=list)
 
     def parse_rows(self, parse_row: Callable[[Row], T]) -> list[T]:
         """Return every parsed row, or raise one InputError that lists the first invalid rows."""
@@ -85,6 +86,7 @@ def read_table(
             raise InputError(f"{path}, line {header_line_number}: columns {titles} both mean {name}; keep one")
     used = {name: column_indexes[0] for name, column_indexes in indexes.items()}
     table = Table(path, ignored_columns=[title for i, title in enumerate(header) if title and i not in used.values()])
+    table.lines_above_header = lines[:header_index]
     table.titles = {name: _normalize_title(header[index]) for name, index in used.items()}
     titled_count = max(index for index, title in enumerate(header) if title) + 1
     numeric_indexes = [used[column.name] for column in columns if column.is_numeric and column.name in used]
