@@ -7,5 +7,5 @@
 - **Second find,** by a tester of learning. A holdout also served nothing while its fixed offer was on the blocklist or stale, or had
   ended while the store was offline. The coordinator knows none of that, and an offer has only one period.
 - **Second fix.** The catalogue names the `fixed_offer_ids`, and the store derives the period after it has withheld offers. Stores on
-  0.1 and 0.2 refuse that field, so it goes only to those whose request has `decodes_fixed_offers`. Tests: `tests/client/test_holdout.py`.
-- **Cost.** One byte per request.
+  0.1 and 0.2 refuse that field, so it goes only to later versions. Tests: `tests/client/test_holdout.py`.
+- **Cost.** A holdout downloads a new catalogue twice if it first arrives with an acknowledgement.

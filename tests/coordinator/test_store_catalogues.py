@@ -10,6 +10,8 @@ from fedbandit.coordinator.changes import Enrolment, SetCampaign, SetHoldout, Up
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
+from fedbandit.protocol.view import KnownSections
 from tests.coordinator.harness import START_S, InMemoryCoordinator
 
 
@@ -102,3 +104,11 @@ def test_holdout_serves_the_other_offers_exactly_while_no_fixed_offer_is_active(
         active_ids = [offer.offer_id for offer in offers if offer.is_active(coordinator.time_s)]
         assert active_ids == ["coffee"] or (active_ids and "coffee" not in active_ids)
         coordinator.advance_time(1)
+
+
+@pytest.mark.parametrize(("version", "expected"), [("0.1.0", None), ("0.2.0", None), ("0.3.0", ["tea"])])
+def test_fixed_offer_ids_go_only_to_versions_that_decode_them(version, expected):
+    coordinator = InMemoryCoordinator()
+    coordinator.apply_change(SetHoldout(("a",), ("tea",)))
+    reply = coordinator.call(VIEW_PATH, ViewRequest("a", KnownSections(), version))
+    assert msgspec.msgpack.decode(reply.view.catalogue).get("fixed_offer_ids") == expected

@@ -33,7 +33,7 @@ class RecallPoller:
         self._worker = Worker("fedbandit-recalls")
         self._slot_count = 0
         self._last_download_s = -math.inf
-        self._known = KnownSections(decodes_fixed_offers=True)
+        self._known = KnownSections()
         self.latest_catalogue: LatestCatalogue | None = None
 
     def record_download(self, now_s: float) -> None:
@@ -69,5 +69,4 @@ class RecallPoller:
             self._known = KnownSections(
                 known.catalogue_tag if view.catalogue is None else compute_tag(view.catalogue),
                 known.estimates_tag if view.estimates is None else compute_tag(view.estimates),
-                known.decodes_fixed_offers,
             )

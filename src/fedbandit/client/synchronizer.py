@@ -125,7 +125,7 @@ class Synchronizer:
         self.schedule.request_download()
 
     def build_request(self, now_s: float, *, can_upload: bool) -> Request:
-        known = KnownSections(decodes_fixed_offers=True) if self.view is None else self.view.known
+        known = KnownSections() if self.view is None else self.view.known
         release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
         hold = self.schedule.build_hold(now_s) if release is None and self.is_online else None
         if not self._is_grant_unused and now_s >= max(self._download_deadline_s, self.schedule.next_request_s):

@@ -53,7 +53,7 @@ def decode_view(view: View, previous: DecodedView | None, confirmed_s: float) ->
         estimates_tag, model, model_error = previous.known.estimates_tag, previous.model, previous.model_error
     else:
         raise ProtocolError("the first view has no estimates")
-    known = KnownSections(catalogue_tag, estimates_tag, decodes_fixed_offers=True)
+    known = KnownSections(catalogue_tag, estimates_tag)
     return DecodedView(view.version, confirmed_s, known, catalogue, model, model_error)
 
 

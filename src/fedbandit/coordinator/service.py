@@ -25,7 +25,13 @@ from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.publisher import publish_estimates
 from fedbandit.coordinator.settings_mirror import SettingsMirror
 from fedbandit.coordinator.state import CoordinatorState
-from fedbandit.coordinator.store_api import UPGRADE_RESPONSE, StoreRequest, answer_request, check_request
+from fedbandit.coordinator.store_api import (
+    UPGRADE_RESPONSE,
+    StoreRequest,
+    answer_request,
+    check_request,
+    select_catalogue,
+)
 from fedbandit.coordinator.uploads import authenticate_store
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -123,7 +129,7 @@ class Coordinator:
         """A reply can be lost, so only the store's next request confirms the catalogue in it."""
         state, known = self._machine.state, request.known
         if known is not None and (account := authenticate_store(state, request.store_id, request.token_hash)):
-            tag = state.get_store_catalogue(account, request.is_outdated, known.decodes_fixed_offers).tag
+            tag = select_catalogue(state, account, request).tag
             self._clock_reporter.catalogue_tags[account.store_id] = tag if known.catalogue_tag == tag else b""
             if request.is_budget_exhausted is not None:
                 self._clock_reporter.exhaustion_flags[account.store_id] = request.is_budget_exhausted

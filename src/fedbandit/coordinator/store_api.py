@@ -33,6 +33,7 @@ UPGRADE_REQUIRED = Refusal(
 )
 """Answers an outdated store whose catalogue is current. The store shows it as `last_error`, and seals nothing."""
 UPGRADE_RESPONSE = encode_refusal(UPGRADE_REQUIRED)
+_VERSIONS_WITHOUT_FIXED_OFFERS = (messages.FIRST_CLIENT_VERSION, "0.2.0")
 _RELEASED_EMPTY_TOTALS = ((),) * 5
 _RELEASED_EMPTY_ESTIMATES = encode_message((0, _RELEASED_EMPTY_TOTALS, b""))
 
@@ -180,12 +181,21 @@ def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult
     return None if authenticate_store(state, request.store_id, request.token_hash) else UNAUTHENTICATED
 
 
+def select_catalogue(state: CoordinatorState, account: Account, request: StoreRequest) -> Section:
+    """Return the catalogue in a format that the store decodes. An upload states no version, but its tag can show it."""
+    assert request.known is not None
+    section = state.get_store_catalogue(account, request.is_outdated, decodes_fixed_offers=True)
+    if request.client_version in (None, *_VERSIONS_WITHOUT_FIXED_OFFERS) and request.known.catalogue_tag != section.tag:
+        return state.get_store_catalogue(account, request.is_outdated)
+    return section
+
+
 def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float:
     """Return for how long, from its arrival, a download may wait unless the state changes."""
     account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
     if request.hold is None or account is None or known is None:
         return 0.0
-    if known.catalogue_tag != state.get_store_catalogue(account, decodes_fixed_offers=known.decodes_fixed_offers).tag:
+    if known.catalogue_tag != select_catalogue(state, account, request).tag:
         return 0.0
     if known.estimates_tag != _get_model(state, account).tag:
         return min(request.hold.estimates_delay_s, request.hold.timeout_s)
@@ -237,7 +247,7 @@ def _get_model(state: CoordinatorState, account: Account) -> Section:
 def _build_view(state: CoordinatorState, account: Account, request: StoreRequest) -> View:
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
-    catalogue = state.get_store_catalogue(account, request.is_outdated, known.decodes_fixed_offers)
+    catalogue = select_catalogue(state, account, request)
     model = _get_model(state, account)
     is_deferred = request.defers_estimates and known.catalogue_tag == catalogue.tag
     estimates = None if is_deferred or known.estimates_tag == model.tag else model.encoded

@@ -56,8 +56,6 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     catalogue_tag: Tag = b""
     estimates_tag: Tag = b""
-    decodes_fixed_offers: bool = False
-    """Whether the catalogue may have `fixed_offer_ids`."""
 
 
 def compute_tag(encoded_section: bytes) -> bytes:
