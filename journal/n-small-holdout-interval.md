@@ -8,4 +8,4 @@
 
 **Fix:** The degrees of freedom are at most those of the smaller group.
 
-**Test:** `test_interval_covers_the_true_gain`.
+**Test:** `test_interval_of_two_or_four_stores_is_not_too_narrow`.

@@ -59,6 +59,18 @@ def test_one_block_of_equal_traffic_gives_welchs_error_with_the_smaller_groups_d
     assert result.gained_value == pytest.approx(4 * (17 - 11))
 
 
+def test_block_without_variance_adds_no_degrees_of_freedom_to_welchs_interval():
+    holdout, learning = np.array([9.0, 11, 13]), np.array([14.0, 15, 17, 22])
+    totals = {str(value): (100, value) for value in [*holdout, *learning]}
+    blocks = [Block(list(totals)[:3], list(totals)[3:]), Block(list("abcdefg"), list("hijklmn"))]
+    totals |= dict.fromkeys("abcdefg", (100, holdout.mean())) | dict.fromkeys("hijklmn", (100, learning.mean()))
+    result = compare_groups(blocks, totals)
+    welch = stats.ttest_ind(learning / learning.mean(), holdout / holdout.mean(), equal_var=False)
+    margins = np.array(welch.confidence_interval()) / 3  # The first block has a third of the stores.
+    expected = learning.mean() / holdout.mean() * np.exp(margins) - 1
+    assert (result.gain_lower, result.gain_upper) == pytest.approx(expected, rel=1e-3)
+
+
 @pytest.mark.parametrize(("store_count", "share", "missing_share"), [(40, 0.2, 0), (1_000, 0.05, 0), (1_000, 0.1, 0.1)])
 def test_interval_covers_the_true_gain(store_count, share, missing_share):
     """Three standard errors of 600 draws are 2.7%. An interval twice as wide as needed would cover all of them."""
