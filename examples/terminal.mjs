@@ -129,6 +129,7 @@ export class Terminal {
     const hasEnded = (offer) => offer.ends_in_s !== null && (isClockBehind || minAgeS >= offer.ends_in_s);
     const isBlocked = readBlocklist(this.#options.blocklistPath ?? this.#findAgentBlocklist());
     const allowedIds = new Set((allowed?.offers ?? offers).filter((each) => !hasEnded(each)).map((each) => each.offer_id));
+    for (const offerId of this.#ranking.blockedIds ?? []) allowedIds.delete(offerId);
     const offer = offers.find((each) => !hasEnded(each) && allowedIds.has(each.offer_id) && !isBlocked(each.offer_id));
     const view_age_s = view_version && this.#ranking.view_age_s + minAgeS;
     if (!offer) return { decision_id: null, offer_id: null, coupon_code: null, view_version, view_age_s };
@@ -151,8 +152,10 @@ export class Terminal {
   // An agent that cannot save never adopts a newer view, but it receives recalls.
   async #refreshAllowedOffers(timeoutMs) {
     const [ranking, [ageS]] = [this.#ranking, this.#measureAge()];
-    const { catalogue_version, offers } = await this.#callAgent("/v2/allowed-offers", undefined, timeoutMs);
-    if (isOlder(catalogue_version, ranking.allowed?.catalogue_version ?? ranking.view_version)) return;
+    const message = { offer_ids: ranking.offers.map((each) => each.offer_id) };
+    const { catalogue_version, offers, ...reply } = await this.#callAgent("/v2/allowed-offers", message, timeoutMs);
+    ranking.blockedIds = reply.blocked_offer_ids;
+    if (isOlder(catalogue_version, getCatalogueVersion(ranking))) return;
     const addAge = (offer) => (offer.ends_in_s === null ? offer : { ...offer, ends_in_s: offer.ends_in_s + ageS });
     ranking.allowed = { catalogue_version, offers: offers.map(addAge) };
   }
@@ -164,7 +167,7 @@ export class Terminal {
   }
 
   async #refreshRanking(timeoutMs, headers) {
-    const [requestedS, knownVersion] = [uptime(), this.#ranking.view_version];
+    const [requestedS, knownVersion] = [uptime(), getCatalogueVersion(this.#ranking)];
     const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs, headers), this.#ranking];
     if (isOlder(reply.view_version, knownVersion)) {
       await this.#refreshAllowedOffers(timeoutMs);
@@ -255,6 +258,10 @@ function formatOfflineCouponCode(prefix, index) {
     if (checkDigit & 32) checkDigit ^= 0b100101;
   }
   return [...digits, checkDigit].map((each) => "0123456789ABCDEFGHJKMNPQRSTVWXYZ"[each]).join("");
+}
+
+function getCatalogueVersion(ranking) {
+  return ranking.allowed?.catalogue_version ?? ranking.view_version;
 }
 
 function isOlder(version, other) {

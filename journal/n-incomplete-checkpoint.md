@@ -12,3 +12,6 @@
 - **Tests.** In `test_state_files.py`: `test_file_is_complete_without_its_log_once_the_disk_is_full`,
   `test_fault_after_a_failed_checkpoint_loses_no_commit`, `test_touch_without_free_descriptors_keeps_the_log`.
 - **Cost.** Two pragmas and one `stat` per commit, one more descriptor, and new pages are written twice.
+- **A gap that the next tester found.** Another program's read transaction also leaves a checkpoint incomplete, and a stop then lost
+  the deleted log. Such a log is now written back at once (`test_log_that_is_deleted_during_a_read_transaction_loses_no_commit`).
+- **Limit.** A deleted log is lost if the store ends before it can write again.

@@ -1,6 +1,7 @@
 """Coupon codes, and outcomes that are reported in another store."""
 
 import itertools
+import os
 import shutil
 from contextlib import suppress
 
@@ -195,3 +196,12 @@ def test_coupon_above_the_header_is_refused_but_a_title_is_not(tmp_path):
     path.write_text(f"Settlement\n{code},yes\ncoupon_code,redeemed\n")  # As after `sort`.
     with pytest.raises(InputError, match=r"line 2: .* above the header"):
         read_settlement(path, "utf-8")
+
+
+@pytest.mark.parametrize("create_log", [os.mkdir, os.mkfifo])
+def test_import_records_nothing_if_it_cannot_open_the_decision_log(import_arguments, tmp_path, create_log):
+    (path := tmp_path / "log").unlink()
+    create_log(path)
+    assert "nothing was imported" in run_command(*import_arguments).stderr
+    path.rename(tmp_path / "unwritable")
+    assert "1 recorded" in run_command(*import_arguments).stdout

@@ -357,3 +357,17 @@ def test_no_sequence_of_write_errors_and_recoverable_faults_loses_a_commit(tmp_p
                     committed_ids.add(number)
         commit_row(database, 100)
         assert set(read_row_ids(directory / FILE_NAME)) >= committed_ids
+
+
+@pytest.mark.parametrize("expected_ids", [[1, 2, 3], [1, 2, 3, 4]])
+def test_log_that_is_deleted_during_a_read_transaction_loses_no_commit(grown_database, tmp_path, expected_ids):
+    database, _ = grown_database
+    with closing(sqlite3.connect(f"{(tmp_path / FILE_NAME).as_uri()}?mode=ro", uri=True)) as connection:
+        connection.execute("BEGIN")
+        connection.execute("SELECT * FROM sqlite_master").fetchall()
+        commit_row(database, 3)
+        (tmp_path / LOG_NAME).unlink()
+        for number in expected_ids[3:]:
+            commit_row(database, number)
+        database.close()
+    assert read_row_ids(tmp_path / FILE_NAME) == expected_ids

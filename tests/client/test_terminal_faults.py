@@ -10,7 +10,7 @@ import time
 import pytest
 from click.testing import CliRunner
 
-from fedbandit import TerminalClient
+from fedbandit import StoreClient, TerminalClient
 from fedbandit.cli.main import main
 from fedbandit.client.agent import api
 from fedbandit.client.agent.server import AgentServer
@@ -18,7 +18,7 @@ from fedbandit.client.agent.terminal_state import TerminalStateFile
 from fedbandit.client.coupon_codes import format_coupon_code
 from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.protocol.errors import StorageError
-from tests.client.harness import Store, fail_writes
+from tests.client.harness import OFFER_IDS, Store, create_config, fail_writes
 from tests.client.test_agent import EXAMPLE_PATH
 from tests.waiting import wait_until
 
@@ -432,3 +432,41 @@ def test_javascript_offline_decision_obeys_recalls_and_has_an_age_and_a_code(sto
         assert decision["offer_id"] not in (None, first["offer_id"])
         assert decision["coupon_code"] == format_coupon_code(decision["decision_id"])
         assert decision["view_age_s"] >= 30
+
+
+@pytest.fixture(params=["python", "javascript"])
+def run_terminal(request, agent, open_terminal, tmp_path):
+    """Starts a terminal from its saved state, and returns its first offer."""
+
+    def run_python():
+        with open_terminal() as terminal:
+            wait_until(
+                lambda: terminal.get_status().is_connected or "older" in (terminal.get_status().last_error or "")
+            )
+            return terminal.select_offer().offer_id
+
+    def run_node():
+        return json.loads(subprocess.check_output(["node", EXAMPLE_PATH, agent.url, tmp_path / "terminal"]))["offer_id"]
+
+    if request.param == "javascript" and shutil.which("node") is None:
+        pytest.skip("Node.js is not installed")
+    return run_python if request.param == "python" else run_node
+
+
+def test_terminal_obeys_the_blocklist_of_an_offline_agent_with_an_older_view(store, agent, run_terminal):
+    offer_id = run_terminal()
+    store.client.close()
+    store.link.is_down = True
+    (directory := store.directory.with_name("unknown-to-the-terminal")).mkdir()
+    (directory / "blocklist.txt").write_text(offer_id)
+    with StoreClient(create_config(), directory, **store.create_client.keywords) as agent.client:
+        assert run_terminal() not in (None, offer_id)
+
+
+def test_terminal_keeps_a_recall_that_its_agent_has_forgotten(store, agent, run_terminal):
+    assert run_terminal() is not None
+    directory = shutil.copytree(store.directory, store.directory.with_name("backup"))
+    recall_at_an_agent_without_a_view(store, agent, OFFER_IDS)
+    assert run_terminal() is None
+    with StoreClient(create_config(), directory, **store.create_client.keywords) as agent.client:
+        assert run_terminal() is None

@@ -21,6 +21,7 @@ from fedbandit.client import database_reader as reader
 from fedbandit.client.database_reader import FORMAT_VERSION, TABLES_BY_VERSION, FileStamp, ReadMode, read_file_stamp
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
+from fedbandit.protocol.files import write_atomically
 
 FILE_NAME = "store.sqlite3"
 _LOST_INODE = -1
@@ -194,9 +195,16 @@ class Database:
             if not self._is_log_valid(*stamps[:2], open_log_stamp):
                 os.ftruncate(self._log_descriptor, 0)  # Otherwise SQLite would mix the pages of two states.
             elif not self._run_checkpoint(self._connection) and stamps[1] != open_log_stamp:
-                raise OSError("its log was deleted, and a reader delays the checkpoint")
+                self._restore_log(self._log_descriptor)
             self._disconnect()
         self._check_inode()
+
+    def _restore_log(self, descriptor: int) -> None:
+        """Write a deleted log back to its path, unless the file that it continues is gone too."""
+        if (stamp := read_file_stamp(self._path)) is not None and stamp.inode == self._inode:
+            with open(descriptor, "rb", closefd=False) as file:
+                file.seek(0)
+                write_atomically(self._log_paths[0], file.read())
 
     def _is_log_valid(
         self, file_stamp: FileStamp | None, log_stamp: FileStamp | None, open_log_stamp: FileStamp | None
@@ -279,7 +287,7 @@ class Database:
             connection.executescript(f"BEGIN; {statements} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
         self._log_paths = reader.resolve_log_paths(self._path)
         self._file_descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND)
-        self._log_descriptor = os.open(self._log_paths[0], os.O_WRONLY)
+        self._log_descriptor = os.open(self._log_paths[0], os.O_RDWR)
         file_stamp, _, index_inode = stamps = self._read_stamps()
         self._stamps = (file_stamp, read_file_stamp(self._log_descriptor), index_inode or _LOST_INODE)
         self._check_inode()

@@ -209,16 +209,17 @@ class Decider:
             offers = [self._offers[offer_id] for offer_id in ranking]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
 
-    def get_allowed_offers(self) -> AllowedOffers:
+    def get_allowed_offers(self, offer_ids: list[str]) -> AllowedOffers:
+        blocked_ids = self._blocklist.match_offers(offer_ids)[0]
         if (latest := self._latest_catalogue) is None:
-            return AllowedOffers(None, [])
+            return AllowedOffers(None, [], blocked_ids)
         campaign_s, withholding = self._timeline.get_campaign_s(), self._create_withholding(latest.catalogue)
         offers = [
             RankedOffer(offer.offer_id, withholding.get_remaining_s(offer, campaign_s))
             for offer in withholding.pause_offers(campaign_s).offers
             if offer.is_active(campaign_s)
         ]
-        return AllowedOffers(latest.version, offers)
+        return AllowedOffers(latest.version, offers, blocked_ids)
 
     def describe_withholding(self) -> list[str]:
         """Return the errors about offers that are withheld, or should be."""

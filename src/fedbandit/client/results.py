@@ -43,6 +43,8 @@ class AllowedOffers(msgspec.Struct, frozen=True):
 
     catalogue_version: ViewVersion | None
     offers: list[RankedOffer]
+    blocked_offer_ids: frozenset[str] = frozenset()
+    """Those of the requested IDs that the blocklist withholds, whatever `catalogue_version` is."""
 
 
 class SaveProgress(msgspec.Struct, frozen=True):

@@ -207,10 +207,10 @@ class StoreClient:
         self._process.check_owner()
         return self._decider.get_ranking()
 
-    def get_allowed_offers(self) -> AllowedOffers:
-        """For a terminal whose view is newer than this store's."""
+    def get_allowed_offers(self, offer_ids: list[str]) -> AllowedOffers:
+        """For a terminal that ranks `offer_ids`, and whose view is newer than this store's."""
         self._process.check_owner()
-        return self._decider.get_allowed_offers()
+        return self._decider.get_allowed_offers(offer_ids)
 
     def request_sync(self) -> None:
         """Contact the coordinator now, for example when the link returns. Never call it in reaction to an outcome."""

@@ -1,5 +1,6 @@
 """fedbandit coupons"""
 
+import os
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -125,8 +126,11 @@ def _find_decision_log(state_directory: Path) -> Path | None:
     if not (path := state_directory / FILE_NAME).exists():
         raise click.ClickException(f"nothing was imported, because the store's state {path} does not exist")
     log_path = read_decision_log_path(state_directory)
-    if log_path is not None and log_path.is_fifo():
-        raise click.ClickException(f"nothing was imported, because the decision log {log_path} is a pipe; use --agent")
+    if log_path is not None:
+        try:  # With `O_NONBLOCK`, a pipe without a reader fails too.
+            os.close(os.open(log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK, 0o600))
+        except OSError as error:
+            _check_storage(f"cannot write the decision log {log_path}: {error.strerror}")
     return log_path
 
 

@@ -110,7 +110,7 @@ class AgentLink:
             self.error = str(error)
 
     def _refresh_ranking(self, connection: HTTPConnection, headers: dict[str, str] | None = None) -> api.Ranking:
-        start_s, known_version = read_uptime_s(), self.dated_ranking.ranking.view_version
+        start_s, known_version = read_uptime_s(), self.dated_ranking.ranking.catalogue_version
         ranking = self._endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking, headers)
         _check_version(ranking.view_version, known_version)
         with self._ranking_lock:
@@ -124,18 +124,19 @@ class AgentLink:
     def _refresh_allowed_offers(self, timeout_s: float) -> None:
         """An agent that cannot save never adopts a newer view, but it receives recalls."""
         start_s, connection = read_uptime_s(), self._connection.ensure_open(timeout_s)
-        allowed = self._endpoint.send_request(connection, api.ALLOWED_OFFERS_PATH, None, AllowedOffers)
+        request = api.AllowedOffersRequest([offer.offer_id for offer in self.dated_ranking.ranking.offers])
+        reply = self._endpoint.send_request(connection, api.ALLOWED_OFFERS_PATH, request, AllowedOffers)
         with self._ranking_lock:
             ranking, age_s = self.dated_ranking.ranking, self.dated_ranking.measure_age()[0] + start_s - read_uptime_s()
-            known = ranking.allowed_offers
-            known_version = ranking.view_version if known is UNSET else known.catalogue_version
-            if (allowed.catalogue_version or ()) < (known_version or ()):
-                return
-            offers = [
-                each if each.ends_in_s is None else replace(each, ends_in_s=each.ends_in_s + age_s)
-                for each in allowed.offers
-            ]
-            ranking = replace(ranking, allowed_offers=replace(allowed, offers=offers))
+            if (reply.catalogue_version or ()) < (ranking.catalogue_version or ()):
+                offers = ranking.offers if ranking.allowed_offers is UNSET else ranking.allowed_offers.offers
+                reply = replace(reply, catalogue_version=ranking.catalogue_version)
+            else:
+                offers = [
+                    each if each.ends_in_s is None else replace(each, ends_in_s=each.ends_in_s + age_s)
+                    for each in reply.offers
+                ]
+            ranking = replace(ranking, allowed_offers=replace(reply, offers=offers))
             self.dated_ranking = self.dated_ranking._replace(ranking=ranking)
         self._on_new_offers()
 

@@ -104,6 +104,10 @@ class ReportsReply(msgspec.Struct, frozen=True):
     """After the last report. An agent of release 0.2 has none."""
 
 
+class AllowedOffersRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    offer_ids: Annotated[list[str], Meta(max_length=MAX_OFFER_COUNT)]
+
+
 class Ranking(msgspec.Struct, frozen=True):
     offers: list[RankedOffer]
     view_version: ViewVersion | None
@@ -119,6 +123,11 @@ class Ranking(msgspec.Struct, frozen=True):
     allowed_offers: AllowedOffers | msgspec.UnsetType = msgspec.UNSET
     """Only a terminal sets it, while its agent has an older view. Its ends count from this ranking's request."""
 
+    @property
+    def catalogue_version(self) -> ViewVersion | None:
+        """The newest version whose recalls this ranking obeys."""
+        return self.view_version if self.allowed_offers is msgspec.UNSET else self.allowed_offers.catalogue_version
+
     def list_active_ids(self, age_s: float) -> list[str]:
         """Return the offers that may be served `age_s` after this ranking's request, best first."""
 
@@ -127,13 +136,15 @@ class Ranking(msgspec.Struct, frozen=True):
 
         if self.allowed_offers is msgspec.UNSET:
             return list_ids(self.offers)
-        allowed_ids = set(list_ids(self.allowed_offers.offers))
+        allowed_ids = set(list_ids(self.allowed_offers.offers)) - self.allowed_offers.blocked_offer_ids
         return [each for each in list_ids(self.offers) if each in allowed_ids]
 
     def has_same_limits(self, other: "Ranking") -> bool:
         """Compare `allowed_offers`, whose ends vary with the duration of each request."""
         if self.allowed_offers is msgspec.UNSET or other.allowed_offers is msgspec.UNSET:
             return self.allowed_offers is other.allowed_offers
+        if self.allowed_offers.blocked_offer_ids != other.allowed_offers.blocked_offer_ids:
+            return False
         ends_s, other_ends_s = (
             {offer.offer_id: math.inf if offer.ends_in_s is None else offer.ends_in_s for offer in each.offers}
             for each in (self.allowed_offers, other.allowed_offers)

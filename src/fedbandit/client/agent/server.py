@@ -25,7 +25,7 @@ from fedbandit.client.arguments import ClosedError
 from fedbandit.client.coupon_codes import compute_store_tag
 from fedbandit.client.last_checkouts import CHECKOUT_ID_PATTERN
 from fedbandit.client.offline_decisions import OfflineDecision
-from fedbandit.client.results import Decision, OutcomeResult
+from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult
 from fedbandit.client.store_client import StoreClient
 from fedbandit.protocol.errors import ConfigurationError, InputError
 from fedbandit.protocol.files import write_atomically
@@ -134,6 +134,10 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
     )
 
 
+def _get_allowed_offers(client: StoreClient, request: _Request) -> AllowedOffers:
+    return client.get_allowed_offers(msgspec.json.decode(request.body, type=api.AllowedOffersRequest).offer_ids)
+
+
 def _record_departure(client: StoreClient, request: _Request) -> dict[str, str]:
     if (terminal_id := request.get_terminal_id()) is None:
         raise _RequestError(HTTPStatus.BAD_REQUEST, f"{api.DEPARTURES_PATH} needs the header {api.TERMINAL_ID_HEADER}")
@@ -155,7 +159,7 @@ _ROUTES: dict[str, tuple[str, Callable[[StoreClient, _Request], object]]] = {
     api.OUTCOMES_PATH: ("POST", _record_outcome),
     api.REPORTS_PATH: ("POST", _record_reports),
     api.RANKING_PATH: ("GET", _get_ranking),
-    api.ALLOWED_OFFERS_PATH: ("GET", lambda client, request: client.get_allowed_offers()),
+    api.ALLOWED_OFFERS_PATH: ("POST", _get_allowed_offers),
     api.DEPARTURES_PATH: ("POST", _record_departure),
     api.STATUS_PATH: ("GET", lambda client, request: client.get_status()),
     api.HEALTH_PATH: ("GET", _check_health),
