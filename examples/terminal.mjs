@@ -176,7 +176,7 @@ export class Terminal {
     const [[instanceId, number], previousRevision] = [reply.offers_revision, previous.offers_revision];
     const isOvertaken = instanceId === previousRevision?.[0] && number < previousRevision[1];
     if (isOvertaken || isOlder(reply.view_version, previous.view_version)) return;
-    this.#ranking = { ...reply, requestedS };
+    this.#ranking = { ...reply, offers: [...reply.offers, ...reply.substitute_offers], requestedS };
     if (describeRevision(reply) !== describeRevision(previous)) this.saveState();
   }
 

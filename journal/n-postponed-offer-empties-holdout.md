@@ -8,4 +8,5 @@
   ended while the store was offline. The coordinator knows none of that, and an offer has only one period.
 - **Second fix.** The catalogue names the `fixed_offer_ids`, and the store derives the period after it has withheld offers. Stores on
   0.1 and 0.2 refuse that field, so it goes only to later versions. Tests: `tests/client/test_holdout.py`.
+  A terminal that decides alone gets `substitute_offers` with its ranking.
 - **Cost.** A holdout downloads a new catalogue twice if it first arrives with an acknowledgement.

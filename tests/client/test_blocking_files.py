@@ -176,6 +176,8 @@ def test_recalls_arrive_while_a_commit_waits_for_the_disk(coordinator, tmp_path,
             gate.opened.set()
         wait_until(lambda: client.get_status().view_version > version)  # The view from before both recalls.
         assert client.select_offer(["apple", "bread"]).offer_id is None
+    with StoreClient(create_config(), tmp_path, start_thread=False) as client:
+        assert client.select_offer(["apple", "bread"]).offer_id is None
 
 
 def test_step_that_does_not_complete_is_reported_and_close_raises(open_client, gate, monkeypatch):

@@ -16,9 +16,9 @@ from fedbandit.client.agent import api
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.client.agent.terminal_state import TerminalStateFile
 from fedbandit.client.coupon_codes import format_coupon_code
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.coordinator.changes import SetHoldout, UpdateOffers
 from fedbandit.protocol.errors import StorageError
-from tests.client.harness import OFFER_IDS, Store, create_config, fail_writes
+from tests.client.harness import OFFER_IDS, STORE_ID, Store, create_config, fail_writes
 from tests.client.test_agent import EXAMPLE_PATH
 from tests.waiting import wait_until
 
@@ -470,3 +470,11 @@ def test_terminal_keeps_a_recall_that_its_agent_has_forgotten(store, agent, run_
     assert run_terminal() is None
     with StoreClient(create_config(), directory, **store.create_client.keywords) as agent.client:
         assert run_terminal() is None
+
+
+def test_offline_terminal_of_a_holdout_has_substitutes_for_its_fixed_offer(store, agent, run_terminal):
+    store.coordinator.apply_change(SetHoldout((STORE_ID,), ("cheese",)))
+    store.skip_time(61)
+    assert run_terminal() == "cheese"
+    recall_at_an_agent_without_a_view(store, agent, ("cheese", "apple"))
+    assert run_terminal() == "bread"

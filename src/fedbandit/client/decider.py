@@ -209,17 +209,19 @@ class Decider:
             offers = [self._offers[offer_id] for offer_id in ranking]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
 
+    def get_substitute_offers(self) -> list[RankedOffer]:
+        catalogue = self._restricted_catalogue
+        if not (fixed_ids := set(catalogue.fixed_offer_ids)):
+            return []
+        others = tuple(offer for offer in catalogue.offers if offer.offer_id not in fixed_ids)
+        offers = self._list_active_offers(Catalogue(others))
+        return random.sample(offers, len(offers))
+
     def get_allowed_offers(self, offer_ids: list[str]) -> AllowedOffers:
         blocked_ids = self._blocklist.match_offers(offer_ids)[0]
         if (latest := self._latest_catalogue) is None:
             return AllowedOffers(None, [], blocked_ids)
-        campaign_s, withholding = self._timeline.get_campaign_s(), self._create_withholding(latest.catalogue)
-        offers = [
-            RankedOffer(offer.offer_id, withholding.get_remaining_s(offer, campaign_s))
-            for offer in withholding.pause_offers(campaign_s).offers
-            if offer.is_active(campaign_s)
-        ]
-        return AllowedOffers(latest.version, offers, blocked_ids)
+        return AllowedOffers(latest.version, self._list_active_offers(latest.catalogue), blocked_ids)
 
     def describe_withholding(self) -> list[str]:
         """Return the errors about offers that are withheld, or should be."""
@@ -433,6 +435,14 @@ class Decider:
 
     def _get_catalogue(self) -> Catalogue:
         return self._initial_catalogue if self.view is None else self.view.catalogue
+
+    def _list_active_offers(self, catalogue: Catalogue) -> list[RankedOffer]:
+        campaign_s, withholding = self._timeline.get_campaign_s(), self._create_withholding(catalogue)
+        return [
+            RankedOffer(offer.offer_id, withholding.get_remaining_s(offer, campaign_s))
+            for offer in withholding.pause_offers(campaign_s).offers
+            if offer.is_active(campaign_s)
+        ]
 
     def _create_withholding(self, catalogue: Catalogue) -> Withholding:
         view, timeline = self.view, self._timeline

@@ -125,6 +125,7 @@ class Engine:
             charges = self._database.charge_backup.load_charges(config.store_id)
             saved.apply_changes(charges)
             self._unsaved.apply_changes(charges)
+        self._saved_poll_state: tuple[object, object] | None = None
         self._saved_grant_state: tuple[int, int] | None = None
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
         releases = ReleaseTable(self._database, self._unsaved)
@@ -459,6 +460,10 @@ class Engine:
         candidates = (self.synchronizer.latest_catalogue, None if poller is None else poller.latest_catalogue)
         if (latest := max(filter(None, candidates), key=lambda each: each.version, default=None)) is not None:
             self.decider.recall_offers(latest)
+            # The synchronizer saves its own, and thereby replaces a newer one of the poller.
+            if latest is not candidates[0] and (state := (latest.catalogue, candidates[0])) != self._saved_poll_state:
+                self._saved_poll_state = state
+                self._unsaved.put_section(Section.LATEST_CATALOGUE, latest)
 
     def _advance_plan(self, now_s: float) -> None:
         earliest_seal_s = self._get_earliest_seal_s()

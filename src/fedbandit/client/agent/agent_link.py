@@ -124,12 +124,12 @@ class AgentLink:
     def _refresh_allowed_offers(self, timeout_s: float) -> None:
         """An agent that cannot save never adopts a newer view, but it receives recalls."""
         start_s, connection = read_uptime_s(), self._connection.ensure_open(timeout_s)
-        request = api.AllowedOffersRequest([offer.offer_id for offer in self.dated_ranking.ranking.offers])
+        request = api.AllowedOffersRequest(list({offer.offer_id for offer in self.dated_ranking.ranking.all_offers}))
         reply = self._endpoint.send_request(connection, api.ALLOWED_OFFERS_PATH, request, AllowedOffers)
         with self._ranking_lock:
             ranking, age_s = self.dated_ranking.ranking, self.dated_ranking.measure_age()[0] + start_s - read_uptime_s()
             if (reply.catalogue_version or ()) < (ranking.catalogue_version or ()):
-                offers = ranking.offers if ranking.allowed_offers is UNSET else ranking.allowed_offers.offers
+                offers = ranking.all_offers if ranking.allowed_offers is UNSET else ranking.allowed_offers.offers
                 reply = replace(reply, catalogue_version=ranking.catalogue_version)
             else:
                 offers = [

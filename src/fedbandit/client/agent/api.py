@@ -120,6 +120,8 @@ class Ranking(msgspec.Struct, frozen=True):
     storage_error: str | None = None
     offers_revision: OffersRevision | None = None
     """Read before `offers`."""
+    substitute_offers: list[RankedOffer] = []
+    """For a holdout, once all of `offers` have ended or are withheld."""
     allowed_offers: AllowedOffers | msgspec.UnsetType = msgspec.UNSET
     """Only a terminal sets it, while its agent has an older view. Its ends count from this ranking's request."""
 
@@ -128,16 +130,22 @@ class Ranking(msgspec.Struct, frozen=True):
         """The newest version whose recalls this ranking obeys."""
         return self.view_version if self.allowed_offers is msgspec.UNSET else self.allowed_offers.catalogue_version
 
-    def list_active_ids(self, age_s: float) -> list[str]:
+    @property
+    def all_offers(self) -> list[RankedOffer]:
+        return self.offers + self.substitute_offers
+
+    def list_active_ids(self, age_s: float, blocked_ids: frozenset[str]) -> list[str]:
         """Return the offers that may be served `age_s` after this ranking's request, best first."""
 
         def list_ids(offers: list[RankedOffer]) -> list[str]:
             return [each.offer_id for each in offers if each.ends_in_s is None or age_s < each.ends_in_s]
 
-        if self.allowed_offers is msgspec.UNSET:
-            return list_ids(self.offers)
-        allowed_ids = set(list_ids(self.allowed_offers.offers)) - self.allowed_offers.blocked_offer_ids
-        return [each for each in list_ids(self.offers) if each in allowed_ids]
+        def list_allowed_ids(offers: list[RankedOffer]) -> list[str]:
+            return [each for each in list_ids(offers) if each in allowed_ids]
+
+        allowed = AllowedOffers(None, self.all_offers) if self.allowed_offers is msgspec.UNSET else self.allowed_offers
+        allowed_ids = set(list_ids(allowed.offers)) - allowed.blocked_offer_ids - blocked_ids
+        return list_allowed_ids(self.offers) or list_allowed_ids(self.substitute_offers)
 
     def has_same_limits(self, other: "Ranking") -> bool:
         """Compare `allowed_offers`, whose ends vary with the duration of each request."""

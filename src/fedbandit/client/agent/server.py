@@ -131,6 +131,7 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
         client.get_save_progress(),
         status.storage_error,
         offers_revision,
+        client.get_substitute_offers(),
     )
 
 

@@ -252,11 +252,11 @@ class TerminalClient:
         dated_ranking = self._link.dated_ranking
         ranking, (age_s, is_lower_bound) = dated_ranking.ranking, dated_ranking.measure_age()
         view_age_s = None if ranking.view_age_s is None else ranking.view_age_s + age_s
-        active_ids = ranking.list_active_ids(math.inf if is_lower_bound else age_s)
+        active_ids = ranking.list_active_ids(math.inf if is_lower_bound else age_s, self._blocked_ids)
         offer_ids = (
             offer_id
             for offer_id in (active_ids if self._blocklist_task.error is None else [])  # An unread list may name any.
-            if offer_id not in self._blocked_ids and (eligible_offer_ids is None or offer_id in eligible_offer_ids)
+            if eligible_offer_ids is None or offer_id in eligible_offer_ids
         )
         decisions = []
         for offer_id in itertools.islice(offer_ids, count):
@@ -296,7 +296,7 @@ class TerminalClient:
             self._blocklist = Blocklist(path) if os.access(path.parent, os.X_OK) else None
         if self._blocklist is not None:
             self._blocklist.reload_file()
-            self._blocked_ids = self._blocklist.match_offers([offer.offer_id for offer in ranking.offers])[0]
+            self._blocked_ids = self._blocklist.match_offers([offer.offer_id for offer in ranking.all_offers])[0]
         return BLOCKLIST_INTERVAL_S
 
 
