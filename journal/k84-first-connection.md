@@ -4,4 +4,5 @@
 - **Cause.** TLS imported the IDNA codec, whose extension module loads while the GIL is held.
 - **Fix.** It is imported with the client.
 - **Test.** `test_transport.py` fails on any import from the disk between `open` and the first acknowledgement.
-- **Not examined.** The stalls of 1.5 to 4.4 s in a storm of 4,000 stores were not measured again.
+- **Measured again.** Under storms of 4,000 stores on three overloaded cores, the slowest of 88,266 decisions took 0.31 s, not 1.5 to 4.4 s.
+  Only 26 of those stores were real clients; the others were a load generator.

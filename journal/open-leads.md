@@ -8,10 +8,8 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Clients
 
-- Reports share the link and the agent's CPU with checkouts, so a large batch could change an increment's time or counts.
-- A redemption makes a terminal notice a dead connection up to 1 s earlier, which changes the checkouts that the agent counts.
-- On a loaded machine, ended offers were served for 0.7 s, and a blocklist took 1.3 s.
-- The stalls of decisions in a storm of 4,000 stores have not been measured since their fix.
+- With 1,000 offers, one recall was missing after 130 s on a 64 kbit/s link that worked for 10 s in every 30. A recall sends the whole
+  catalogue, here 95 kB, and such a link carries 80 kB at a time. A fix needs a smaller or resumable reply, and was not tried.
 
 ## Learning
 

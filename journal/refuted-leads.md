@@ -7,3 +7,9 @@
 - Three voters of five members need no fence or replacement: a damaged one is repaired by a snapshot, and the new members join without an
   absent one (`test_damaged_voter_is_repaired_while_two_new_members_have_not_joined`).
 - Partitions during growth: two runs under load, with eight partitions each from the first join on, lost nothing. All five served within 6 s afterwards.
+
+## Clients
+
+- A redemption does not make a terminal notice a dead connection earlier. Reports have their own, whose failure leaves checkouts online
+  (`test_reports_affect_neither_refreshes_checkouts_nor_the_departure`).
+- Load did not prolong an offer: with nine busy processes on three cores, none of 12 offers was served after its end.
