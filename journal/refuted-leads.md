@@ -7,6 +7,8 @@
 - Three voters of five members need no fence or replacement: a damaged one is repaired by a snapshot, and the new members join without an
   absent one (`test_damaged_voter_is_repaired_while_two_new_members_have_not_joined`).
 - Partitions during growth: two runs under load, with eight partitions each from the first join on, lost nothing. All five served within 6 s afterwards.
+- Admission under overload: in one storm of 4,000 stores with a restart of all replicas on two cores, the third served 1 s after the majority.
+  One storm without a fault caused no election.
 
 ## Clients
 
