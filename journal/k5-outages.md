@@ -10,7 +10,4 @@
 
 **Cost.** It is included in k2-k4-report-timing.md.
 
-**Still open.** Each has an expected failure in `tests/client/test_report_timing.py`.
-
-- With reports that take days, recovery takes about three such delays. One random case then earns 68% of a closed-window UCB in the last week.
-- After a launch at a fifth of the usual rates, 3 of 45 stores still lose over 40% a week later. The best offer was served only while rates were low, and its bucket was merged before the rise could be measured. Not tried: retesting every former leader, which would cost regret in every store.
+**Later.** A model of the level replaced the loss of weight. n-common-level.md has it, and what is still open.

@@ -8,6 +8,5 @@
 - **Fix:** Such a bucket's exposure is scaled, and only offers with almost no redemptions lose weight. A peak counts
   relative to the leader's.
 - **Test:** `test_weekends_with_higher_rates_do_not_erase_the_evidence_of_weekdays`.
-- **Cost:** Over 14 seeds, stores earn 98% of the optimal value, as without any treatment of outages. Still open: with five
-  times the rates at weekends they earn 94%, against 97% without it and 69% before, and 3 of 14 earn under 90%. One of
-  those is an expected failure.
+- **Cost:** Over 14 seeds, stores earn 98% of the optimal value, as without any treatment of outages. With five
+  times the rates at weekends, 3 of 14 still earned under 90%. See n-common-level.md.

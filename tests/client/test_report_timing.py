@@ -27,26 +27,16 @@ def test_store_serves_its_best_offer_in_the_last_week(tmp_path, name, seed):
     assert run_store(case, tmp_path)[-7:].mean() > 0.93 * RATES[0] * case.checkouts_per_day
 
 
-FORGOTTEN_WEEKDAYS = pytest.mark.xfail(raises=AssertionError, reason="one store in five takes weekdays for an outage")
-
-
-@pytest.mark.parametrize(
-    "seed",
-    [
-        0,
-        *(pytest.param(seed, marks=pytest.mark.slow) for seed in (1, 2)),
-        pytest.param(9, marks=[pytest.mark.slow, FORGOTTEN_WEEKDAYS]),
-    ],
-)
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (1, 2, 9))])
 def test_weekends_with_higher_rates_do_not_erase_the_evidence_of_weekdays(tmp_path, seed):
     rates, factors = np.append(np.linspace(0.02, 0.05, 59), 0.09), (0.5,) * 120 + (2.5,) * 48
     case = Case(seed, np.ones(60), rates, [TIMINGS["immediate"]] * 60, hourly_factors=factors)
     assert run_store(case, tmp_path)[-14:].mean() > 0.93 * rates.max() * np.mean(factors) * case.checkouts_per_day
 
 
-COUNTEREXAMPLE_SEEDS = [50010, 50031, 50068, 90194]
-"""Cases that have failed: three with weekly reports, and a busy store without redemptions at its launch."""
-LATE_OUTAGE = pytest.mark.xfail(raises=AssertionError, reason="recovery from an outage takes three delays of reports")
+COUNTEREXAMPLE_SEEDS = [50010, 50031, 50068, 50259, 90194]
+"""Cases that have failed: three with weekly reports, a late outage, and a busy store with an outage at its launch."""
+LATE_OUTAGE = pytest.mark.xfail(raises=AssertionError, reason="an outage that is reported late looks like a stock-out")
 
 
 @pytest.mark.parametrize(
@@ -54,7 +44,7 @@ LATE_OUTAGE = pytest.mark.xfail(raises=AssertionError, reason="recovery from an 
     [
         0,
         *(pytest.param(seed, marks=pytest.mark.slow) for seed in [*range(1, 8), *COUNTEREXAMPLE_SEEDS]),
-        pytest.param(50259, marks=[pytest.mark.slow, LATE_OUTAGE]),
+        pytest.param(124609, marks=[pytest.mark.slow, LATE_OUTAGE]),
     ],
 )
 def test_store_earns_as_much_as_a_learner_that_counts_only_closed_windows(tmp_path, seed):
@@ -62,7 +52,6 @@ def test_store_earns_as_much_as_a_learner_that_counts_only_closed_windows(tmp_pa
     assert run_store(case, tmp_path)[-7:].sum() >= 0.9 * run_baseline(case)[-7:].sum()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the best offer is judged by the rates of the launch")
 def test_store_finds_its_best_offer_after_a_launch_at_a_fifth_of_the_rates(tmp_path):
     """A counterexample: about one store in fifteen fails."""
     timings = [TIMINGS["immediate"]] * 6
@@ -75,3 +64,9 @@ def test_store_keeps_its_best_offer_while_a_nightly_import_is_a_day_late(tmp_pat
     timing = replace(TIMINGS["nightly"], window_s=7 * DAY_S, skipped_batches=range(10, 11))
     case = Case(seed, VALUES, RATES, [timing] * 6, open_hour_count=14)
     assert run_store(case, tmp_path)[10:14].min() > 0.85 * RATES[0] * case.checkouts_per_day
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (1, 2))])
+def test_store_with_nightly_reports_returns_to_its_best_offer_after_three_days_without_redemptions(tmp_path, seed):
+    case = Case(seed, VALUES, RATES, [TIMINGS["nightly"]] * 6, open_hour_count=14, outage_days=range(10, 13))
+    assert run_store(case, tmp_path)[13:20].mean() > 0.9 * RATES[0] * case.checkouts_per_day

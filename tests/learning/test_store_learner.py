@@ -24,6 +24,8 @@ from tests.learning.samples import START_S, create_catalogue, draw_extreme_model
 class LoneStore:
     """A learner with customers who redeem after a lognormal delay."""
 
+    delay_log_sd = 1.0
+
     def __init__(self, rates, median_delay_s=0.0, seed=0, **offer_fields):
         self.rates, self.median_delay_s, self.rng = np.array(rates, float), median_delay_s, np.random.default_rng(seed)
         self.learner, self.now_s, self._reports = StoreLearner(START_S), START_S, []
@@ -47,7 +49,8 @@ class LoneStore:
             self.learner.add_checkout(str(offer))
             if self.rng.random() < self.rates[offer]:
                 heapq.heappush(
-                    self._reports, (self.now_s + self.median_delay_s * self.rng.lognormal(), offer, self.now_s)
+                    self._reports,
+                    (self.now_s + self.median_delay_s * self.rng.lognormal(0, self.delay_log_sd), offer, self.now_s),
                 )
         return np.array(served)
 
@@ -246,3 +249,70 @@ def test_retiring_and_adding_offers_has_the_effect_of_pausing_and_resuming_them(
         store.serve_checkouts(1)
         results.append(read_table(store.learner)[: layout.INDEX_ROW_COUNT])
     assert results[1] == pytest.approx(results[0], rel=1e-4)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("factors", "served_offers"),
+    [((5, 5, 5), [0]), ((0.2, 0.2, 0.2), [0, 1]), ((0.2, 1, 1), [0]), ((5, 1, 1), [0, 1, 2])],
+    ids=["common rise", "common fall", "fall of one offer", "rise of one offer"],
+)
+def test_jump_moves_the_other_offers_only_if_it_is_common(seed, factors, served_offers):
+    store = LoneStore([0.1, 0.12, 0.15], seed=seed)
+    store.serve_checkouts(9000, interval_s=20.0, offers=[0, 1, 2])
+    store.rates *= factors
+    store.serve_checkouts(12_000, interval_s=20.0, offers=served_offers)
+    assert store.estimated_rates == pytest.approx(store.rates, rel=0.3)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_store_keeps_its_best_offer_when_windows_and_delays_grow(seed):
+    store = LoneStore([0.09, 0.03, 0.04, 0.05], seed=seed)
+    store.serve_checkouts(6000, interval_s=60.0)
+    store.catalogue, store.median_delay_s = create_catalogue(4, outcome_window_s=7 * DAY_S), 2.2 * DAY_S
+    store.delay_log_sd = 0.4
+    store.pause_offers()
+    assert (store.serve_checkouts(15_000, interval_s=60.0) == 0).mean() > 0.8
+
+
+@pytest.mark.parametrize("old_window_s", [0.0, 30.0, DAY_S])
+@pytest.mark.parametrize("window_s", [0.0, DAY_S, 180 * DAY_S])
+def test_only_a_longer_window_moves_reports_to_longer_delays(old_window_s, window_s):
+    store, histograms = LoneStore([0.5], outcome_window_s=old_window_s), []
+    store.serve_checkouts(100)
+    for each_s in (old_window_s, window_s):
+        store.learner = StoreLearner.load(store.learner.dump())
+        store.learner.set_offers(create_catalogue(1, outcome_window_s=each_s), None, store.now_s)
+        histograms.append(read_table(store.learner)[layout.REPORT_COUNT :][:BIN_COUNT])
+    assert histograms[1].sum() == pytest.approx(histograms[0].sum(), rel=1e-5)
+    assert np.allclose(*histograms, atol=1e-4) == (window_s <= old_window_s)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="short tests do not outweigh the decisions without a redemption")
+def test_store_finds_a_best_offer_that_could_not_be_redeemed_at_first():
+    store = LoneStore([0.0, 0.03, 0.035, 0.04, 0.045])
+    store.serve_checkouts(1000, interval_s=30.0, offers=[0, 1, 2, 3, 4])
+    store.rates[0] = 0.08
+    assert (store.serve_checkouts(12_000, interval_s=30.0)[-1000:] == 0).mean() > 0.5
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="the first late reports are taken for a high rate")
+def test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window():
+    shares = []
+    for seed in range(4):
+        store = LoneStore([0.09, 0.03, 0.04, 0.05], seed=seed, outcome_window_s=7 * DAY_S)
+        store.serve_checkouts(100_000)
+        store.median_delay_s, store.delay_log_sd = 2.2 * DAY_S, 0.4
+        shares.append((store.serve_checkouts(60_000) == 0).mean())
+    assert np.mean(shares) > 0.8, shares
+
+
+def test_stores_find_a_best_offer_whose_prior_rate_is_far_too_low():
+    shares = []
+    for seed in range(8):
+        store = LoneStore([0.09, 0.06, 0.05, 0.04], seed=seed)
+        offers = [replace(each, prior_rate=[0.01, 0.06, 0.05, 0.04][each.number]) for each in store.catalogue.offers]
+        store.learner.set_offers(replace(store.catalogue, offers=tuple(offers)), None, store.now_s)
+        shares.append((store.serve_checkouts(4000, interval_s=60.0)[-1000:] == 0).mean())
+    assert np.mean(shares) > 0.5, shares

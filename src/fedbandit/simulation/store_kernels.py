@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.constants import StoreConstants
-from fedbandit.learning.store import bucket_weights, delay_fit, history, index, posterior
+from fedbandit.learning.store import bucket_weights, delay_fit, history, index, levels, posterior
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.posterior import is_refresh_due, refresh_posterior
@@ -22,7 +22,7 @@ from fedbandit.simulation.compilation import borrow_arrays, compile_kernel, regi
 from fedbandit.simulation.outcomes import draw_redemptions
 from fedbandit.simulation.simd import view_table
 
-_LEARNING_MODULES = (index, history, delay_fit, bucket_weights, posterior)
+_LEARNING_MODULES = (index, history, delay_fit, bucket_weights, levels, posterior)
 
 register_callee(compute_tail_probability)
 for _module in _LEARNING_MODULES:

@@ -18,6 +18,7 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 _LAST = layout.BUCKET_COUNT - 1
 _TINY = 1e-9
 _OPEN_BUCKET_SHARE = 0.06  # A merged pair is up to about ten times its scale, so open buckets span half of a window.
+_MIN_OPEN_SCALE_S = 5 * HOUR_S  # Below it, nights take all buckets, and the oldest absorbs a jump that is unexplained.
 _MIN_OPEN_SHARE = 1e-3
 _FULL_RETENTION_OPEN_SHARE = 0.05
 _MAX_EXPOSURE = 1e12  # No sequence of views can make it overflow.
@@ -66,7 +67,7 @@ def choose_merged_bucket(store: FloatArray, window_s: float, now_s: float) -> in
     for bucket in range(_LAST - 1):
         end_s = store[layout.BUCKET_START_S + bucket + 2]
         age_s = max(now_s - end_s, 1.0)
-        scale_s = min(age_s, _OPEN_BUCKET_SHARE * window_s) if age_s < window_s else age_s
+        scale_s = min(age_s, max(_OPEN_BUCKET_SHARE * window_s, _MIN_OPEN_SCALE_S)) if age_s < window_s else age_s
         ratio = (end_s - store[layout.BUCKET_START_S + bucket]) / scale_s
         if ratio < best_ratio:
             best_bucket, best_ratio = bucket, ratio

@@ -7,6 +7,7 @@ Invariant: when a refresh runs, and which operations it executes, depend on no o
 """
 
 import math
+from dataclasses import replace
 from typing import NamedTuple, Self
 
 import msgspec
@@ -14,7 +15,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IntArray
-from fedbandit.learning.store import migration, posterior
+from fedbandit.learning.store import delay_fit, migration, posterior
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.ranking import Ranking
 from fedbandit.learning.view import delay
@@ -124,8 +125,10 @@ class StoreLearner:
             if mask.any()
         ]
         windows_s = np.array([offer.outcome_window_s for offer in offers], float)
+        old_windows_s = table[layout.WINDOW_S].copy()
         for group in self._groups:
             layout.set_windows(table, group.columns, windows_s[group.columns])
+        delay_fit.extend_delays(table, old_windows_s)
         self.prior_values = {}
         if is_active.any():
             group = self._groups[-1]
@@ -243,6 +246,8 @@ class StoreLearner:
         prior_rates = np.array([offer.prior_rate or np.nan for offer in offers], float)
         known_since_s = max(self._store[layout.BUCKET_START_S], *(offer.start_s for offer in offers))
         prior = create_default_prior(values, prior_rates, min(known_since_s, now_s))
+        error_probability = constants.PRIOR_RATE_ERROR_PROBABILITY * np.isfinite(prior_rates)
+        prior = replace(prior, outlier_probability=prior.outlier_probability + error_probability)
         if model is not None:
             prior = model.get_prior(np.array([offer.number for offer in offers], np.int64), prior)
         campaign_end_s = catalogue.campaign_end_s or math.inf

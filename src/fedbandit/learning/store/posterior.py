@@ -8,7 +8,7 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.constants import OUTLIER_PROBABILITY, StoreConstants
 from fedbandit.learning.store import state as layout
-from fedbandit.learning.store.bucket_weights import discount_outages, weigh_open_buckets
+from fedbandit.learning.store.bucket_weights import weigh_open_buckets
 from fedbandit.learning.store.delay_fit import fit_delays
 from fedbandit.learning.store.history import (
     choose_merged_bucket,
@@ -18,6 +18,7 @@ from fedbandit.learning.store.history import (
     compute_tail_variance,
     filter_buckets,
 )
+from fedbandit.learning.store.levels import discount_transitions, fit_levels
 from fedbandit.learning.view.delay import BIN_COUNT
 from fedbandit.learning.view.prior import MAX_FACTOR_COUNT, compute_tail_probability
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -78,7 +79,8 @@ def refresh_posterior(
     new_age_s = min(0.5 * count_checkouts_until_refresh(store) / get_checkouts_per_s(store), 0.25 * HOUR_S)
     fit_delays(table, store, scratch, now_s, new_age_s, elapsed_s, constants)
     weigh_open_buckets(table, store, prior, scalars, scratch, now_s, constants)
-    discount_outages(table, values, scratch, merged_bucket, constants)
+    fit_levels(prior, scratch, constants)
+    discount_transitions(table, prior, scratch, merged_bucket, constants)
     view_age_s = max(now_s - scalars[layout.PRIOR_TIME_S], 0.0)
 
     set_rise_rate(table, values, constants)

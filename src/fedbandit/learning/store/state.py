@@ -31,7 +31,7 @@ FALL_ODDS = 10  # The hypothesis that the rate has fallen to about 0, weighted b
 INDEX_ROW_COUNT = 11
 RATE = 11  # The posterior mean of the rate, without the cycle.
 MEAN_DELAY_S = 12
-WINDOW_S = 13
+WINDOW_S = 13  # 0 until it is known.
 RETURN_HAZARD_PER_DAY = 14  # That an offer which has fallen returns.
 # One row per bucket each.
 TAIL_ODDS = 15  # That the offer is the store's best although it is predicted to be worse.
@@ -47,11 +47,12 @@ MAX_WINDOW_S = LOG_VALUE + 1  # Of all offers, so that offers which are refreshe
 LATE_WEIGHT = MAX_WINDOW_S + 1  # One row per bucket: the mean weight of the redemptions that are still to be reported.
 OFFER_ROW_COUNT = LATE_WEIGHT + BUCKET_COUNT
 
-# Rows of a refresh's scratch space. The first four have one row per bucket each.
+# Rows of a refresh's scratch space. The first five have one row per bucket each.
 SCRATCH_SHARE = 0  # The mean share of redemptions that is reported at the bucket's age.
 SCRATCH_REDEEMED = SCRATCH_SHARE + BUCKET_COUNT  # With SCRATCH_EXPOSURE, the evidence that the filter takes.
 SCRATCH_EXPOSURE = SCRATCH_REDEEMED + BUCKET_COUNT
 SCRATCH_COUNT = SCRATCH_EXPOSURE + BUCKET_COUNT  # The exposure once all redemptions are reported.
+SCRATCH_LEVEL = SCRATCH_COUNT + BUCKET_COUNT  # The store's level in the bucket, over its present level.
 SCRATCH_REPORT_COUNT = SCRATCH_REDEEMED  # The cumulative sums of REPORT_COUNT, until the evidence replaces them.
 
 # Entries of the store vector. Only `EXCESS_DRIFT_PER_S` depends on outcomes.
@@ -105,7 +106,7 @@ def create_offer_table(offer_count: int) -> FloatArray:
 
 def set_windows(tables: FloatArray, columns: IntArray, windows_s: FloatArray) -> None:
     """Set the outcome windows of `columns`, which are refreshed together, in one offer table or in an array of them."""
-    tables[..., WINDOW_S, columns] = windows_s
+    tables[..., WINDOW_S, columns] = np.maximum(windows_s, delay.MIN_DELAY_S)
     tables[..., MAX_WINDOW_S, :] = tables[..., WINDOW_S, :].max(axis=-1, keepdims=True)
     tables[..., WINDOW_CLASS, columns] = np.unique(delay.get_window_classes(windows_s), return_inverse=True)[1]
 
