@@ -15,3 +15,10 @@
 - A redemption does not make a terminal notice a dead connection earlier. Reports have their own, whose failure leaves checkouts online
   (`test_reports_affect_neither_refreshes_checkouts_nor_the_departure`).
 - Load did not prolong an offer: with nine busy processes on three cores, none of 12 offers was served after its end.
+
+## Learning
+
+- A valuable offer that is never redeemed, with a 30-day window, does take almost all checkouts for three days. Until then it shows
+  the same evidence as a best offer with a delay of three days, which gets as many. Its share then falls to a third, and to 0 on day 6.
+- With a fixed delay of 7 days, none of 40 simulated stores earned under 98% on any day from the 15th on. With half of the reports in one batch
+  after 20 days, 1 of 1,000 store-days was under 80%. Rates were constant in both.

@@ -305,7 +305,7 @@ def test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window():
         store.serve_checkouts(100_000)
         store.median_delay_s, store.delay_log_sd = 2.2 * DAY_S, 0.4
         shares.append((store.serve_checkouts(60_000) == 0).mean())
-    assert np.mean(shares) > 0.8, shares
+    assert min(shares) > 0.95, shares
 
 
 def test_stores_find_a_best_offer_whose_prior_rate_is_far_too_low():
