@@ -3,6 +3,7 @@
 import pytest
 
 from fedbandit.replication.data_directory import DataDirectory
+from fedbandit.replication.etcd.store import ENTRY_KEY
 from tests.replication.cluster import retry_until
 from tests.replication.test_damage import (
     commit_more_than_etcd_retains,
@@ -93,10 +94,21 @@ def test_failed_copy_is_repeated_from_another_source(create_cluster):
     cluster.save_snapshot("a")
     take_raft_snapshot(cluster, "a")
     fence_member(cluster, "c")
-    path = get_database_path(cluster, cluster.wait_for_leader())
-    replace_in_place(path, *(b"finishedCompactRev" + value.to_bytes(8) for value in (position, position ^ 1024)))
+    path = get_database_path(cluster, leader := cluster.wait_for_leader())
+    intact, damaged = (b"finishedCompactRev" + value.to_bytes(8) for value in (position, position ^ 1024))
+
+    def damage_revision():
+        """Return False if an open transaction had a copy of the inline bucket, and its commit undid the damage."""
+        replace_in_place(path, intact, damaged)
+        cluster.append("a")
+        wait_until(lambda: cluster.acknowledged[max(cluster.acknowledged)].encode() in path.read_bytes())
+        cluster.run_etcd_client(leader, lambda client: client.read(ENTRY_KEY))  # It waits for the commit's end.
+        return intact not in path.read_bytes()
+
+    wait_until(damage_revision)
     cluster.start("c")
     cluster.assert_acknowledged_records()
+    assert cluster.read_output("c").count("joining as a new member") > 1, cluster.describe()
 
 
 def test_damaged_leader_of_a_fenced_pair_does_not_outvote_its_intact_follower(create_cluster, monkeypatch):
