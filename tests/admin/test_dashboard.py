@@ -241,3 +241,13 @@ def test_failing_estimator_shows_in_the_status_the_metrics_and_the_dashboard(bro
         assert "fedbandit_estimator_running 1" in read_metrics()
         refresh_page(browser)
         assert not read_text(browser, "estimator")
+
+
+def test_segment_without_an_active_offer_does_not_claim_to_lack_evidence(browser, tmp_path):
+    with run_chain(tmp_path / "chain", offers=(replace(OFFERS[0], segments=("city",)),)) as chain:
+        open_dashboard(browser, chain)
+        leaders = {row[0]: row[2] for row in read_rows(browser, "segments")}
+        assert (leaders["city"], leaders["rural"]) == ("no evidence yet", "no active offer")
+        chain.run_command("offers", "set-campaign", "--start", "2090-01-01", "--end", "2090-02-01")
+        refresh_page(browser)
+        assert "No offer is active" in read_text(browser, "leader")

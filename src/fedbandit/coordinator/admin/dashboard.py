@@ -101,6 +101,7 @@ async def describe_campaign(state: CoordinatorState, name: str, clock_scale: flo
     return {
         "selected": selected,
         "leaders": [(ranking, await _find_leader(rankings, ranking)) for ranking in by_name.values()],
+        "served_names": {each.name for each in by_name.values() if (rankings.is_ranked & each.is_served).any()},
         "estimates": estimates,
         "axis_limit": max(
             ((item.expected_value or 0) * (item.rate_upper or 0) / item.rate for item in estimates if item.rate),
