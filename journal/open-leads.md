@@ -11,14 +11,9 @@ Independent testers and developers (all models) read these in the code, or saw t
 - With 1,000 offers, one recall was missing after 130 s on a 64 kbit/s link that worked for 10 s in every 30. A recall sends the whole
   catalogue, here 95 kB, and such a link carries 80 kB at a time. A fix needs a smaller or resumable reply, and was not tried.
 
-## Learning
+## Reports
 
-- A best offer that cannot be redeemed in its first three days is found only after up to two weeks.
-- A valuable offer that is never redeemed, alone in a 30-day window class, takes all checkouts for three days.
-- With a fixed delay of 7 days, or half of the reports monthly, a store can drop its best offer for days.
-- No tester has read `estimation/availability.py`.
-
-## The way back
-
-- After changes of the renewal period, the way back raised `period_index` from 2 to 5, because the converted records have no times.
-  The stores' own periods should still bind.
+- "Chance best" can exceed 99% beside intervals that overlap widely.
+- Revoked stores still count in a segment's weight in the chain's ranking.
+- An offer's `segments` cell cannot name a segment that contains a comma.
+- The demo leaves its state after SIGQUIT, as after SIGKILL.
