@@ -17,3 +17,8 @@ Independent testers and developers (all models) read these in the code, or saw t
 - Revoked stores still count in a segment's weight in the chain's ranking.
 - An offer's `segments` cell cannot name a segment that contains a comma.
 - The demo leaves its state after SIGQUIT, as after SIGKILL.
+
+## The way back
+
+- After changes of the renewal period, the way back raised `period_index` from 2 to 5, because the converted records have no times.
+  The stores' own periods should still bind.
