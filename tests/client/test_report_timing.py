@@ -53,7 +53,7 @@ def test_store_earns_as_much_as_a_learner_that_counts_only_closed_windows(tmp_pa
 
 
 def test_store_finds_its_best_offer_after_a_launch_at_a_fifth_of_the_rates(tmp_path):
-    """A counterexample: about one store in fifteen fails."""
+    """A case that has failed."""
     timings = [TIMINGS["immediate"]] * 6
     case = Case(229, VALUES, RATES, timings, checkouts_per_day=2000, outage_days=range(2), outage_factor=0.2)
     assert run_store(case, tmp_path)[9:16].mean() > 0.9 * RATES[0] * case.checkouts_per_day
