@@ -7,7 +7,8 @@
 - **Fix:** `levels.py` fits a level per bucket and replaces `discount_outages`. Open buckets may span a night.
 - **Test:** `test_jump_moves_the_other_offers_only_if_it_is_common`, and `tests/client/test_report_timing.py`.
 - **Cost:** A refresh of 60 offers takes about 5 ms instead of 3, on a loaded machine. The decision path is unchanged. On
-  chains 100 to 115, with samples of their stores, regret is 0.99 times the earlier for `local-only` and 0.97 for `federated`.
+  chains 100 to 115, with samples of their stores, regret is 0.99 times the earlier for `local-only`. It was 0.97 for `federated`
+  in a version close to the last.
 
 These figures are from the compiled refresh in a stand-in for the client, with 50 to 300 seeds, on versions close to the last.
 The constants were tuned on such runs.
@@ -20,6 +21,9 @@ The constants were tuned on such runs.
 | Two weeks of a stock-out, with nightly reports | 80% | 77% |
 | The week after an outage, with reports after a day and 1,000 checkouts a day | 98% | 94% |
 | Hard random cases under 90% of the baseline, of 2,345 | 30 | 14 to 21 |
+
+On 1,000 cases that tuned nothing, the last version fails 6 in that stand-in, the worst with 81%. Before, it was 9 and 71%.
+Only 30 fresh cases ran on `StoreClient`. The worst had 95%.
 
 ## Still open
 
