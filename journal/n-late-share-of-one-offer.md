@@ -9,6 +9,8 @@
   that the rows allow. A row keeps the window of its time. The delays are refitted first. In simulations of nightly imports, the intervals that missed by over 10% fell from 11% to 2%.
 - **What failed:** With one shape of the late delay, short waits ruled it out too early. A panel of the few stores that the information needs got no weight.
   A posterior quantile left out a delay of 12 to 24 hours before any row had waited that long. Without the past windows, a rate reached 72%.
+- **Second tester (a model):** A new window dropped the late share of earlier rows, and the window was rounded down to its class. Each past class now has
+  its own late shares, and the check uses the class's longest window. Redemptions that all arrive at 90% of the window still leave a cold fit 10% to 33% low, within its interval.
 - **Test:** `tests/learning/test_late_shares.py` and `test_rows_from_before_a_longer_window_do_not_rule_out_a_delay`.
 - **Cost:** About 3% ± 3% more regret with long windows. Their intervals reach 100% until rows have waited for most of the window, and a rate with
   partly late redemptions stays low for up to twice the window. The state records past windows.

@@ -8,11 +8,13 @@ from scipy import stats
 
 from fedbandit.learning import constants
 from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.protocol.catalogue import SegmentLimit
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.learning.samples import START_S, describe_chain, draw_evidence
+from tests.learning.samples import START_S, create_catalogue, describe_chain, draw_evidence
 
 RATES = np.array([0.18, 0.1, 0.08, 0.06])
-STORE_COUNT, WINDOW_S = 1000, 2.0**17
+STORE_COUNT, WINDOW_S = 1000, 2.0**17.49
+"""The longest window of its class."""
 CHAIN = describe_chain(STORE_COUNT, len(RATES), START_S + 4 * DAY_S, outcome_window_s=WINDOW_S)
 
 
@@ -46,8 +48,25 @@ def test_survey_waits_ever_longer_until_it_has_seen_the_whole_window():
         table = draw_panels(waits_s, np.ones_like, np.random.default_rng(0))
         return estimate_models(table, replace(CHAIN, now_s=START_S + age_s), None).request.demands
 
-    for age_s, expected_wait_s in ((8 * HOUR_S, 4 * HOUR_S), (4 * DAY_S, WINDOW_S)):
+    for age_s, expected_wait_s in ((8 * HOUR_S, 4 * HOUR_S), (5 * DAY_S, WINDOW_S)):
         probes, survey = get_demands((60, 600), age_s)
-        assert survey.wait_s == pytest.approx(expected_wait_s) and probes.wait_s.max() < HOUR_S
+        assert survey.wait_s == pytest.approx(expected_wait_s, rel=0.01) and probes.wait_s.max() < HOUR_S
         assert survey.panel_probability * STORE_COUNT > constants.MIN_PANEL_SIZE / 2
     assert all(each.wait_s.max() < HOUR_S for each in get_demands((60, 600, WINDOW_S), 4 * DAY_S))
+
+
+def test_redemptions_at_the_end_of_the_window_count():
+    waits_s = (60, 600, WINDOW_S / 2, WINDOW_S)
+    table = draw_panels(waits_s, lambda wait_s: np.where(wait_s > 0.9 * WINDOW_S, 1, 0.3), np.random.default_rng(0))
+    summary = summarize_estimate(estimate_models(table, CHAIN, None), CHAIN)
+    assert summary.rate[0].argmax() == 0 and summary.upper[0, 0] > RATES[0]
+
+
+@pytest.mark.parametrize("window_s", [30.0, 7 * DAY_S])
+def test_new_window_keeps_the_late_share_of_earlier_rows(window_s):
+    table = draw_panels((60, 600, WINDOW_S), lambda wait_s: np.where(wait_s > HOUR_S, 1, 0.2), np.random.default_rng(0))
+    limits = dict.fromkeys(range(len(RATES)), (SegmentLimit(int(1000 * CHAIN.now_s), (), WINDOW_S),))
+    chain = replace(
+        CHAIN, catalogue=create_catalogue(len(RATES), outcome_window_s=window_s), past_segment_limits=limits
+    )
+    assert summarize_estimate(estimate_models(table, chain, None), chain).rate[0] == pytest.approx(RATES, rel=0.2)

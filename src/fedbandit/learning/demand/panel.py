@@ -171,7 +171,7 @@ def _plan_late_check(fit: Fit, supply: _Supply, probes: _Runs, offer_age_s: Floa
     The wait grows with the offer's age until it reaches the window, so a short delay shows early in a long window.
     """
     window_classes = fit.offers.window_classes
-    wait_s = np.minimum.reduce([2.0**window_classes, offer_age_s / 2, np.full(len(offer_age_s), MAX_WAIT_S)])
+    wait_s = np.minimum(late_shares.compute_longest_windows_s(window_classes), np.minimum(offer_age_s / 2, MAX_WAIT_S))
     probe_age_s = supply.wait_s + max(probes.run_s, probes.plan_duration_s) / 2
     variance = late_shares.compute_gain_variance(fit.late_posterior, window_classes, probe_age_s, wait_s)
     is_checked = (supply.is_active * variance > RESOLVED_LATE_VARIANCE) & (wait_s < 2 * supply.remaining_s)

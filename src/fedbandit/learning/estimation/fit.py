@@ -5,7 +5,7 @@ that variance it behaves like a Poisson count, and that one robust likelihood se
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -61,12 +61,17 @@ class Fit:
     """Of the rows of the last fit."""
     rate_factors: FloatArray | float = 1.0
     """By offer, `DelayFit.rate_factor`. The paths and `reported_shares` assume that missing redemptions are late."""
+    past_factors: dict[int, FloatArray] = field(default_factory=dict)
+    """By each window class that an offer has left, the result of `late_shares.estimate_factors`."""
 
     def get_row_shares(self, rows: Rows) -> FloatArray:
         """Return the reported shares. A row from before a change of its offer's window has that class's delay."""
         is_current = rows.window_classes == self.offers.window_classes[rows.offers]
         current = self.reported_shares[rows.offers, rows.age_bins]
-        return np.where(is_current, current, self.class_shares[rows.window_classes, rows.age_bins])
+        past = self.class_shares[rows.window_classes, rows.age_bins]
+        for window_class, factors in self.past_factors.items():
+            past *= np.where(rows.window_classes == window_class, factors[rows.offers, rows.age_bins], 1.0)
+        return np.where(is_current, current, past)
 
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
@@ -164,6 +169,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         previous.class_shares,
         refit_row_count=previous.refit_row_count,
         slot_exponents=previous.slot_exponents,
+        past_factors={key: carry_over(factors.T, 1.0).T for key, factors in previous.past_factors.items()},
         rate_factors=carry_over(np.broadcast_to(previous.rate_factors, len(previous.offers.numbers)), 1.0),
     )
 
@@ -287,11 +293,17 @@ def _refit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> Fit:
     weight, window_classes = _weigh_delay_rows(rows, weighted, fit), fit.offers.window_classes
     columns = np.array([weight * weighted.observed, weight * expected, weight**2 * rows.sum_variance])
     posterior = late_shares.fit_late_shares(rows, columns, window_classes)
+    past_factors = {}
+    for window_class in np.unique(rows.window_classes[rows.window_classes != window_classes[rows.offers]]).tolist():
+        classes = np.full_like(window_classes, window_class)
+        past_posterior = late_shares.fit_late_shares(rows, columns, classes)
+        past_factors[window_class] = late_shares.estimate_factors(past_posterior, classes)
     return replace(
         fit,
         reported_shares=shares[window_classes] * late_shares.estimate_factors(posterior, window_classes),
         late_posterior=posterior,
         class_shares=shares,
+        past_factors=past_factors,
         rate_factors=rate_factors[window_classes],
     )
 

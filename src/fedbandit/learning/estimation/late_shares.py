@@ -18,8 +18,8 @@ _MIN_LIKELIHOOD_RATIO = 0.05
 """The edge of a 95% confidence region for two parameters."""
 _LATE_PROBABILITY = 0.15
 _EARLY_GRID = 2.0 ** -np.append(np.arange(1, 6) / 3, np.arange(2, 8))
-_MEDIAN_GRID = 2.0 ** -np.arange(0.5, 7)
-"""Of the late redemptions' delay, over the window."""
+_MEDIAN_GRID = 2.0 ** -np.arange(8)
+"""Of the late redemptions' delay, over the longest window of the class."""
 _SHAPE_GRID = np.array([2.0, 8.0])
 _EARLY_SHARES, _MEDIANS, _SHAPES = (
     np.append(1.0, each) for each in np.meshgrid(_EARLY_GRID, _MEDIAN_GRID, _SHAPE_GRID)
@@ -33,9 +33,13 @@ def create_prior(window_classes: IntArray) -> FloatArray:
     return np.where(2.0 ** window_classes[:, None] > DEFAULT_UPLOAD_INTERVAL_S, _PRIOR, _EARLY_SHARES == 1)
 
 
+def compute_longest_windows_s(window_classes: IntArray | int) -> FloatArray:
+    return np.asarray(2.0 ** (window_classes + 0.5))
+
+
 def compute_factors(window_classes: IntArray | int, age_bins: IndexArray) -> FloatArray:
     """Return the reported share over that of the class. The arguments broadcast. The last axis is the hypothesis."""
-    ages = reporting.AGE_S[age_bins] / 2.0**window_classes
+    ages = reporting.AGE_S[age_bins] / compute_longest_windows_s(window_classes)
     # Log-logistic, and truncated at the window.
     late_share = (1 + _MEDIANS**_SHAPES) / (1 + (_MEDIANS / np.minimum(ages, 1.0)[..., None]) ** _SHAPES)
     return np.asarray(_EARLY_SHARES + (1 - _EARLY_SHARES) * late_share)
