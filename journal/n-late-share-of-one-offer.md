@@ -13,4 +13,4 @@
   its own late shares, and the check uses the class's longest window. Redemptions that all arrive at 90% of the window still leave a cold fit 10% to 33% low, within its interval.
 - **Test:** `tests/learning/test_late_shares.py` and `test_rows_from_before_a_longer_window_do_not_rule_out_a_delay`.
 - **Cost:** About 3% ± 3% more regret with long windows. Their intervals reach 100% until rows have waited for most of the window, and a rate with
-  partly late redemptions stays low for up to twice the window. The state records past windows.
+  partly late redemptions stays low for two to four windows. The state records past windows.

@@ -8,8 +8,16 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Clients
 
+- `request_sync()` during a download starts no further one, so the view can be from just before the call.
 - With 1,000 offers, one recall was missing after 130 s on a 64 kbit/s link that worked for 10 s in every 30. A recall sends the whole
   catalogue, here 95 kB, and such a link carries 80 kB at a time. A fix needs a smaller or resumable reply, and was not tried.
+
+## Learning
+
+- A window that was lengthened under 0.2.0, just before the upgrade, left a true 18% at 1% to 8.5% for 32 hours.
+- In one process: delays that grow within the same window gave 2.6% for 18%, nightly imports 30% to 48% at hour 24,
+  and a recovered offer 17% for 12%.
+- An offer that only one segment can serve had no estimate in one of two runs.
 
 ## Reports
 

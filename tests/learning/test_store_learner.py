@@ -275,6 +275,22 @@ def test_store_keeps_its_best_offer_when_windows_and_delays_grow(seed):
     assert (store.serve_checkouts(15_000, interval_s=60.0) == 0).mean() > 0.8
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a longer window adds delays that the reports do not have")
+def test_stores_keep_their_best_offer_when_only_the_windows_grow():
+    def serve_day(store):
+        share = (store.serve_checkouts(1440, interval_s=30.0) == 0).mean()
+        store.serve_checkouts(12, interval_s=3600.0)
+        return share
+
+    for seed in range(4):
+        store = LoneStore([0.09, 0.06, 0.05, 0.04, 0.03, 0.045], 0.4 * DAY_S, seed, outcome_window_s=2 * DAY_S)
+        store.delay_log_sd = 0.6
+        old_shares = [serve_day(store) for _ in range(5)]
+        store.catalogue = create_catalogue(6, outcome_window_s=14 * DAY_S)
+        store.pause_offers()
+        assert min(serve_day(store) for _ in range(3)) > old_shares[-1] - 0.2
+
+
 @pytest.mark.parametrize("old_window_s", [0.0, 30.0, DAY_S])
 @pytest.mark.parametrize("window_s", [0.0, DAY_S, 180 * DAY_S])
 def test_only_a_longer_window_moves_reports_to_longer_delays(old_window_s, window_s):
