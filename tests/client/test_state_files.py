@@ -160,7 +160,7 @@ def test_failing_checkpoint_is_reported_while_commits_succeed(store):
     for _ in range(10):
         store.serve_customers(2_000, is_private=True)
         store.run_for(CHECKPOINT_INTERVAL_REAL_S)
-    store.run_for(2 * CHECKPOINT_INTERVAL_REAL_S)  # The learner's next save, which extends the file, follows the fault.
+    store.run_for(2 * CHECKPOINT_INTERVAL_REAL_S)  # The learner's save, which can extend the file, follows the fault.
     size = (store.directory / FILE_NAME).stat().st_size
     store.serve_customers(2_000, is_private=True)
     store.run_for(1)

@@ -20,6 +20,7 @@ Each length gives another sample with the same lottery, at a twentieth of the re
 @pytest.mark.parametrize(
     "conditions", [{}, {"redemption_delay_s": 600.0}, {"keyed_share": 0.0}], ids=["at once", "delayed", "keyless"]
 )
+@pytest.mark.timeout(1800)
 def test_uploads_and_regret_agree(conditions):
     figures = []
     for seed in range(SEED_COUNT):
