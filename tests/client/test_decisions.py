@@ -9,6 +9,7 @@ import pytest
 
 from fedbandit import Decision, OutcomeResult, StoreClient
 from fedbandit.client.arguments import ClosedError
+from fedbandit.client.coupon_codes import Coupon, draw_block_tags
 from fedbandit.client.database import FILE_NAME
 from fedbandit.client.database_reader import read_records
 from fedbandit.client.decider import LEARNER_SAVE_INTERVAL_REAL_S
@@ -76,13 +77,21 @@ def test_outcome_must_be_a_boolean(store):
         store.client.record_outcome(store.client.select_offer().decision_id, "false")
 
 
+@pytest.mark.parametrize("is_prefix_a_code", [False, True])
 @pytest.mark.parametrize(
-    "suffix", ["0", "-", "-1", "--1", "-00", "-+0", "-x", "-" + "9" * 5000], ids=lambda text: text[:5]
+    "suffix", ["", "0", "-", "-1", "--1", "-00", "-+0", "-x", "-" + "9" * 5000], ids=lambda text: text[:5]
 )
-def test_unknown_decision_id(store, suffix):
-    """The prefix alone has the length of a coupon code, and 1 in 32 has a valid check digit."""
+def test_unknown_decision_id(store, monkeypatch, suffix, is_prefix_a_code):
+    """1 in 32 random prefixes is also a valid coupon code of another store, and a code may contain hyphens."""
+
+    def draw_prefix(store_tag):
+        prefixes = iter(lambda: draw_block_tags(store_tag), None)
+        return next(prefix for prefix in prefixes if (Coupon.parse_reference(prefix) is not None) == is_prefix_a_code)
+
+    monkeypatch.setattr("fedbandit.client.open_decisions.draw_block_tags", draw_prefix)
     prefix = store.client.select_offer().decision_id.partition("-")[0]
-    assert store.client.record_outcome(prefix + suffix, True) is OutcomeResult.UNKNOWN
+    expected = OutcomeResult.FOREIGN if is_prefix_a_code and suffix in ("", "-") else OutcomeResult.UNKNOWN
+    assert store.client.record_outcome(prefix + suffix, True) is expected
 
 
 def test_outcome_is_idempotent_days_later_and_across_crashes(store):
