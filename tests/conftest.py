@@ -13,6 +13,15 @@ def pytest_xdist_auto_num_workers():
     return len(os.sched_getaffinity(0))
 
 
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Spread the tests that have their own timeout, because xdist gives consecutive tests to one worker."""
+    long_items = [item for item in items if item.get_closest_marker("timeout")]
+    items[:] = [item for item in items if item not in long_items]
+    for index, item in enumerate(long_items):
+        items.insert(index * len(items) // len(long_items), item)
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
     """In CI, a test that is skipped for a missing tool fails. pytest also marks expected failures as skipped."""
