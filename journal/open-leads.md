@@ -8,7 +8,6 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Clients
 
-- `request_sync()` during a download starts no further one, so the view can be from just before the call.
 - With 1,000 offers, one recall was missing after 130 s on a 64 kbit/s link that worked for 10 s in every 30. A recall sends the whole
   catalogue, here 95 kB, and such a link carries 80 kB at a time. A fix needs a smaller or resumable reply, and was not tried.
 

@@ -123,6 +123,20 @@ def test_request_sync_replaces_the_held_connection(store):
     assert len(store.link.close_times_s) == 1 and store.status.view_age_s < 0.1
 
 
+@pytest.mark.parametrize("has_changed", [False, True])
+def test_reply_that_has_already_arrived_does_not_satisfy_request_sync(store, has_changed):
+    pause_bread(store, has_changed)
+    reply = store.coordinator.answer_request(VIEW_PATH, store.link.exchanges[-1].body)
+    replies = iter([reply])
+    store.link.poll_reply = lambda timeout_s, on_wait: next(replies, None)
+    pause_bread(store, not has_changed)
+    request_count = len(store.link.exchanges)
+    store.client.request_sync()
+    store.run_for(5)
+    assert is_bread_active(store) == has_changed
+    assert list_holds(store)[request_count:].count(None) == 1
+
+
 def test_min_download_interval_bounds_the_rate_of_views(tmp_path):
     store = create_store(tmp_path, min_download_interval_s=50)
     for index in range(400):

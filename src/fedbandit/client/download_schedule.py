@@ -39,10 +39,12 @@ class DownloadSchedule:
         self._hold_start_s = math.inf
         self._hold_limit_real_s = MAX_HOLD_LIMIT_REAL_S
         """Follows the idle timeout of a proxy or a NAT gateway."""
-        self._was_hold_lost = False
+        self._was_hold_lost = self._is_download_requested = False
 
     @property
     def next_request_s(self) -> float:
+        if self._is_download_requested:
+            return -math.inf
         return min(self._due_s, max(self._hold_start_s, self._pause_end_s))
 
     def schedule_download(self, since_s: float, interval_s: float, *, is_model_early: bool) -> None:
@@ -58,7 +60,13 @@ class DownloadSchedule:
             self._estimates_due_s = math.inf
 
     def request_download(self) -> None:
-        self._due_s = -math.inf
+        """The reply to an earlier request does not count as that download."""
+        self._is_download_requested = True
+
+    def start_request(self) -> None:
+        """Call it before any request is built."""
+        if self._is_download_requested:
+            self._due_s, self._is_download_requested = -math.inf, False
 
     def postpone_download(self, now_s: float) -> None:
         """Call it for a reply whose view the store cannot accept yet, which a held request would repeat at once."""

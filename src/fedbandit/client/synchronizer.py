@@ -125,6 +125,7 @@ class Synchronizer:
         self.schedule.request_download()
 
     def build_request(self, now_s: float, *, can_upload: bool) -> Request:
+        self.schedule.start_request()
         known = KnownSections() if self.view is None else self.view.known
         release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
         hold = self.schedule.build_hold(now_s) if release is None and self.is_online else None
