@@ -11,6 +11,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fedbandit.admin.offers import describe_offer
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions, read_offers, read_stores
@@ -254,6 +255,29 @@ def test_two_digit_year_is_in_this_century(read_text, cell):
 def test_segments_and_prior_rate(read_text, rate):
     (offer,) = read_text(f"id;name;value;Segments;Prior rate;Max view age\na;n;1;rural, city;{rate};2h")
     assert (offer.segments, offer.prior_rate, offer.max_view_age_s) == (("city", "rural"), 0.045, 7200)
+
+
+def read_segments(read_text, cell):
+    csv.writer(content := io.StringIO()).writerows([["id", "name", "value", "segments"], ["a", "n", "1", cell]])
+    return read_text(content.getvalue())[0].segments
+
+
+@pytest.mark.parametrize(
+    ("cell", "expected"),
+    [
+        ('"north, east"', ("north, east",)),
+        ('west ; "north, east" , "a|b"', ("a|b", "north, east", "west")),
+        ('"big" stores, "city", 7"', ('"big" stores', '"city"', '7"')),
+    ],
+)
+def test_quoted_segment_can_contain_a_separator(read_text, cell, expected):
+    assert read_segments(read_text, cell) == expected
+
+
+@given(st.sets(st.text('ab ,;|"', max_size=6).map(lambda text: " ".join(text.split())).filter(bool), max_size=4))
+def test_listed_segments_are_read_back(read_text, names):
+    segments = tuple(sorted(names))
+    assert read_segments(read_text, describe_offer(Offer("a", segments=segments))["segments"]) == segments
 
 
 def test_absent_column_changes_nothing_and_an_empty_cell_clears(read_text):

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.coordinator.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.spreadsheets.text_cells import format_identifiers
 from fedbandit.spreadsheets.time_cells import format_time
 
 
@@ -26,7 +27,7 @@ def describe_offer(offer: Offer) -> dict[str, object]:
         "end": None if offer.end_s is None else format_time(offer.end_s),
         "outcome_window_s": offer.outcome_window_s,
         "max_view_age_s": offer.max_view_age_s,
-        "segments": "|".join(offer.segments) or None,
+        "segments": format_identifiers(offer.segments) or None,
         "prior_rate": offer.prior_rate,
     }
 

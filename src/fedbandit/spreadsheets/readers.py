@@ -1,7 +1,6 @@
 """Reads the stores and the offers of a chain."""
 
 import logging
-import re
 import unicodedata
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -28,7 +27,7 @@ from fedbandit.protocol.limits import (
 )
 from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s, parse_rate
 from fedbandit.spreadsheets.table import Column, Row, Table, read_table
-from fedbandit.spreadsheets.text_cells import KeyColumn, is_total_label, parse_identifier, parse_text
+from fedbandit.spreadsheets.text_cells import KeyColumn, is_total_label, parse_identifier, parse_identifiers, parse_text
 from fedbandit.spreadsheets.time_cells import TimeParser, format_time
 
 logger = logging.getLogger(__name__)
@@ -194,7 +193,7 @@ def _parse_max_view_age_s(text: str) -> float | None:
 
 
 def _parse_segments(text: str) -> tuple[str, ...]:
-    names = {parse_identifier(name.strip()) for name in re.split("[,;|]", text)} if text else set()
+    names = set(parse_identifiers(text))
     if len(names) > MAX_SEGMENT_COUNT:
         raise ValueError(f"names {len(names):,} segments; the limit is {MAX_SEGMENT_COUNT}")
     return tuple(sorted(names))

@@ -1,6 +1,7 @@
 """Names and identifiers in cells."""
 
 import re
+from collections.abc import Iterable
 
 from fedbandit.protocol.limits import MAX_ID_LENGTH
 from fedbandit.spreadsheets.table import Row
@@ -9,6 +10,8 @@ _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[Ee]\+\d+")
 _TEXT_MARKER = re.compile(r"['\u2018\u2019].*|=\".*\"")
 _ESCAPED_FORMULA = re.compile(r"'[=+\-@]")
 _TOTAL_LABEL = re.compile(r"((grand|sub) ?)?totals?:?|sum:?", re.IGNORECASE)
+_LIST_ITEM = re.compile(r'[,;|]\s*("(?:[^"]|"")*"(?=\s*(?:[,;|]|$))|[^,;|]*)')
+_LIST_SYNTAX = re.compile('[,;|"]')
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
@@ -31,6 +34,19 @@ def parse_identifier(text: str) -> str:
     if _ESCAPED_FORMULA.match(text):
         raise ValueError("has a spreadsheet's marker for text; remove the '")
     return text
+
+
+def parse_identifiers(text: str) -> list[str]:
+    """Split at each `,`, `;` and `|`, except in an identifier that is quoted as by `format_identifiers`."""
+    identifiers = []
+    for item in map(str.strip, _LIST_ITEM.findall(f"|{text}") if text else ()):
+        unquoted = item[1:-1].replace('""', '"')
+        identifiers.append(parse_identifier(unquoted if format_identifiers([unquoted]) == item else item))
+    return identifiers
+
+
+def format_identifiers(identifiers: Iterable[str]) -> str:
+    return "|".join('"' + each.replace('"', '""') + '"' if _LIST_SYNTAX.search(each) else each for each in identifiers)
 
 
 def is_total_label(text: str) -> bool:
