@@ -23,8 +23,6 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 - "Chance best" can exceed 99% beside intervals that overlap widely.
 - Revoked stores still count in a segment's weight in the chain's ranking.
-- An offer's `segments` cell cannot name a segment that contains a comma.
-- The demo leaves its state after SIGQUIT, as after SIGKILL.
 
 ## The way back
 

@@ -116,7 +116,13 @@ def test_fleet_splits_over_launchers_that_hold_the_token(start_command, tmp_path
 
 @pytest.mark.parametrize(
     ("target", "signal_number"),
-    [("group", signal.SIGINT), ("demo", signal.SIGTERM), ("demo", signal.SIGKILL), ("launcher", signal.SIGKILL)],
+    [
+        ("group", signal.SIGINT),
+        ("group", signal.SIGQUIT),
+        ("demo", signal.SIGTERM),
+        ("demo", signal.SIGKILL),
+        ("launcher", signal.SIGKILL),
+    ],
 )
 def test_no_process_outlives_an_interrupted_demo(start_command, target, signal_number):
     demo = start_command("demo", "--replicas", 1, "--stores", 4, "--real-time", "--duration", 40)
@@ -131,6 +137,8 @@ def test_no_process_outlives_an_interrupted_demo(start_command, target, signal_n
     assert exit_code != 0
     assert "Traceback" not in output
     wait_for_processes(descendants)
+    if signal_number != signal.SIGKILL:
+        assert os.listdir(start_command.temporary_directory) == []
 
 
 @pytest.mark.parametrize(

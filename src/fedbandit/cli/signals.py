@@ -4,7 +4,7 @@ import signal
 import sys
 from types import FrameType
 
-_TERMINATION_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_TERMINATION_SIGNALS = (signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGHUP)
 
 
 def exit_on_termination() -> None:
