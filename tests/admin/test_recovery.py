@@ -21,6 +21,7 @@ from tests.admin.harness import (
     wait_for_progress,
     wait_for_sync,
 )
+from tests.coordinator.test_settings_mirror import fail_reads
 from tests.waiting import wait_until
 
 
@@ -272,3 +273,14 @@ def test_status_warns_while_a_replica_cannot_write_its_copy_of_the_settings(tmp_
         settings_path.mkdir()
         chain.cluster.start_replica(0)
         wait_until(lambda: "replica-1 cannot write settings_path" in chain.run_command("status", "--wait", 120))
+
+
+def test_restore_does_not_replace_a_copy_of_the_settings_that_it_cannot_read(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        settings_path = chain.cluster.config_paths[0].with_name("settings.backup")
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        chain.admin.submit_change(UpsertOffers((Offer("apple", name="Recalled apples", is_paused=True),)))
+        wait_until(lambda: settings_path.exists() and b"Recalled apples" in settings_path.read_bytes())
+        with fail_reads(settings_path):
+            assert "Permission denied" in restore_after_loss(chain, backup_path, ["data"])
+        assert chain.admin.get_catalogue().offers[0].is_paused

@@ -145,7 +145,7 @@ def _start_epoch(
     copies: list[Settings],
     warnings: list[str],
 ) -> Recovery:
-    cluster_id, reporter = config.replication.cluster_id, None
+    cluster_id, reporter, is_copy_unread = config.replication.cluster_id, None, False
     try:
         if (own_copy := read_settings_file(config)) is not None:
             copies = [*copies, own_copy]
@@ -153,6 +153,7 @@ def _start_epoch(
                 reporter = (config.name, len(config.replication.members))
     except (FedbanditError, OSError) as error:
         warnings.append(f"this replica's copy of the settings is not used: {error}")
+        is_copy_unread = isinstance(error, OSError)
     try:
         copies = [*changes.list_settings(cluster_id), *copies]
     except DamagedDataError as error:
@@ -168,7 +169,8 @@ def _start_epoch(
     report = restore_state(state, sources, time.time(), token_hash)
     initialize_data_directory(config.replication, encode_state(state), epoch=state.version.epoch, force=True)
     try:
-        write_settings_file(config, capture_settings(state))
+        if not is_copy_unread:  # Otherwise the running replica reports it once it is readable.
+            write_settings_file(config, capture_settings(state))
     except OSError as error:
         warnings.append(f"cannot write {config.settings_path}: {error.strerror}")
     settings_time_ms = max([state.time_ms, *(each.time_ms for each in sources.settings)])

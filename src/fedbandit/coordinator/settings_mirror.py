@@ -25,6 +25,7 @@ POLL_INTERVAL_S = 0.1
 MAX_DUTY_CYCLE = 0.05
 MAX_DELAY_S = 2.0
 RETRY_DELAY_S = 30.0
+WRITE_TIMEOUT_S = 30.0
 LEDGER_INTERVAL_S = 600.0
 """Uploads alone renew the copy only this often."""
 
@@ -44,25 +45,18 @@ class SettingsMirror:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._config = config
+        self._reported_epoch: int | None = None
         self.error: str | None = None
-        """Why the last write failed."""
+        """Why the last read or write failed, or that a write hangs."""
 
     async def report_settings(self) -> None:
-        """Wait until the state is current, and includes this replica's copy. Call it before `run`."""
+        """Wait until the state is current, and includes this replica's copy if it is readable. Call it before `run`."""
         try:
-            settings = await asyncio.to_thread(read_settings_file, self._config)
-        except (FedbanditError, OSError) as error:
-            logger.warning("ignoring the copy of the settings: %s", error)
+            settings = await self._read_settings()
+        except OSError as error:
+            self._record_error(error)
             settings = None
-        await self._group_commit.wait_for_state()
-        while True:
-            with contextlib.suppress(LogUnavailableError):
-                await self._group_commit.confirm_state()
-                if settings is not None and settings.version.epoch != self._machine.state.version.epoch:
-                    replica_count = len(self._config.replication.members)
-                    await self._group_commit.commit(ReportSettings(self._config.name, replica_count, settings))
-                return
-            await asyncio.sleep(POLL_INTERVAL_S)
+        await self._commit_settings(settings)
 
     async def run(self) -> None:
         written_key = None
@@ -70,11 +64,45 @@ class SettingsMirror:
             state, start_s = self._machine.state, time.monotonic()
             key = (state.version.epoch, state.settings_revision, len(state.contacts), start_s // LEDGER_INTERVAL_S)
             try:
+                if written_key is None or self.error is not None:  # The disk may have returned with an unread copy.
+                    await self._commit_settings(await self._read_settings())
                 if key != written_key:
-                    await asyncio.to_thread(write_settings_file, self._config, capture_settings(state))
+                    await self._write_settings()
                 written_key, self.error = key, None
             except OSError as error:
-                self.error = f"cannot write settings_path {self._config.settings_path}: {error}"
-                logger.warning("%s", self.error)
+                self._record_error(error)
                 await asyncio.sleep(RETRY_DELAY_S)
             await asyncio.sleep(min(POLL_INTERVAL_S + (time.monotonic() - start_s) / MAX_DUTY_CYCLE, MAX_DELAY_S))
+
+    async def _read_settings(self) -> Settings | None:
+        """Return None if the copy is absent or invalid. Raises `OSError`."""
+        try:
+            return await asyncio.to_thread(read_settings_file, self._config)
+        except FedbanditError as error:
+            logger.warning("ignoring the copy of the settings: %s", error)
+            return None
+
+    async def _commit_settings(self, settings: Settings | None) -> None:
+        await self._group_commit.wait_for_state()
+        while True:
+            with contextlib.suppress(LogUnavailableError):
+                await self._group_commit.confirm_state()
+                epoch = self._machine.state.version.epoch
+                if settings is not None and settings.version.epoch not in (self._reported_epoch, epoch):
+                    replica_count = len(self._config.replication.members)
+                    await self._group_commit.commit(ReportSettings(self._config.name, replica_count, settings))
+                    self._reported_epoch = settings.version.epoch
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _write_settings(self) -> None:
+        error = TimeoutError(f"the disk has not answered within {WRITE_TIMEOUT_S:g} s")
+        timer = asyncio.get_running_loop().call_later(WRITE_TIMEOUT_S, self._record_error, error)
+        try:
+            await asyncio.to_thread(write_settings_file, self._config, capture_settings(self._machine.state))
+        finally:
+            timer.cancel()
+
+    def _record_error(self, error: OSError) -> None:
+        self.error = f"cannot write settings_path {self._config.settings_path}: {error}"
+        logger.warning("%s", self.error)

@@ -1,0 +1,94 @@
+"""A replica's copy of the settings on a disk that fails for a while."""
+
+import asyncio
+import contextlib
+import errno
+import threading
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from fedbandit.coordinator import settings_mirror
+from fedbandit.coordinator.changes import SetStoreToken
+from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.settings_mirror import SettingsMirror, read_settings_file, write_settings_file
+from tests.coordinator.harness import InMemoryCoordinator
+from tests.waiting import wait_until
+
+
+class InMemoryGroupCommit:
+    def __init__(self, coordinator):
+        self.replicated = coordinator
+
+    async def wait_for_state(self):
+        pass
+
+    async def confirm_state(self):
+        pass
+
+    async def commit(self, command):
+        self.replicated.apply(command)
+
+
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    monkeypatch.setattr(settings_mirror, "RETRY_DELAY_S", 0.01)
+    (tmp_path / "disk").mkdir()
+    replication = SimpleNamespace(cluster_id="chain", members=["replica"])
+    return SimpleNamespace(name="replica", settings_path=tmp_path / "disk" / "settings.backup", replication=replication)
+
+
+@contextlib.contextmanager
+def unmount_directory(path):
+    hidden_path = path.parent.rename(path.parent.with_name("unmounted"))
+    yield
+    hidden_path.rename(path.parent)
+
+
+@contextlib.contextmanager
+def fail_reads(path):
+    def read_bytes(self, read_original=Path.read_bytes):
+        if self == path:
+            raise PermissionError(errno.EACCES, "Permission denied", str(path))
+        return read_original(self)
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(Path, "read_bytes", read_bytes)
+        yield
+
+
+@pytest.mark.parametrize("inject_fault", [unmount_directory, fail_reads])
+def test_copy_that_is_inaccessible_at_the_start_is_reported_before_it_is_replaced(config, inject_fault):
+    async def run_mirror():
+        mirror = SettingsMirror(InMemoryGroupCommit(coordinator), config)
+        with inject_fault(config.settings_path):
+            await mirror.report_settings()
+        task = asyncio.create_task(mirror.run())
+        await asyncio.to_thread(wait_until, lambda: read_settings_file(config).version.epoch > 1 and not mirror.error)
+        task.cancel()
+
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    coordinator.apply_change(SetStoreToken("a", None))
+    write_settings_file(config, capture_settings(coordinator.state))
+    coordinator.restore_backup(backup)
+    asyncio.run(run_mirror())
+    assert coordinator.state.accounts["a"].token_hash is None
+
+
+def test_write_that_hangs_is_an_error_until_it_ends(config, monkeypatch):
+    async def run_mirror():
+        mirror = SettingsMirror(InMemoryGroupCommit(InMemoryCoordinator()), config)
+        task = asyncio.create_task(mirror.run())
+        try:
+            assert "settings_path" in await asyncio.to_thread(wait_until, lambda: mirror.error)
+        finally:
+            has_recovered.set()
+        await asyncio.to_thread(wait_until, lambda: mirror.error is None)
+        task.cancel()
+
+    has_recovered = threading.Event()
+    monkeypatch.setattr(settings_mirror, "WRITE_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(settings_mirror, "write_atomically", lambda *_: has_recovered.wait())
+    asyncio.run(run_mirror())
