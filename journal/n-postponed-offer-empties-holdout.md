@@ -9,4 +9,7 @@
 - **Second fix.** The catalogue names the `fixed_offer_ids`, and the store derives the period after it has withheld offers. Stores on
   0.1 and 0.2 refuse that field, so it goes only to later versions. Tests: `tests/client/test_holdout.py`.
   A terminal that decides alone gets `substitute_offers` with its ranking.
+- **Open** for offline stores on 0.1 and 0.2, which need two periods per substitute. They know one, and refuse a repeated offer ID. One period
+  across both gaps would mix random offers into the fixed one's whenever a store is offline at its start, which is far more frequent.
+  `test_offline_holdout_on_an_old_release_serves_other_offers_before_and_after_its_fixed_one` is expected to fail.
 - **Cost.** A holdout downloads a new catalogue twice if it first arrives with an acknowledgement.

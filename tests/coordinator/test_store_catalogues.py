@@ -112,3 +112,15 @@ def test_fixed_offer_ids_go_only_to_versions_that_decode_them(version, expected)
     coordinator.apply_change(SetHoldout(("a",), ("tea",)))
     reply = coordinator.call(VIEW_PATH, ViewRequest("a", KnownSections(), version))
     assert msgspec.msgpack.decode(reply.view.catalogue).get("fixed_offer_ids") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those releases know one period per offer")
+@pytest.mark.parametrize("is_released_format", [False, True])
+def test_offline_holdout_on_an_old_release_serves_other_offers_before_and_after_its_fixed_one(is_released_format):
+    coordinator = InMemoryCoordinator()
+    coordinator.apply_change(SetHoldout(("a",), ("tea",)))
+    coordinator.apply_change(UpsertOffers((Offer("tea", start_s=START_S + 10, end_s=START_S + 20),)))
+    section = coordinator.state.get_store_catalogue(coordinator.state.accounts["a"], is_released_format)
+    offers = decode_message(section.encoded, Catalogue).offers
+    active_ids = [[each.offer_id for each in offers if each.is_active(START_S + delay_s)] for delay_s in (5, 15, 25)]
+    assert active_ids == [["coffee", "cocoa"], ["tea"], ["coffee", "cocoa"]]
