@@ -2,8 +2,7 @@
 
 - **Found by** an independent tester (a model) of privacy, after the way back and a second upgrade: 82 decisions of 60 customers left the store.
 - **Cause.** Only a restore by 0.3 marked the ledgers as incomplete.
-- **Fix.** The upgrade of a restored chain marks those of all stores that have had contact.
+- **Fix.** The upgrade of a restored chain marks every ledger, and the chain then counts as one that has lost its copies of the settings.
+  A first fix marked only stores with a contact, and so missed those whose contact or enrolment that restore had lost.
 - **Test.** `test_wiped_store_spends_nothing_in_an_epoch_that_an_old_release_began`.
-- **Cost.** On such a chain, a wiped store that never had a grant needs `stores confirm-new`.
-- **Open.** A store whose first contact that restore lost too looks new, as with [rolled-back copies](k35-wipe-and-restore.md). Marking those
-  would make an upgrade stop every store that has yet to start from sharing.
+- **Cost.** On such a chain, every store that starts without a state needs `stores confirm-new`, also one that is enrolled later.

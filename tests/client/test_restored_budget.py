@@ -303,16 +303,29 @@ def test_store_shares_after_another_client_took_the_highest_sequence_number_that
     assert spend_budget(store) == 4
 
 
-@pytest.mark.parametrize("has_connected", [False, True])
-def test_wiped_store_spends_nothing_in_an_epoch_that_an_old_release_began(coordinator, tmp_path, has_connected):
-    coordinator.restore_backup(coordinator.create_backup())
+@pytest.mark.parametrize("is_restored_again", [False, True])
+@pytest.mark.parametrize("lost_record", ["grants", "contact", "enrolment"])
+def test_wiped_store_spends_nothing_in_an_epoch_that_an_old_release_began(tmp_path, lost_record, is_restored_again):
+    coordinator = Coordinator(ManualClock(), segments={"other" if lost_record == "enrolment" else STORE_ID: "all"})
+    coordinator.restore_backup(backup := coordinator.create_backup())
     state = coordinator.machine.state
     state.recovery, state.keeps_store_history = None, False
-    state.accounts[STORE_ID] = replace(coordinator.account, recovery=None)
-    coordinator.apply_command(Tick("replica", 1, state.time_ms, (STORE_ID,) * has_connected))
+    state.accounts = {store_id: replace(account, recovery=None) for store_id, account in state.accounts.items()}
+    coordinator.apply_command(Tick("replica", 1, state.time_ms, (STORE_ID,) * (lost_record == "grants")))
     coordinator.apply_command(Tick("replica", 1, state.time_ms, new_catalogue_tags={}))
+    enrol_store(coordinator)
+    if is_restored_again:
+        coordinator.restore_backup(backup)
+        coordinator.apply_command(ReportSettings("replica", 1, capture_settings(state)))
     store = Store(coordinator, tmp_path)
-    assert spend_budget(store) == (0 if has_connected else 5)
+    assert spend_budget(store) == 0
+    assert coordinator.account.is_unconfirmed == (lost_record != "grants")
     coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
     coordinator.apply_command(Tick("replica", 1, state.time_ms, new_catalogue_tags={}))
     assert spend_budget(store) == 5
+
+
+def test_new_store_shares_after_the_upgrade_of_a_chain_that_was_never_restored(coordinator, tmp_path):
+    coordinator.machine.state.keeps_store_history = False
+    coordinator.apply_command(Tick("replica", 1, coordinator.machine.state.time_ms, new_catalogue_tags={}))
+    assert spend_budget(Store(coordinator, tmp_path)) == 5

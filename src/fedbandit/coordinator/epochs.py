@@ -80,10 +80,10 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
 def mark_released_restore(state: CoordinatorState) -> None:
     """Call it at the upgrade. An earlier release did not record that its restore may have lost grants."""
     if state.recovery is None and state.resend_allowance:
-        for store_id in state.contacts.keys() & state.accounts.keys():
-            state.accounts[store_id] = replace(
-                state.accounts[store_id], recovery=AccountRecovery(may_have_connected=True)
-            )
+        for store_id, account in list(state.accounts.items()):
+            recovery = AccountRecovery(may_have_connected=store_id in state.contacts)
+            state.accounts[store_id] = replace(account, recovery=recovery)
+        state.settings_revision += 1
 
 
 def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:

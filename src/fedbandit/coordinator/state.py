@@ -257,7 +257,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     @property
     def may_lack_stores(self) -> bool:
-        return self.recovery is not None and self.recovery.may_lack_stores
+        if self.recovery is None:  # No copy of the settings shows what a restore by an earlier release has lost.
+            return self.keeps_store_history and self.resend_allowance > 0
+        return self.recovery.may_lack_stores
 
     def get_change_counts(self) -> dict[int, int]:
         """Return `Recovery.change_counts`, with this epoch if it has made a change."""
