@@ -6,6 +6,8 @@
 
 **Cause:** Only key columns refused the marker for text.
 
-**Fix:** Every identifier refuses an apostrophe before a formula's first character. `'t Zand` stays a valid segment.
+**Fix:** Every identifier and, after a second tester's find, every name refuses an apostrophe before a formula's first character. `'t Zand` stays a valid segment.
 
 **Test:** `test_escaped_segment_of_an_export_is_refused`.
+
+**Cost:** The apostrophes must be removed from such an export before its import.

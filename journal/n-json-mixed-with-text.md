@@ -9,3 +9,5 @@
 **Fix:** The option sends every command's text to standard error.
 
 **Test:** `test_standard_output_holds_only_the_json`.
+
+**Cost:** With `--json -`, the tables go to standard error.

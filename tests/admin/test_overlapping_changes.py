@@ -33,6 +33,18 @@ def test_offer_import_keeps_a_concurrent_pause(chain, monkeypatch):
     assert chain.admin.get_catalogue().offers[0].is_paused
 
 
+def test_store_import_that_is_planned_again_prints_one_json_document(chain, monkeypatch):
+    def send_request(client, path, body=None):
+        if body is not None:
+            monkeypatch.undo()
+            chain.admin.submit_change(SetBudgets(("001",), max_increment_count=7))
+        return SEND_REQUEST(client, path, body)
+
+    monkeypatch.setattr(AdminClient, "send_request", send_request)
+    output = chain.run_command("stores", "import", chain.write_file("new.csv", "id,segment\n001,port\n"), "--json", "-")
+    assert output.count('"unchanged_count"') == 1
+
+
 def test_delayed_request_does_not_revert_a_pause(chain, monkeypatch):
     def send_request(client, path, body=None):
         if body is not None:

@@ -110,11 +110,13 @@ def test_outcome_windows(read_text):
         ("a;n;1;46389", "serial number"),
         ("a;n;1;2027-02-30", "not a valid date"),
         ("a;n;1;2027-02-02;2027-02-01", "end '2027-02-01' is not after start"),
+        ("a;n;1;;2027-02-01 24:00", "hour 24; .* 00:00 of the next day"),
         ("a;n;NaN", "not a number"),
         ("a;n;10%", "not a number"),
         ("a;n;0", "above 0"),
         ("a;n;1e999", "at most"),
         ("a;n;$1\nb;n;€2", "line 3: .* one currency"),
+        ("a;'-20% on tea;1", "marker for text"),
         ("a;#REF!;1", "spreadsheet error"),
         ('a;"two\nlines";1\nA;n;1', "line 4: offer_id 'A' is already on line 2"),
         ("4.00638E+12;n;1", "rounded by the spreadsheet"),
@@ -352,3 +354,52 @@ def test_comma_after_a_required_last_column_is_harmless(read_text):
 def test_titles_may_contain_line_breaks(read_text, columns):
     header, row = map(",".join, zip(*columns, strict=True))
     assert read_text(f"Spring offers\n{header}\n{row}\n") == [Offer("a", name="Tea", value=2)]
+
+
+@pytest.mark.parametrize("header_index", [1, 2, 3])
+@pytest.mark.parametrize(
+    ("reader", "header", "row"),
+    [
+        (read_offers, "offer_id,name,value,end", '{},"Tea, large",1.50,'),
+        (functools.partial(read_offers, listed=[Offer(each) for each in "abcd"]), "offer_id", "{}"),
+        (read_stores, "segment;store_id", "city;{}-1"),
+    ],
+)
+def test_row_above_the_header_is_refused(read_text, reader, header, row, header_index):
+    lines = [row.format(key) for key in "abcd"]
+    lines.insert(header_index, header)
+    with pytest.raises(InputError, match=r"line 2: .* above the header"):
+        read_text("\n".join(["Spring 2027", *lines]), reader)
+
+
+@pytest.mark.parametrize(
+    "title", ["stores", "stores,", "All stores, spring", "Exported,2027-01-09", '"Best" shops', '"']
+)
+def test_title_above_the_header_is_ignored_with_a_warning(read_text, caplog, title):
+    assert read_text(f"{title}\nstore_id,segment\nulm,city\n", read_stores) == {"ulm": "city"}
+    assert "line 1: ignoring" in caplog.text
+
+
+def test_unquoted_comma_in_the_only_row_is_refused(read_text):
+    header = "store_id,address,segment,note\n"
+    with pytest.raises(InputError, match=r"line 2: .* double quotes"):
+        read_text(header + "1,High St, Leeds,city,\n", read_stores)
+    for row in ('1,"High St, Leeds",city,,', "1, High St, city, ,"):
+        assert read_text(header + row, read_stores) == {"1": "city"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row equals a valid one with a trailing comma")
+def test_unquoted_comma_without_a_space_in_the_only_row_is_not_misread(read_text):
+    with contextlib.suppress(InputError):
+        assert read_text("store_id,address,segment,note\n1,High St,Leeds,city,\n", read_stores) == {"1": "city"}
+
+
+@pytest.mark.parametrize("cell", ["#NV", "#BEZUG!", "#N/D", "#N/B", "#¡REF!", "#¿NOMBRE?", "Err:502", "#ERROR!"])
+def test_localized_error_cell_is_refused(read_text, cell):
+    with pytest.raises(InputError, match="spreadsheet error"):
+        read_text(f"id;segment\n1;{cell}\n", read_stores)
+
+
+@pytest.mark.parametrize("name", ["#1", "#SALE!", "#NY"])
+def test_name_can_start_with_a_number_sign(read_text, name):
+    assert read_text(f"{HEADER}a;{name};1")[0].name == name

@@ -201,6 +201,7 @@ def _parse_segments(text: str) -> tuple[str, ...]:
 
 def read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int) -> Table:
     table = read_table(path, columns, options.encoding, max_row_count)
+    _check_titles(table, columns[0].name)
     if table.ignored_columns:
         known_names = ", ".join(column.name for column in columns)
         logger.warning("%s: ignoring the columns %s; the known ones are %s", path, table.ignored_columns, known_names)
@@ -208,3 +209,23 @@ def read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max
     if len(table.rows) > 1 and is_total_label(key) and not all(other_cells):  # A complete row may be data.
         logger.warning("%s, line %d: ignoring the totals row", path, table.rows.pop().line_number)
     return table
+
+
+def _check_titles(table: Table, key_name: str) -> None:
+    """Refuse a line above the header that fills the columns that all rows fill, with a key in the format of theirs."""
+
+    def get_key_categories(row: Row) -> frozenset[str]:
+        return frozenset(map(unicodedata.category, row.cells[key_name]))
+
+    if not table.rows_above_header:
+        return
+    rows = [row for row in table.rows if row.cells[key_name] and not is_total_label(row.cells[key_name])]
+    filled_names = [name for name in table.titles if all(row.cells[name] for row in rows)]
+    key_formats = set(map(get_key_categories, rows))
+    for row in table.rows_above_header:
+        if all(row.cells[name] for name in filled_names) and get_key_categories(row) in key_formats:
+            raise InputError(
+                f"{table.path}, line {row.line_number}: {key_name} {row.cells[key_name]!r} is above the header; "
+                "move the header to the top, or delete the line if it is a title"
+            )
+        logger.warning("%s, line %d: ignoring a title above the header", table.path, row.line_number)

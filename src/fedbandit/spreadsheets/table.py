@@ -19,7 +19,11 @@ MAX_REPORTED_ERROR_COUNT = 10
 _DELIMITERS = ",;\t|"
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 _SPLIT_NUMBER = re.compile(r"[^\d,]?[\d. ']*\d,\d{1,3}(\.\d+)? ?[^\w,]?")
-_ERROR_CELL = re.compile(r"#(N/A|(REF|VALUE|DIV/0|NUM|NULL|SPILL|CALC)!|NAME\?|###+)")
+_ERROR_CELL = re.compile(
+    r"Err:\d{3}|####+|#(N/[ABD]|NV)|#\u00bf?(NAME|NAAM|NOM|NOME|NOMBRE)\?|#\u00a1?(REF|RIF|BEZUG|VERW|VALUE|VALEUR"
+    r"|VALORE?|WERT|WAARDE|DIV/0|DEEL/0|NUM|N\u00daM|NOMBRE|ZAHL|GETAL|NULL?O?|LEEG|SPILL|CALC|ERROR)!"
+)
+"""In English, Dutch, French, German, Italian, Portuguese and Spanish."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +58,8 @@ class Table:
     titles: dict[str, str] = field(default_factory=dict)
     """The normalized title in the file, by column name."""
     lines_above_header: list[str] = field(default_factory=list)
+    rows_above_header: list[Row] = field(default_factory=list)
+    """Those lines that are not blank, split like `rows`."""
 
     def parse_rows(self, parse_row: Callable[[Row], T]) -> list[T]:
         """Return every parsed row, or raise one InputError that lists the first invalid rows."""
@@ -87,10 +93,16 @@ def read_table(
     used = {name: column_indexes[0] for name, column_indexes in indexes.items()}
     table = Table(path, ignored_columns=[title for i, title in enumerate(header) if title and i not in used.values()])
     table.lines_above_header = lines[:header_index]
+    for line_number, line in enumerate(table.lines_above_header, 1):
+        cells = next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True))
+        if any(cells):
+            cells += [""] * len(header)
+            table.rows_above_header.append(Row(line_number, {name: cells[i].strip() for name, i in used.items()}))
     table.titles = {name: _normalize_title(header[index]) for name, index in used.items()}
     titled_count = max(index for index, title in enumerate(header) if title) + 1
     numeric_indexes = [used[column.name] for column in columns if column.is_numeric and column.name in used]
     line_numbers_by_cell_count: dict[int, int] = {}
+    shifted_row: tuple[int, int] | None = None
     for line_number, cells in records:
         if not any(cells) or cells == header:
             continue
@@ -108,19 +120,27 @@ def read_table(
         if len(table.rows) == max_row_count:
             raise InputError(f"{path}, line {line_number}: more than the limit of {max_row_count:,} rows")
         line_numbers_by_cell_count.setdefault(max(len(cells), len(header)), line_number)
+        if len(cells) > len(header) and _has_mixed_spacing(lines[line_number - 1], delimiter):
+            shifted_row = shifted_row or (len(cells), line_number)
         cells += [""] * (titled_count - len(cells))
         table.rows.append(Row(line_number, {name: cells[index] for name, index in used.items()}))
-    # An unquoted delimiter shifts the last cell out of its row. If that cell can be empty, only the length shows it.
+    # An unquoted delimiter shifts the last cell out of its row. If it can be empty, only length or spacing shows it.
     is_last_required = any(column.is_required and used[column.name] == titled_count - 1 for column in columns)
-    if len(line_numbers_by_cell_count) > 1 and not is_last_required:
-        cell_count, line_number = max(line_numbers_by_cell_count.items())
+    if (shifted_row or len(line_numbers_by_cell_count) > 1) and not is_last_required:
+        cell_count, line_number = shifted_row or max(line_numbers_by_cell_count.items())
         raise InputError(
-            f"{path}, line {line_number}: {cell_count} cells, which is more than the header and other rows have; "
+            f"{path}, line {line_number}: {cell_count} cells, which is more than the header has; "
             f"put a cell that contains {delimiter!r} in double quotes, or delete the last {delimiter!r}"
         )
     if not (table.rows or may_be_empty):
         raise InputError(f"{path}: no rows below the header on line {header_line_number}")
     return table
+
+
+def _has_mixed_spacing(line: str, delimiter: str) -> bool:
+    """Return whether a space follows only some of the unquoted delimiters, as it does a comma in text."""
+    cells = re.sub('"[^"]*"', "_", line).split(delimiter)[1:]
+    return len({cell.startswith(" ") for cell in cells if cell.strip()}) > 1
 
 
 def _read_text(path: Path, encoding: str) -> str:

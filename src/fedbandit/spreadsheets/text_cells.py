@@ -22,6 +22,8 @@ def parse_text(text: str, max_length: int) -> str:
         raise ValueError(f"has {len(text)} characters; the limit is {max_length}")
     if match := _CONTROL_CHARACTER.search(text):
         raise ValueError(f"contains the control character U+{ord(match[0]):04X}; remove it")
+    if _ESCAPED_FORMULA.match(text):
+        raise ValueError("has a spreadsheet's marker for text; remove the '")
     return text
 
 
@@ -31,8 +33,6 @@ def parse_identifier(text: str) -> str:
         raise ValueError("contains an invisible character; type the cell again")
     if _ROUNDED_NUMBER.fullmatch(text):
         raise ValueError("was rounded by the spreadsheet program; format the column as text and enter it again")
-    if _ESCAPED_FORMULA.match(text):
-        raise ValueError("has a spreadsheet's marker for text; remove the '")
     return text
 
 

@@ -87,6 +87,8 @@ def _parse_time_of_day(match: re.Match[str]) -> time:
         if not 1 <= hour <= 12:
             raise ValueError(f"has hour {hour} with {match['meridiem']}; remove {match['meridiem']}")
         hour = hour % 12 + (12 if match["meridiem"].upper() == "PM" else 0)
+    if hour > 23:  # From Python 3.14 on, `time.fromisoformat` reads 24:00 as 00:00.
+        raise ValueError(f"has hour {hour}; write midnight as 00:00 of the next day")
     offset = (match["offset"] or "").upper().replace("UTC", "Z")
     try:
         return time.fromisoformat(f"{hour:02}:{match['rest']}{offset}")

@@ -63,7 +63,6 @@ def import_stores(
         plan = stores.plan_import(unified, enrolled)
         populated = {*unified.values(), *(record.segment for record in enrolled if record.store_id not in unified)}
         _print_changes(plan)
-        write_json(json_path, plan)
         return stores.prepare_import(session, plan, is_dry_run=is_dry_run)
 
     session.run_transaction(plan_change)
@@ -83,6 +82,7 @@ def import_stores(
             _write_configs(session, records)
             if unconfirmed_count := sum(record.is_unconfirmed for record in records):
                 click.echo(describe_unconfirmed_stores(unconfirmed_count), err=True)
+    write_json(json_path, plan)
 
 
 @command.command("list")
