@@ -1,11 +1,26 @@
-# A link with a 10 s round trip gets no view (open), and a slower hold timed out
+# A link with a 10 s round trip gets no view (open by default), and a slower hold timed out
 
 - **Found by** an independent tester (a model) of the clients.
 - **Symptom.** Through a proxy with a 10 s round trip, the replica closes every connection 10 s after accepting it. With
   6 s, the store connects in 25 s and gets a recall in 5.
-- **Cause.** granian's TLS listener has a fixed handshake timeout, and its worker takes no parameter for it. A handshake
-  needs one round trip, so no change in the store can help. It needs another TLS server, or a proxy that terminates TLS.
-- **Checked again.** granian 3.0.0 is the newest available release. A second listener for slow links needs a new port in every store's
+- **Cause.** granian's TLS listener has a fixed handshake timeout, also in 3.0.0, the newest release. A handshake needs one round trip,
+  so no change in the store can help.
+- **Fix.** With `allow_slow_handshakes`, each worker terminates TLS on its event loop, with a timeout of 60 s, and relays the bytes to
+  granian over a Unix socket. The port and the stores' files stay the same. A second listener would need changes in every store's
   configuration and firewall.
+- **Result.** Through a TCP proxy with a 12 s round trip, a store got its first view in 44 s, an acknowledgement in 38 s and a recall in 18 s.
+  The proxy does not delay the TCP handshake, and the kernel had no `netem`.
 - **Fixed with it.** Held replies counted as instant, so the timeout fell until holds on a link of over 6 s failed.
-- **Tests.** `tests/coordinator/test_ingress.py`, as an expected failure; `test_held_downloads.py`.
+- **Tests.** `tests/coordinator/test_ingress.py` runs with both settings, and expects the slow handshake to fail with the default.
+  Also `test_tls_relay.py` and `test_held_downloads.py`.
+- **Cost.** Three descriptors per connection, and most of the capacity in a storm.
+
+`python -m benchmarks.storm --replicas 1 --cores 1 --workers 1 --stores 1000`, three alternating runs each:
+
+| TLS in | Exchanges per core-second | p99, s | Timeouts |
+|---|---|---|---|
+| granian | 1,079-1,187 | 0.12-0.31 | 0 |
+| The relay | 285-375 | 1.8-2.4 | 36-286 |
+
+That storm overloads the relay, and its figures include the hedges that follow. Every chain has storms and few have such a link,
+so the relay is off by default.

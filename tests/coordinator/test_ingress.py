@@ -8,6 +8,7 @@ import re
 import select
 import signal
 import socket
+import ssl
 import typing
 from concurrent.futures import ThreadPoolExecutor
 
@@ -43,9 +44,18 @@ from tests.waiting import wait_until
 RESERVATION = encode_message(ReserveRequest("store-0", 1, compute_digest(b""), 100))
 
 
+@pytest.fixture(scope="module", params=[False, True], ids=["granian-tls", "tls-relay"])
+def allow_slow_handshakes(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def deployment(tmp_path_factory):
-    return create_test_deployment(tmp_path_factory.mktemp("deployment"))
+def deployment(tmp_path_factory, allow_slow_handshakes):
+    deployment = create_test_deployment(tmp_path_factory.mktemp("deployment"))
+    if allow_slow_handshakes:
+        (path,) = deployment.replica_config_paths
+        path.write_text(f"allow_slow_handshakes = true\n{path.read_text()}")
+    return deployment
 
 
 @pytest.fixture(scope="module")
@@ -132,11 +142,27 @@ def test_head_has_the_headers_of_get_and_no_body(client, path):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="granian ends a TLS handshake after 10 s")
-def test_handshake_may_take_as_long_as_the_round_trip_of_a_congested_link(client):
+def test_handshake_may_take_as_long_as_the_round_trip_of_a_congested_link(client, allow_slow_handshakes, request):
+    if not allow_slow_handshakes:
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="granian's timeout is 10 s"))
+    context = ssl.create_default_context(cadata=client.deployment.admin_config.ca_certificate)
     with client.connect() as connection, socket.create_connection((connection.host, connection.port)) as stream:
         is_closed = bool(select.select([stream], [], [], 25)[0])
-    assert not is_closed
+        assert not is_closed
+        connection.sock = context.wrap_socket(stream, server_hostname=connection.host)
+        connection.request("GET", "/healthz")
+        assert connection.getresponse().status == 200
+
+
+def test_tls_1_2_is_refused(client):
+    context = ssl.create_default_context(cadata=client.deployment.admin_config.ca_certificate)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with (
+        client.connect() as connection,
+        socket.create_connection((connection.host, connection.port)) as stream,
+        pytest.raises((ssl.SSLError, ConnectionError)),
+    ):
+        context.wrap_socket(stream, server_hostname=connection.host)
 
 
 def test_stalled_bodies_block_no_request(client):

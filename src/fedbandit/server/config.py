@@ -39,6 +39,9 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     key_path: str
     worker_count: Annotated[int, Meta(ge=1, le=256)] | None = None
     """The number of ingress processes. Default: one less than the number of cores, at least 1 and at most 4."""
+    allow_slow_handshakes: bool = False
+    """Set it if a store's link has a round trip of 10 s or more. It is off because it multiplies the ingress's CPU time
+    and descriptors (journal/n-slow-link.md)."""
     min_snapshot_interval_bytes: Annotated[int, Meta(ge=1)] = DEFAULT_SNAPSHOT_INTERVAL_BYTES
     """A snapshot replaces the log when the log exceeds both this size and the size of the last snapshot."""
     settings_path: str = "settings.backup"
@@ -72,7 +75,9 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
     @property
     def listener(self) -> Listener:
-        return Listener(self.listen_address, self.port, self.certificate_path, self.key_path)
+        return Listener(
+            self.listen_address, self.port, self.certificate_path, self.key_path, self.allow_slow_handshakes
+        )
 
     def create_group_commit(self, log: Log, machine: MachineT) -> GroupCommit[MachineT]:
         quorum_timeout_s = self.replication.request_timeout_s * LOG_REQUESTS_PER_ROUND
@@ -84,7 +89,8 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     def get_max_held_count(self) -> int:
         """Return how many downloads the replica holds at most, so that its workers have descriptors for uploads."""
         _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-        return int(self.get_worker_count() * min(file_limit, MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE)
+        connection_limit = file_limit // self.listener.descriptors_per_connection
+        return int(self.get_worker_count() * min(connection_limit, MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE)
 
 
 def load_replica_config(path: Path) -> ReplicaConfig:

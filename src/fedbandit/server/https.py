@@ -11,6 +11,7 @@ import contextlib
 import functools
 import os
 import resource
+import secrets
 import socket
 import ssl
 import sys
@@ -26,6 +27,7 @@ from granian.rsgi import HTTPProtocol, Scope
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
+from fedbandit.server import tls_relay
 from fedbandit.server.overload import BACKLOG, AdmissionControl, CoreLoad, reduce_garbage_collection
 
 MAX_HEADER_BYTES = 16 * 1024
@@ -52,12 +54,23 @@ class Listener(msgspec.Struct, frozen=True):
     port: int
     certificate_path: str
     key_path: str
+    allow_slow_handshakes: bool = False
+
+    @property
+    def descriptors_per_connection(self) -> int:
+        return tls_relay.DESCRIPTORS_PER_CONNECTION if self.allow_slow_handshakes else 1
+
+    def create_tls_context(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.minimum_version, context.num_tickets = ssl.TLSVersion.TLSv1_3, 0  # Stores resume no session.
+        context.load_cert_chain(self.certificate_path, self.key_path)
+        return context
 
 
 def check_listener(listener: Listener) -> None:
     """Load the certificate, and bind the port without SO_REUSEPORT, which would let two replicas share it silently."""
     try:
-        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(listener.certificate_path, listener.key_path)
+        listener.create_tls_context()
     except OSError as error:
         raise ConfigurationError(f"cannot load {listener.certificate_path} and {listener.key_path}: {error}") from error
     family = socket.AF_INET6 if ":" in listener.address else socket.AF_INET
@@ -190,7 +203,25 @@ async def serve_https(handle_request: RequestHandler, listener: Listener, core_l
     reduce_garbage_collection()
     socket_holder = _granian.ListenerSpec(listener.address, listener.port, BACKLOG).build()
     listening_socket = socket.socket(fileno=os.dup(socket_holder.get_fd()))
-    queue = _RequestQueue(handle_request, AdmissionControl(listening_socket, core_load))
+    admission = AdmissionControl(listening_socket, core_load, listener.descriptors_per_connection)
+    queue = _RequestQueue(handle_request, admission)
+    if listener.allow_slow_handshakes:
+        http_address = f"\0fedbandit-{secrets.token_hex(16)}"  # An abstract address leaves no file after SIGKILL.
+        _start_granian(_granian.UnixListenerSpec(http_address, file_limit, None).build(), queue)
+        async with await tls_relay.start_relay(listening_socket.dup(), listener.create_tls_context(), http_address):
+            await queue.abandon_late_reads()
+    else:
+        _start_granian(socket_holder, queue, listener.certificate_path, listener.key_path)
+        await queue.abandon_late_reads()
+
+
+def _start_granian(
+    socket_holder: _granian.SocketHolder,
+    queue: _RequestQueue,
+    certificate_path: str | None = None,
+    key_path: str | None = None,
+) -> None:
+    file_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     # granian's public servers create a task for each request. These are the arguments that they pass to a worker in
     # granian/server/mp.py, whose version pyproject.toml pins.
     create_worker: Any = _granian.RSGIWorker  # Its type stub is out of date.
@@ -209,9 +240,9 @@ async def serve_https(handle_request: RequestHandler, listener: Listener, core_l
         None,  # http2_settings
         False,  # websockets
         None,  # static_path
-        *(True, listener.certificate_path, listener.key_path, None, "tls1.3", None, None, [], False),
+        *(certificate_path is not None, certificate_path, key_path, None, "tls1.3", None, None, [], False),
         (None, None),  # metrics
     )
     application = _granian.App(queue.start_request, queue.start_request)
-    worker.serve_str(application, asyncio.get_running_loop(), _granian.WorkerSignal())
-    await queue.abandon_late_reads()
+    serve = worker.serve_str_uds if socket_holder.is_uds() else worker.serve_str
+    serve(application, asyncio.get_running_loop(), _granian.WorkerSignal())

@@ -89,9 +89,12 @@ class AdmissionControl:
     short accept queue overflows exactly while granian lags. When the core lags, granian is idle and needs the filter.
     """
 
-    def __init__(self, listening_socket: socket.socket, core_load: CoreLoad) -> None:
+    def __init__(
+        self, listening_socket: socket.socket, core_load: CoreLoad, descriptors_per_connection: int = 1
+    ) -> None:
         self._socket = listening_socket
         self._core_load = core_load
+        self._descriptors_per_connection = descriptors_per_connection
         self._backlog, self._is_dropping = BACKLOG, False
         self._descriptor_end = 0
         self._update_s, self._cpu_s = time.monotonic(), time.process_time()
@@ -110,8 +113,10 @@ class AdmissionControl:
         self._core_cpu_fraction += core_excess_s / max(elapsed_s, CORE_CPU_AVERAGING_S)
         self._update_s, self._cpu_s, self._core_cpu_s = now_s, cpu_s, core_cpu_s
         held_count = self._core_load.get_held_count()
-        self._descriptor_end = max(self._descriptor_end, held_count + SAMPLED_DESCRIPTOR_COUNT)
-        connection_count = estimate_descriptor_count(self._descriptor_end) if cpu_fraction > BUSY_CPU_FRACTION else 0
+        held_descriptor_count = held_count * self._descriptors_per_connection
+        self._descriptor_end = max(self._descriptor_end, held_descriptor_count + SAMPLED_DESCRIPTOR_COUNT)
+        descriptor_count = estimate_descriptor_count(self._descriptor_end) if cpu_fraction > BUSY_CPU_FRACTION else 0
+        connection_count = descriptor_count // self._descriptors_per_connection
         backlog, is_dropping = choose_limits(
             cpu_fraction, connection_count - held_count, self._core_cpu_fraction, self._core_load.get_queue_share()
         )
