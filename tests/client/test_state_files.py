@@ -25,6 +25,22 @@ from fedbandit.protocol.errors import StorageError
 from tests.client.harness import Coordinator, ManualClock, Store, fail_writes
 
 LOG_NAME, INDEX_NAME = f"{FILE_NAME}-wal", f"{FILE_NAME}-shm"
+LINK_NAME = f"{FILE_NAME}.link"
+CRASH_SCRIPT = """
+import os, pathlib, sys
+from fedbandit.client.database import Database
+from fedbandit.client.records import Records, Section, Table
+database, number = Database(pathlib.Path(sys.argv[1])), 0
+for step in sys.argv[2]:
+    if step == "k":
+        database.checkpoint_log()
+        continue
+    records, number = Records(), number + 1
+    records.tables[Table.DECISION_BLOCKS][number] = bytes(50_000)
+    records.put_section(Section.SNAPSHOT_NUMBER, number)
+    database.commit_records(records, is_durable=False)
+os._exit(0)
+"""
 AUDIT_SCRIPT = """
 import pathlib, sys
 from fedbandit.client.audit import read_releases
@@ -371,3 +387,60 @@ def test_log_that_is_deleted_during_a_read_transaction_loses_no_commit(grown_dat
             commit_row(database, number)
         database.close()
     assert read_row_ids(tmp_path / FILE_NAME) == expected_ids
+
+
+def commit_and_crash(directory, steps):
+    """Commit a row for each "c" of `steps`, and run a checkpoint for each "k". Return the IDs of the rows."""
+    subprocess.run([sys.executable, "-c", CRASH_SCRIPT, directory, steps], check=True)
+    return list(range(1, steps.count("c") + 1))
+
+
+def load_row_ids(directory):
+    with closing(Database(directory)) as database:
+        return sorted(database.load_records().tables[Table.DECISION_BLOCKS])
+
+
+@pytest.mark.parametrize("deleted_names", [(LOG_NAME,), (LOG_NAME, INDEX_NAME)])
+@pytest.mark.parametrize("steps", ["cc", "ckcc", "ckckc", "cck"])
+def test_start_recovers_a_log_that_was_deleted_after_the_last_write(tmp_path, steps, deleted_names):
+    expected_ids = commit_and_crash(tmp_path, steps)
+    for name in deleted_names:
+        (tmp_path / name).unlink()
+    assert load_row_ids(tmp_path) == expected_ids
+    with closing(Database(tmp_path)) as database:
+        database.load_records()
+        commit_row(database, 100)
+    assert read_row_ids(tmp_path / FILE_NAME) == [*expected_ids, 100]
+    assert list(read_files(tmp_path)) == [FILE_NAME]
+
+
+@pytest.mark.parametrize("fault", ["replace", "overwrite"])
+def test_deleted_log_is_not_applied_to_a_restored_file(tmp_path, fault):
+    expected_ids = commit_and_crash(tmp_path / "backup", "ck")
+    commit_and_crash(directory := tmp_path / "state", "cckc")
+    status = (path := directory / FILE_NAME).stat()
+    FILE_FAULTS[fault](path, tmp_path / "backup" / FILE_NAME)
+    os.truncate(path, status.st_size)
+    while path.stat().st_ctime_ns == status.st_ctime_ns:  # The file system's clock advances in ticks.
+        path.touch()
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    (directory / LOG_NAME).unlink()
+    assert load_row_ids(directory) == expected_ids
+
+
+def test_link_to_an_earlier_log_is_not_applied(tmp_path):
+    commit_and_crash(tmp_path, "c")
+    earlier_path = (tmp_path / LINK_NAME).rename(tmp_path / "earlier")
+    subprocess.run([sys.executable, "-c", SQLITE_SCRIPT, tmp_path / FILE_NAME], check=True)
+    expected_ids = commit_and_crash(tmp_path, "ccck")
+    earlier_path.replace(tmp_path / LINK_NAME)
+    (tmp_path / LOG_NAME).unlink()
+    assert load_row_ids(tmp_path) == expected_ids
+
+
+def test_start_recovers_a_log_that_was_deleted_while_no_write_succeeded(grown_database, tmp_path):
+    database, _ = grown_database
+    (tmp_path / LOG_NAME).unlink()
+    with fail_writes():
+        database.close()
+    assert load_row_ids(tmp_path) == [1, 2]

@@ -19,6 +19,7 @@ from pathlib import Path
 
 from fedbandit.client import database_reader as reader
 from fedbandit.client.database_reader import FORMAT_VERSION, TABLES_BY_VERSION, FileStamp, ReadMode, read_file_stamp
+from fedbandit.client.log_link import LogLink
 from fedbandit.client.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.protocol.files import write_atomically
@@ -44,6 +45,7 @@ class Database:
         """Lock `directory`. The lock needs no disk space, and ends with the process."""
         self._path = directory.absolute() / FILE_NAME
         self._log_paths = reader.resolve_log_paths(self._path)
+        self._log_link = LogLink(self._path)
         self._inode: int | None = None
         self._connection: sqlite3.Connection | None = None
         self._log_descriptor: int | None = None
@@ -75,6 +77,8 @@ class Database:
             self._check_inode()
             if self._inode is None and not self._path.is_symlink():
                 return Records()
+            if self._was_locked_at_start and self._connection is None:
+                self._log_link.recover_log()
             mode = reader.select_owner_mode(self._path)
             records = reader.read_tables(self._path, set(Table) - {Table.RELEASES}, mode)
             self._committed_number = records.snapshot_number
@@ -149,7 +153,7 @@ class Database:
 
     def _allocate_pages(self, connection: sqlite3.Connection) -> None:
         """Extend the file to the open transaction's size. SQLite ignores the pages beyond its header's page count."""
-        assert self._file_descriptor is not None
+        assert self._file_descriptor is not None and self._log_descriptor is not None
         page_count, page_size = (connection.execute(f"PRAGMA page_{each}").fetchone()[0] for each in ("count", "size"))
         stamp = read_file_stamp(self._file_descriptor)
         if stamp is None or stamp != self._stamps[0]:
@@ -159,11 +163,13 @@ class Database:
         new_stamp = read_file_stamp(self._file_descriptor)
         if written_count and new_stamp is not None and new_stamp.size == stamp.size + written_count:
             self._stamps = (new_stamp, *self._stamps[1:])
+        self._log_link.write_stamp(self._stamps[0], self._log_descriptor)
         if written_count < len(zeros):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def _run_checkpoint(self, connection: sqlite3.Connection) -> bool:
         """Return False if a reader has kept a part of the log from being copied."""
+        assert self._log_descriptor is not None
         is_complete = False
         try:
             ((is_busy, frame_count, copied_count),) = connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
@@ -171,6 +177,7 @@ class Database:
         finally:
             if (stamp := read_file_stamp(self._path)) is not None and stamp.inode == self._inode:
                 self._stamps = (stamp, *self._stamps[1:])
+                self._log_link.write_stamp(stamp, self._log_descriptor)
             if is_complete:
                 self._checkpointed_number = self._committed_number
             else:  # A mix of old and new pages can lack the row with the number.
@@ -293,6 +300,7 @@ class Database:
         self._check_inode()
         if None in stamps:
             raise OSError("its log or the log's index was deleted while it was being opened")
+        self._log_link.create_link()
         return connection
 
     def _verify_and_disconnect(self) -> None:
@@ -303,6 +311,9 @@ class Database:
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
+            with suppress(StorageError):
+                if self._read_number_once(ReadMode.WITHOUT_LOG) >= self._committed_number:
+                    self._log_link.delete_link()
         for descriptor in (self._file_descriptor, self._log_descriptor):
             if descriptor is not None:
                 os.close(descriptor)
