@@ -1,8 +1,8 @@
 """Runs the real client on the real clock, and observes when its requests arrive."""
 
+import multiprocessing.connection
 import os
 import random
-import select
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -204,7 +204,7 @@ class PipeLink(HoldingLink):
         self.is_holding = True
 
     def poll_reply(self, timeout_s, on_wait):
-        if not select.select([self._read_descriptor], [], [], 0)[0]:
+        if not multiprocessing.connection.wait([self._read_descriptor], 0):
             return None
         self.read_times_s.append(self.coordinator.clock.true_s)
         os.read(self._read_descriptor, 1)

@@ -1,6 +1,6 @@
 """The HTTPS transport and the background thread, against local TLS servers."""
 
-import select
+import multiprocessing.connection
 import socket
 import socketserver
 import ssl
@@ -158,7 +158,7 @@ def test_proxy_settings(start_server, post, monkeypatch):
         handler.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
         with socket.create_connection(("127.0.0.1", replica_port)) as upstream, suppress(OSError):
             peers = {upstream: handler.connection, handler.connection: upstream}
-            while data := (source := select.select(peers, [], [])[0][0]).recv(65536):
+            while data := (source := multiprocessing.connection.wait(peers)[0]).recv(65536):
                 peers[source].sendall(data)
 
     tunnels, replica_port = [], start_server(echo_request)
@@ -248,7 +248,7 @@ def test_held_request_returns_no_reply_until_one_arrives(start_server, tls_files
     is_released, url = threading.Event(), f"https://127.0.0.1:{start_server(respond_late)}"
     with create_hedging_transport(tls_files, (url,)) as transport:
         transport.send_request(url, "/", b"", 30, lambda: None)
-        select.select([transport.get_descriptor()], [], [], 1)  # The server's session tickets are no reply.
+        multiprocessing.connection.wait([transport.get_descriptor()], 1)  # The server's session tickets are no reply.
         assert transport.poll_reply(30, lambda: None) is None
         is_released.set()
         assert wait_until(lambda: transport.poll_reply(30, lambda: None)) == (200, bytes(100_000))

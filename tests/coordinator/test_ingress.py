@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import json
+import multiprocessing.connection
 import os
 import re
-import select
 import signal
 import socket
 import ssl
@@ -147,7 +147,7 @@ def test_handshake_may_take_as_long_as_the_round_trip_of_a_congested_link(client
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="granian's timeout is 10 s"))
     context = ssl.create_default_context(cadata=client.deployment.admin_config.ca_certificate)
     with client.connect() as connection, socket.create_connection((connection.host, connection.port)) as stream:
-        is_closed = bool(select.select([stream], [], [], 25)[0])
+        is_closed = bool(multiprocessing.connection.wait([stream], 25))
         assert not is_closed
         connection.sock = context.wrap_socket(stream, server_hostname=connection.host)
         connection.request("GET", "/healthz")
