@@ -10,6 +10,7 @@ from typing import Any, get_args
 import msgspec
 
 from fedbandit.coordinator.changes import Change
+from fedbandit.protocol.catalogue import Offer
 
 _HAS_ROTATIONS = any(each.__name__ == "RotateStoreTokens" for each in get_args(Change))
 _SPLIT_FIELD_NAMES = {
@@ -31,14 +32,21 @@ def check_support(change: dict[str, Any]) -> bool:
     return True
 
 
+def convert_offer(offer: dict[str, Any]) -> dict[str, Any]:
+    """Omit the fields that the installed release lacks. If one of them limits the offer, it is paused instead."""
+    converted = {name: value for name, value in offer.items() if name in Offer.__struct_fields__}
+    for name in sorted(offer.keys() - converted.keys()):
+        is_limit = name != "prior_rate"
+        converted |= {"is_paused": True} if is_limit else {}
+        print(f"Omitted {name} of offer {offer['offer_id']!r}{', and paused the offer' if is_limit else ''}")
+    return converted
+
+
 def split_change(change: dict[str, Any]) -> Iterator[dict[str, Any]]:
     """Yield the supported parts of `change`. An old release skips a whole change if one of its IDs is unknown."""
     if change["type"] == "upsert_offers":
-        offers = [offer for offer in change["offers"] if check_support({"type": change["type"], "offers": [offer]})]
+        offers = list(map(convert_offer, change["offers"]))
         yield {name: value for name, value in change.items() if name != "copied_fields"} | {"offers": offers}
-        for offer in change["offers"]:
-            if offer.get("is_paused") and offer not in offers:
-                yield {"type": "update_offers", "offer_ids": [offer["offer_id"]], "is_paused": True}
     elif not check_support(change):
         return
     elif change["type"] == "rotate_store_tokens":

@@ -21,7 +21,6 @@ from fedbandit.coordinator.changes import (
     RevokePreviousTokens,
     RotateStoreTokens,
     SetStoreToken,
-    UpdateOffers,
     UpsertOffers,
     UpsertStores,
 )
@@ -134,8 +133,7 @@ def test_converted_recall_does_not_depend_on_the_other_ids_of_its_change(tmp_pat
         connection.execute("UPDATE changes SET change = CAST(replace(change, 'prior_rate', 'unsupported') AS BLOB)")
     subprocess.check_call([sys.executable, CONVERTER_PATH, records.path, output_path])
     assert [record.change for record in ChangeRecords(output_path).list_changes()] == [
-        UpsertOffers((Offer("tea"),), retires_others=True),
-        UpdateOffers(("promo",), is_paused=True),
+        UpsertOffers((Offer("tea"), Offer("promo", is_paused=True)), retires_others=True),
         RetireOffers(("tea",)),
         RetireOffers(("promo",)),
     ]
@@ -166,3 +164,10 @@ def test_finished_rotation_is_converted_for_a_release_without_rotations(tmp_path
 def test_store_on_release_0_1_polls_for_recalls_at_least_every_13_minutes():
     """After many refusals, that release waits up to 600 s plus 1.5 times `retry_after_s`."""
     assert 600 + 1.5 * UPGRADE_REQUIRED.retry_after_s <= 13 * 60
+
+
+def test_offer_is_paused_for_a_release_that_cannot_limit_it(monkeypatch):
+    monkeypatch.setattr("fedbandit.protocol.catalogue.Offer", msgspec.defstruct("Offer", ["offer_id", "is_paused"]))
+    convert_offer = runpy.run_path(str(CONVERTER_PATH))["convert_offer"]
+    assert convert_offer({"offer_id": "tea", "prior_rate": 0.1}) == {"offer_id": "tea"}
+    assert convert_offer({"offer_id": "tea", "segments": ["city"]}) == {"offer_id": "tea", "is_paused": True}
