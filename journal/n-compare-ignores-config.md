@@ -9,3 +9,5 @@
 **Fix:** It defaults to the directory of `--config`.
 
 **Test:** `test_holdout_on_a_running_chain`.
+
+**Cost:** A draw in another directory needs `--draw`.

@@ -9,3 +9,5 @@
 **Fix:** It parses the record that starts at each line.
 
 **Test:** `test_titles_may_contain_line_breaks`.
+
+**Cost:** The search reads up to 60 lines for each candidate, instead of one.

@@ -2,30 +2,35 @@
 
 import random
 import shutil
+from typing import get_args
 
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
 from fedbandit.coordinator import changes
 from fedbandit.coordinator.commands import ApplyChange, ReportSettings, Tick
 from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
+from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE, view_rows
 from fedbandit.coordinator.genesis import decode_state, encode_state
 from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.operator_records import ChangeRecords
 from fedbandit.coordinator.restoration import RestoreSources, restore_state
 from fedbandit.coordinator.settings import encode_settings
 from fedbandit.coordinator.state import add_to_totals
+from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.view import KnownSections
 from fedbandit.server.http import hash_token
 from tests.aggregator.harness import MASK, InMemoryAggregator, InMemoryDriver
-from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
+from tests.coordinator.harness import INTERVAL_S, START_S, InMemoryCoordinator, seal_increment
 
 STORE_IDS = "abcde"
 OFFER_IDS = ("tea", "coffee", "cocoa", "soap", "rice")
+COMPARED_COLUMNS = [name for name in EVIDENCE_ROW_DTYPE.names if not name.endswith(("_index", "_number"))]
+MASKED_SHARES = (0.5, 0.0, 0.5, 1.0)
 
 
 def draw_change(source):
@@ -34,6 +39,8 @@ def draw_change(source):
     return source.choice(
         [
             *[changes.UpsertStores((enrolment,))] * 2,
+            changes.UpsertStores((replace(enrolment, token_hash=None, period_limit=None),)),
+            changes.UpsertStores((replace(enrolment, renewal_ms=2_000_000),)),
             changes.SetStoreToken(store_id, source.choice([None, hash_token(store_id)])),
             changes.RotateStoreTokens({store_id: token_hash}),
             changes.RevokePreviousTokens(),
@@ -42,6 +49,8 @@ def draw_change(source):
             changes.SetBudgets((store_id,), source.choice([50, 200, 1_000]), None, source.choice([1, 100])),
             changes.UpsertOffers((Offer(offer_id, value=source.randint(1, 9)),)),
             changes.UpdateOffers((offer_id,), is_paused=source.random() < 0.5),
+            changes.UpdateOffers((offer_id,), value=source.randint(1, 9)),
+            changes.UpsertOffers((Offer(offer_id, segments=(enrolment.segment,)),)),
             changes.RetireOffers((offer_id,)),
             changes.SetCampaign(START_S, START_S + source.randint(1, 10**6)),
             changes.SetHoldout((store_id,), source.choice([(), (offer_id,)])),
@@ -51,25 +60,46 @@ def draw_change(source):
 
 
 def describe_state(state):
+    """Offer numbers and store indexes are stable only within an epoch, so IDs replace them."""
     totals = {}
     for name in state.segments:  # A resend counts in the segment that its store is in by then.
         add_to_totals(totals, list(state.get_totals(name).values()))
-    rows = np.frombuffer(bytes(state.evidence), EVIDENCE_ROW_DTYPE)[["store_index", "offer_number", "noised_count"]]
-    names = ("index", "segment", "token_hash", "previous_token_hash", "renewal_ms", "is_excluded", "is_holdout")
+    rows = np.frombuffer(bytes(state.evidence), EVIDENCE_ROW_DTYPE)
+    store_ids, offer_ids = {each.index: each.store_id for each in state.accounts.values()}, list(state.offer_numbers)
+    keys = rows[["store_index", "owner_index", "offer_number"]].tolist()
+    evidence = [
+        (store_ids[store_index], store_ids[owner_index], offer_ids[number], *values)
+        for (store_index, owner_index, number), values in zip(keys, rows[COMPARED_COLUMNS].tolist(), strict=True)
+    ]
+    accounts = [state.accounts[store_id] for store_id in sorted(state.accounts)]
+    offers = sorted((offer_ids[offer.number], replace(offer, number=0)) for offer in state.catalogue.offers)
+    names = ("store_id", "segment", "token_hash", "previous_token_hash", "renewal_ms", "is_excluded", "is_holdout")
     return {
         "totals": totals,
-        "evidence": sorted(rows.tolist()),
+        "evidence": sorted(evidence),
         "ledgers": [
             replace(state.build_ledger(each), next_grant_s=0, grant_before_restore=None, sequence_bound=0)
-            for each in state.accounts.values()
+            for each in accounts
         ],
-        "stores": [[getattr(account, name) for name in names] for account in state.accounts.values()],
+        "stores": [[getattr(account, name) for name in names] for account in accounts],
         "merged_count": state.merged_count,
         "missing_count": sum(account.missing_count for account in state.accounts.values()),
-        "catalogue": state.catalogue,
+        "catalogue": (replace(state.catalogue, offers=()), offers),
         "holdout_offer_ids": state.holdout_offer_ids,
         "admin_token_hash": state.admin_token_hash,
+        "aggregator_key": state.aggregation.aggregator_keys[-1:],
     }
+
+
+class WrongClockCoordinator(InMemoryCoordinator):
+    """One of its three replicas has a clock that is wrong by `clock_error_s`."""
+
+    clock_error_s = 0
+
+    def advance_time(self, duration_s=INTERVAL_S):
+        self.time_s += duration_s
+        for index, error_s in enumerate((self.clock_error_s, 0, 0)):
+            self.apply(Tick(f"replica-{index + 1}", 3, (self.time_s + error_s) * 1000))
 
 
 class History:
@@ -77,7 +107,7 @@ class History:
 
     def __init__(self, directory, seed):
         self.source = random.Random(seed)
-        self.restored, self.reference = InMemoryCoordinator(), InMemoryCoordinator()
+        self.restored, self.reference = WrongClockCoordinator(), InMemoryCoordinator()
         self.aggregators = {self.restored: InMemoryAggregator(), self.reference: InMemoryAggregator()}
         for coordinator in self.aggregators:  # Pooled rows would depend on when increments arrive.
             coordinator.state.aggregation.cohort_rules = {}
@@ -88,6 +118,10 @@ class History:
         self.acknowledged = {store_id: [] for store_id in STORE_IDS}
         self.granted = {}
         self.started_commands = []
+        self.delayed_commands = []
+        self.applied_types = set()
+        self.masked_share = MASKED_SHARES[seed % len(MASKED_SHARES)]
+        self.unrecorded_epoch = 0
         self.has_unrecorded_change = False
 
     def advance_time(self):
@@ -101,6 +135,8 @@ class History:
     def submit_change(self, command_id, change, base_positions=(None, None)):
         for coordinator, base in zip(self.aggregators, base_positions, strict=True):
             coordinator.apply(ApplyChange(command_id, coordinator.state.admin_token_hash, change, True, base))
+        if command_id in self.restored.state.change_receipts:
+            self.applied_types.add(type(change))
 
     def call_api(self):
         self.submit_change(self.source.randbytes(8).hex(), draw_change(self.source))
@@ -118,10 +154,11 @@ class History:
         self.records.add_change(command_id, changes.ChangePosition(bases[0].epoch, bases[0].number + 1), change)
         self.started_commands.append((command_id, change, bases))
 
-    def finish_command(self, is_interrupted=False):
+    def finish_command(self, is_interrupted=False, index=None):
         """An interrupted command takes effect, but does not record the cluster's answer."""
         if self.started_commands:
-            command_id, change, bases = self.started_commands.pop(self.source.randrange(len(self.started_commands)))
+            index = self.source.randrange(len(self.started_commands)) if index is None else index
+            command_id, change, bases = self.started_commands.pop(index)
             self.submit_change(command_id, change, bases)
             if is_interrupted:
                 self.has_unrecorded_change = True
@@ -133,9 +170,42 @@ class History:
     def interrupt_command(self):
         self.finish_command(is_interrupted=True)
 
+    def run_command(self, change):
+        self.start_command(change)
+        self.finish_command(is_interrupted=self.source.random() < 0.3, index=-1)
+
+    def deliver_delayed_command(self):
+        """Its request was sent before a restore, and must have no effect."""
+        if self.delayed_commands:
+            command_id, change, bases = self.source.choice(self.delayed_commands)
+            self.restored.apply(ApplyChange(command_id, self.restored.state.admin_token_hash, change, True, bases[0]))
+
+    def replace_catalogue(self):
+        self.start_command(changes.UpsertOffers(tuple(map(Offer, self.source.sample(OFFER_IDS, 4))), True))
+
+    def confirm_new_stores(self):
+        accounts = self.reference.state.accounts.values()
+        self.run_command(changes.ConfirmNewStores(tuple(each.store_id for each in accounts if not each.grants)))
+
+    def replace_aggregator(self):
+        """A backup without the previous aggregator's last batch cannot recover it, so only a new one is kept."""
+        for store_id in list(self.granted):
+            self.finish_upload(store_id)
+        if not self.granted:
+            self.advance_time()
+            self.stall_replica()
+            self.backups = [self.lagging_log]
+            previous_key = self.aggregators[self.restored].public_key
+            private_key = X25519PrivateKey.from_private_bytes(self.source.randbytes(32))
+            self.aggregators = {each: InMemoryAggregator(private_key=private_key) for each in self.aggregators}
+            self.run_command(changes.SetAggregator(previous_key, self.aggregators[self.restored].public_key, True))
+
+    def set_clock_error(self):
+        self.restored.clock_error_s = self.source.choice([-900_000, 0, 900_000])
+
     def record_settings(self):
         self.records.save_settings(encode_settings(capture_settings(self.restored.state), "chain"))
-        self.has_unrecorded_change = False
+        self.has_unrecorded_change, self.unrecorded_epoch = False, 0
 
     def create_backup(self):
         self.backups.append(self.restored.create_backup())
@@ -157,8 +227,14 @@ class History:
         self.finish_upload(store_id)
         if store_id in self.granted:
             return
-        values = {self.source.choice(list(state.offer_numbers)): (self.source.randrange(1_000), 1)}
-        options = {"is_keyed": self.source.random() < 0.5} | ({"mask": MASK} if self.source.random() < 0.5 else {})
+        values = {
+            self.source.choice(list(state.offer_numbers)): (self.source.randrange(1_000), self.source.randrange(9))
+        }
+        # Store a also resends while all clocks are behind, which limits the evidence's time: a known issue.
+        evidence_s = START_S if store_id == "a" else self.reference.time_s
+        options = {"is_keyed": self.source.random() < 0.5, "evidence_s": evidence_s}
+        if self.source.random() < self.masked_share:
+            options["mask"] = create_mask(self.aggregators[self.reference].public_key)
         sealed = seal_increment(store_id, len(self.acknowledged[store_id]) + 1, values, **options)
         fields = {
             "period_index": state.get_period_index(state.accounts[store_id]),
@@ -187,10 +263,14 @@ class History:
     def restore_backup(self):
         return self.start_epoch(self.source.choice(self.backups))
 
+    def restore_without_status(self):
+        """No command copies the new epoch's settings into the operator's records."""
+        self.start_epoch(self.source.choice(self.backups), is_recorded=False)
+
     def force_start(self):
         self.start_epoch(self.lagging_log)
 
-    def start_epoch(self, snapshot):
+    def start_epoch(self, snapshot, is_recorded=True):
         """The newest copy of the settings survives only if the operator's records lack a change.
 
         It is on this host, or another replica reports it. Clocks can be wrong until after the first resends.
@@ -202,7 +282,8 @@ class History:
         copies += [newest] * (self.has_unrecorded_change and source.random() < 0.5)
         source.shuffle(copies)
         unix_time_s = self.restored.time_s + source.choice([-900_000, 0, 900_000])
-        report = restore_state(state, RestoreSources(settings=copies, records=records.list_changes()), unix_time_s)
+        sources = RestoreSources(settings=copies, records=records.list_changes(), known_epoch=self.unrecorded_epoch)
+        report = restore_state(state, sources, unix_time_s)
         self.restored.machine = CoordinatorMachine(decode_state(encode_state(state)))
         reports = [newest] * self.has_unrecorded_change + [lagging] * source.randrange(2)
         for index, settings in enumerate(source.sample(reports, len(reports))):
@@ -211,8 +292,10 @@ class History:
             self.restored.call(messages.RESEND_PATH, messages.ResendRequest("a", tuple(increments), KnownSections()))
         self.restored.advance_time(0)
         assert self.restored.state.version.epoch > newest.version.epoch
-        self.started_commands.clear()
-        self.record_settings()
+        self.delayed_commands, self.started_commands = self.delayed_commands + self.started_commands, []
+        self.unrecorded_epoch = self.restored.state.version.epoch
+        if is_recorded:
+            self.record_settings()
         return report
 
 
@@ -221,10 +304,13 @@ def run_history(directory, seed):
     steps = [history.start_command, history.finish_command, history.start_upload] * 5 + [history.finish_upload] * 2
     steps += [history.call_api, history.interrupt_command, history.use_new_token, history.record_settings]
     steps += [history.create_backup, history.stall_replica, history.restore_backup, history.force_start]
-    for step in [*history.source.choices([*steps, history.run_batch_step], k=150), history.restore_backup]:
+    steps += [history.restore_without_status, history.deliver_delayed_command, history.set_clock_error]
+    steps += [history.run_batch_step]
+    steps = steps * 3 + [history.replace_catalogue, history.confirm_new_stores, history.replace_aggregator]
+    for step in [*history.source.choices(steps, k=180), history.restore_backup]:
         step()
         restored, reference = describe_state(history.restored.state), describe_state(history.reference.state)
-        for name in ("stores", "catalogue", "holdout_offer_ids", "admin_token_hash"):
+        for name in ("stores", "catalogue", "holdout_offer_ids", "admin_token_hash", "aggregator_key"):
             assert restored[name] == reference[name], (name, step.__name__)
     for store_id in history.reference.state.accounts:
         history.submit_change(store_id, changes.SetStoreToken(store_id, hash_token(store_id)))
@@ -232,11 +318,17 @@ def run_history(directory, seed):
     assert history.reference.state.merged_count > 0
     assert not history.granted
     assert describe_state(history.restored.state) == describe_state(history.reference.state)
+    return history
 
 
 @pytest.mark.parametrize("seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 100))])
 def test_restores_change_no_total_evidence_ledger_offer_or_token(tmp_path, seed):
     run_history(tmp_path, seed)
+
+
+def test_histories_apply_every_type_of_change(tmp_path_factory):
+    histories = [run_history(tmp_path_factory.mktemp("history"), seed) for seed in range(len(MASKED_SHARES))]
+    assert set().union(*(history.applied_types for history in histories)) == set(get_args(changes.Change))
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -296,7 +388,8 @@ def test_replayed_rows_of_a_lost_store_belong_to_no_other(tmp_path):
     history.submit_change("repeated", changes.UpsertStores(enrolments[:1]))
     for _ in range(2):
         history.restored.resend(sealed)
-    assert describe_state(history.restored.state)["evidence"] == [(history.restored.state.accounts["d"].index, 0, 10)]
+    rows = view_rows(history.restored.state.evidence)[["store_index", "offer_number", "noised_count"]]
+    assert rows.tolist() == [(history.restored.state.accounts["d"].index, 0, 10)]
 
 
 @pytest.mark.parametrize("source", ["copy", "records", "new changes"])
@@ -333,3 +426,47 @@ def test_second_restore_gives_no_rows_to_the_store_that_took_a_lost_index(tmp_pa
     history.restore_backup()
     history.advance_time()
     assert describe_state(history.restored.state)["evidence"] == []
+
+
+def test_late_copy_gives_no_rows_to_the_store_that_took_a_lost_index(tmp_path):
+    history = History(tmp_path, 0)
+    lost, other = (changes.UpsertStores((changes.Enrolment(each, "city", hash_token(each), 1_000),)) for each in "de")
+    history.submit_change("lost", lost)
+    history.start_command(other)
+    history.finish_command()
+    history.restored.exchange(sealed := seal_increment("d", 1, mask=MASK))
+    history.advance_time()
+    settings = capture_settings(history.restored.state)
+    history.restore_backup()
+    history.restored.apply(ReportSettings("replica-3", 3, settings))
+    history.advance_time()
+    history.restored.resend(sealed)
+    assert [row[0] for row in describe_state(history.restored.state)["evidence"]] == ["d"]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_late_copies_fill_the_gaps_between_repeated_changes(tmp_path, seed):
+    """Only the copies have the changes from the API, and only the records have the last commands."""
+    history = History(tmp_path, seed)
+    source, copies = history.source, []
+    for index, is_recorded in enumerate([False, *(source.random() < 0.5 for _ in range(12)), True]):
+        change = source.choice(
+            [
+                changes.SetStoreToken(source.choice("abc"), source.choice([None, source.randbytes(32)])),
+                changes.SetExcluded(source.choice("abc"), source.random() < 0.5),
+                changes.UpdateOffers((source.choice(OFFER_IDS[:2]),), is_paused=source.random() < 0.5),
+                changes.SetAdminToken(source.randbytes(32)),
+            ]
+        )
+        if is_recorded:
+            history.start_command(change)
+            history.finish_command()
+        else:
+            history.submit_change(str(index), change)
+            copies.append(capture_settings(history.restored.state))
+    for _ in range(source.randint(1, 3)):
+        history.restore_backup()
+        history.create_backup()
+    for settings in source.sample(copies, len(copies)):
+        history.restored.apply(ReportSettings("replica-3", 3, settings))
+    assert describe_state(history.restored.state) == describe_state(history.reference.state)

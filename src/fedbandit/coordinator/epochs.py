@@ -55,6 +55,7 @@ def capture_settings(state: CoordinatorState) -> Settings:
         write_epochs={} if state.recovery is None else _copy_write_epochs(state.recovery),
         contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in state.contacts.items()},
         past_segment_limits=state.past_segment_limits.copy(),
+        contiguous_counts={} if state.recovery is None else state.recovery.contiguous_counts,
     )
 
 
@@ -69,6 +70,7 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
         len(state.accounts),
         write_epochs=settings.write_epochs,
         may_lack_stores=True,
+        contiguous_counts=settings.contiguous_counts,
     )
     state.resend_allowance += 1
     # A store can have received another catalogue since this state's time.
@@ -96,11 +98,14 @@ def merge_settings(state: CoordinatorState, recovery: Recovery, settings: Settin
         _write_settings(state, settings)
         state.change_outcomes, state.change_receipts = settings.change_outcomes.copy(), settings.change_receipts.copy()
         state.change_count, recovery.change_counts = settings.last_change.number, settings.change_counts
-        recovery.write_epochs = _copy_write_epochs(settings)
+        recovery.write_epochs, recovery.contiguous_counts = _copy_write_epochs(settings), settings.contiguous_counts
         store_count = len(state.accounts) if settings.store_count is None else settings.store_count
         recovery.store_count = max(recovery.store_count, store_count)
     elif not current.includes_changes(settings):
         _adopt_late_settings(state, recovery, combine_settings(settings, current))
+    for source, account in zip(settings.accounts, state.accounts.values(), strict=False):
+        if source.store_id != account.store_id:
+            recovery.store_count = min(recovery.store_count, account.index)
     for account in list(state.accounts.values()):
         if account.previous_token_hash is not None and (account.store_id, account.token_hash) in sole_tokens:
             state.accounts[account.store_id] = replace(account, previous_token_hash=None)
@@ -143,7 +148,7 @@ def _adopt_late_settings(state: CoordinatorState, recovery: Recovery, settings: 
     record_stripes(state, None, state.catalogue)
     counts = settings.change_counts.items()
     recovery.change_counts = {epoch: count for epoch, count in counts if epoch != state.version.epoch}
-    recovery.write_epochs = settings.write_epochs
+    recovery.write_epochs, recovery.contiguous_counts = settings.write_epochs, settings.contiguous_counts
 
 
 def _copy_write_epochs(source: Recovery | Settings) -> dict[str, dict[str, int]]:

@@ -32,13 +32,17 @@ _STORE_FIELDS = {
 _Copies = tuple[Settings, Settings]
 
 
-def record_writes(state: CoordinatorState, change: changes.Change, previous_catalogue: Catalogue, epoch: int) -> None:
-    """Call it after `change`, which was made in `epoch`, took effect."""
+def record_writes(
+    state: CoordinatorState, change: changes.Change, previous_catalogue: Catalogue, position: changes.ChangePosition
+) -> None:
+    """Call it after `change`, which was first made at `position`, took effect."""
     if state.recovery is None:
         return
     write_epochs = state.recovery.write_epochs
     for group, ids in _list_writes(change, previous_catalogue):
-        write_epochs.setdefault(group, {}).update(dict.fromkeys(ids, epoch))
+        write_epochs.setdefault(group, {}).update(dict.fromkeys(ids, position.epoch))
+        if position.epoch in state.recovery.contiguous_counts:
+            write_epochs.setdefault(f"{group}/{position.epoch}", {}).update(dict.fromkeys(ids, position.number))
     if isinstance(change, changes.RotateStoreTokens):
         pairs = ((account.token_hash, account.previous_token_hash) for account in state.accounts.values())
         valid_keys = {token_hash.hex() for pair in pairs for token_hash in pair if token_hash}
@@ -71,6 +75,10 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
     return replace(
         late,
         change_counts={epoch: count for epoch, count in counts.items() if epoch >= first_epoch},
+        contiguous_counts={
+            epoch: max(each.get_contiguous_count(epoch) for each in copies)
+            for epoch in late.contiguous_counts | current.contiguous_counts
+        },
         write_epochs={
             group: _merge_maxima(late.write_epochs.get(group, {}), current.write_epochs.get(group, {}))
             for group in late.write_epochs | current.write_epochs
@@ -136,11 +144,12 @@ def _find_newer_index(copies: _Copies, key: str, *groups: str) -> int:
 
 
 def _get_position(settings: Settings, key: str, *groups: str) -> tuple[int, int]:
-    """Return the last epoch that wrote one of `groups` for `key`, and how many of its changes `settings` includes."""
+    """Return the last epoch that wrote one of `groups` for `key`, and up to which change the value is current."""
     epoch = min(settings.change_counts)
     for group in groups:
         epoch = max(epoch, settings.write_epochs.get(group, {}).get(key, 0))
-    return epoch, settings.change_counts.get(epoch, 0)
+    repeated_numbers = (settings.write_epochs.get(f"{group}/{epoch}", {}).get(key, 0) for group in groups)
+    return epoch, max(settings.get_contiguous_count(epoch), *repeated_numbers)
 
 
 def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple[str, Iterable[str]]]:

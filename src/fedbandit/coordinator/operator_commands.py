@@ -57,9 +57,10 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, lim
         record_outcome(state, command.command_id, str(error), None)
     else:
         record_stripes(state, command.change, previous_catalogue)
-        record_writes(state, command.change, previous_catalogue, state.version.epoch)
+        position = changes.ChangePosition(state.version.epoch, state.change_count)
+        record_writes(state, command.change, previous_catalogue, position)
         digest = compute_change_digest(command.change)
-        receipt = ChangeReceipt(state.version.epoch, state.change_count, state.time_ms, digest)
+        receipt = ChangeReceipt(*position, state.time_ms, digest)
         record_outcome(state, command.command_id, summary, receipt)
 
 

@@ -88,13 +88,15 @@ def restore_state(
 def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRecord, report: RestoreReport) -> None:
     (epoch, number), change, logged_time = record.position, record.change, state.logged_time
     report.missing_change_count += max(0, number - state.change_count - 1)
+    if report.missing_change_count:
+        recovery.contiguous_counts = {epoch: recovery.change_counts.get(epoch, 0)} | recovery.contiguous_counts
     is_replaced_token = isinstance(change, SetAdminToken) and epoch < recovery.admin_token_epoch
     state.logged_time = LoggedTime(state.time_ms if record.time_ms is None else record.time_ms)
     try:
         if not (is_replaced_token or isinstance(change, ConfirmNewStores)):  # That was true only of an earlier restore.
             previous_catalogue, known_change = state.catalogue, _omit_unknown_ids(state, change)
             summary = apply_change(state, known_change, record.command_id is not None)
-            record_writes(state, known_change, previous_catalogue, epoch)
+            record_writes(state, known_change, previous_catalogue, record.position)
             report.recovered_change_count += 1
             if record.command_id is not None:
                 receipt = ChangeReceipt(epoch, number, state.time_ms, changes.compute_change_digest(change))

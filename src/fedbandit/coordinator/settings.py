@@ -39,6 +39,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     contacts: dict[str, tuple[int, int, str | None]] = {}
     """The `first_time_ms`, `time_ms` and `client_version` of each `Contact`."""
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
+    contiguous_counts: dict[int, int] = {}
 
     @property
     def last_change(self) -> ChangePosition:
@@ -47,7 +48,15 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     def includes_changes(self, other: "Settings") -> bool:
         """An epoch that an earlier release began has no record of those before it, and supersedes them."""
         first_epoch, counts = min(self.change_counts), other.change_counts.items()
-        return all(epoch < first_epoch or count <= self.change_counts.get(epoch, -1) for epoch, count in counts)
+        return all(
+            count <= self.change_counts.get(epoch, -1)
+            and other.get_contiguous_count(epoch) <= self.get_contiguous_count(epoch)
+            for epoch, count in counts
+            if epoch >= first_epoch
+        )
+
+    def get_contiguous_count(self, epoch: int) -> int:
+        return self.contiguous_counts.get(epoch, self.change_counts.get(epoch, 0))
 
     def has_all_contacts(self, replica_name: str) -> bool:
         """Return whether this copy of a replica covers the earlier epochs too, which a replacement's does not."""

@@ -180,9 +180,14 @@ class Recovery(msgspec.Struct):
     reporter_names: tuple[str, ...] = ()
     """The replicas whose copies of the settings it includes."""
     write_epochs: dict[str, dict[str, int]] = {}
-    """For each group of fields in `late_settings` and each ID, the last restored epoch in which a change set it."""
+    """For each group of fields in `late_settings` and each ID, the last restored epoch in which a change set it.
+
+    `GROUP/EPOCH` holds the number of that change instead, if it was repeated after a gap.
+    """
     may_lack_stores: bool = False
     """Until `reporter_names` is a majority. A store that is enrolled meanwhile may have had grants under its ID."""
+    contiguous_counts: dict[int, int] = {}
+    """For each epoch whose changes it includes only with a gap, the `change_count` before the first gap."""
 
 
 class CoordinatorState(msgspec.Struct, kw_only=True):
