@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from fedbandit.coordinator.change_api import check_new_change
-from fedbandit.coordinator.changes import Enrolment, SetCampaign, SetHoldout, UpsertOffers, UpsertStores
+from fedbandit.coordinator.changes import Enrolment, RetireOffers, SetCampaign, SetHoldout, UpsertOffers, UpsertStores
+from fedbandit.coordinator.commands import Tick
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import InputError
@@ -124,3 +125,26 @@ def test_offline_holdout_on_an_old_release_serves_other_offers_before_and_after_
     offers = decode_message(section.encoded, Catalogue).offers
     active_ids = [[each.offer_id for each in offers if each.is_active(START_S + delay_s)] for delay_s in (5, 15, 25)]
     assert active_ids == [["coffee", "cocoa"], ["tea"], ["coffee", "cocoa"]]
+
+
+@pytest.mark.parametrize(
+    ("recall", "reversal", "expected_ids"),
+    [
+        (UpsertOffers((Offer("tea", is_paused=True),)), UpsertOffers((Offer("tea"),)), []),
+        (SetCampaign(0, 1, limits_offers=True), SetCampaign(0, None), []),
+        (RetireOffers(("soap",)), UpsertOffers((Offer("soap", segments=("city",)),)), ["c"]),
+        (SetHoldout(("a",), ("tea",)), SetHoldout(()), ["b", "c"]),
+        (SetHoldout(("a",), ("tea",)), SetHoldout(("a",)), ["b", "c"]),
+        (*(UpsertStores((Enrolment("a", each, None, None),)) for each in ("rural", "city")), ["b", "c"]),
+    ],
+)
+def test_confirmation_does_not_count_again_after_an_unreported_change(recall, reversal, expected_ids):
+    coordinator = InMemoryCoordinator()
+    coordinator.apply_change(UpsertOffers((Offer("soap", segments=("city",)),)))
+    coordinator.apply_change(recall)
+    state = coordinator.state
+    tags = {store_id: state.get_store_catalogue(account).tag for store_id, account in state.accounts.items()}
+    coordinator.apply(Tick("replica", 1, state.time_ms, tuple(tags), new_catalogue_tags=tags))
+    coordinator.apply_change(reversal)
+    coordinator.apply_change(recall)
+    assert [each.store_id for each in state.accounts.values() if state.has_current_catalogue(each)] == expected_ids

@@ -84,6 +84,7 @@ def apply_change(state: CoordinatorState, change: Change, keeps_period_start: bo
 
 
 def write_plan(state: CoordinatorState, plan: Plan) -> None:
+    _clear_confirmations(state, plan)
     is_served_differently = plan.holdout_offer_ids is not None
     if plan.holdout_offer_ids is not None:
         state.holdout_offer_ids = plan.holdout_offer_ids
@@ -106,6 +107,26 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
     if plan.aggregator_keys is not None:
         state.aggregation.set_aggregator_keys(plan.aggregator_keys)
     state.settings_revision += 1
+
+
+def _clear_confirmations(state: CoordinatorState, plan: Plan) -> None:
+    """A store can receive the result of `plan` unreported, and a later change can restore the confirmed tag."""
+    old, new = state.catalogue, plan.catalogue or state.catalogue
+    offers = set(old.offers) ^ set(new.offers)
+    segments = {name for names in {offer.segments for offer in offers} for name in names or state.segments}
+    if (old.limits_offers or new.limits_offers) and replace(old, offers=()) != replace(new, offers=()):
+        segments = set(state.segments)
+    has_other_fixed_offers = plan.holdout_offer_ids not in (None, state.holdout_offer_ids)
+    accounts = state.accounts.values() if segments or has_other_fixed_offers else ()
+    affected = [each for each in accounts if each.segment in segments or (has_other_fixed_offers and each.is_holdout)]
+    has_segment_offers = any(offer.segments for offer in old.offers)
+    for account in plan.accounts:
+        previous = state.accounts.get(account.store_id, account)
+        if previous.is_holdout != account.is_holdout or (has_segment_offers and previous.segment != account.segment):
+            affected.append(account)
+    for account in affected:
+        if (contact := state.contacts.get(account.store_id)) and contact.catalogue_tag:
+            state.contacts[account.store_id] = replace(contact, catalogue_tag=b"")
 
 
 def _record_segment_limits(state: CoordinatorState, catalogue: Catalogue) -> None:
