@@ -5,7 +5,7 @@ from typing import Any, TypeVar, cast
 
 import numba
 import numpy as np
-from numba.extending import intrinsic, overload, register_jitable
+from numba.extending import intrinsic, overload
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -19,8 +19,17 @@ def compile_kernel(function: Function) -> Function:
 
 
 def register_callee(function: Function) -> Function:
-    """Let kernels call `function`, which stays plain Python for every other caller."""
-    return cast(Function, register_jitable(**CALLEE_OPTIONS)(function))
+    """Let kernels call `function`, which stays plain Python for every other caller.
+
+    Calls with a plain 2-D array are not inlined by force, because that makes their compilation several times slower.
+    """
+
+    def has_matrix(arguments: tuple[Any, ...]) -> bool:
+        return any(isinstance(each, numba.types.Array) and each.ndim == 2 for each in arguments)
+
+    overload(function, CALLEE_OPTIONS, strict=False)(lambda *arguments: None if has_matrix(arguments) else function)
+    overload(function, _OPTIONS, strict=False)(lambda *arguments: function if has_matrix(arguments) else None)
+    return function
 
 
 # numba has `abs` only for scalars.
