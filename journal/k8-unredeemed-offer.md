@@ -9,3 +9,6 @@
 **Test.** The scenario "valuable offer is never redeemed" in `tests/client/test_report_timing.py`.
 
 **Cost.** A valuable offer with a true rate far below 0.1% is found late, unless its `prior_rate` says so.
+
+**Later.** That scenario failed after an unrelated change. The odds used the exposure at the store's present level, so each apparent rise
+of the level gave the offer hundreds of checkouts. They now use the mean level of the store's redemptions if that is lower.

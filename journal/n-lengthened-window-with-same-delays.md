@@ -1,9 +1,18 @@
-# Longer windows with the same delays make stores leave their best offer (open)
+# Longer windows with the same delays made stores leave their best offer
 
 - **Found by:** an independent tester (a model) of learning.
-- **Symptom:** With delays of up to a day, a change of all windows from 2 to 14 days cut the best offer's share from 98% to 71%,
-  and from 84% to 43%, for one or two days. In one process, stores earned as little as 59% of the optimal value, for up to four days.
-- **Cause:** It came with [the fix for longer windows](n-lengthened-window.md). Probably `extend_delays` also lowers the reported
-  share of the leader's open decisions from before the change. This was read, not traced.
-- **Fix:** Not tried. The earlier fix stays, because its bug cost over half of the checkouts for 13 days.
-- **Test:** `test_stores_keep_their_best_offer_when_only_the_windows_grow` is the expected failure.
+- **Symptom:** After a change of all windows from 2 to 14 days, stores earned as little as 59% of the optimal value, for up to four days.
+- **Cause:** The first [fix for longer windows](n-lengthened-window.md) invented reports with long delays. The fit divided them by the few
+  decisions that were old enough, so the leader's closed buckets got a reported share of 1%, and the other offers' rates rose by 60%.
+- **Fix:** That fix is removed. A window never changes the histogram of delays.
+- **Test:** `test_stores_keep_their_best_offer_when_only_the_windows_grow`.
+- **Cost:** See the third row. The figures are shares of the optimal value after the change, with `StoreLearner` and 14 seeds.
+
+| Windows grow, and | Invented reports | Lower weights (rejected) | Neither |
+|---|---|---|---|
+| delays of hours stay, 8 days | 95% | 100% | 100% |
+| nightly reports stay, 8 days | 75% | 100% | 100% |
+| delays grow to 2 days, 12 days | 99.7% | 98% | 98% |
+| the best offer falls, 10 days | 63% | 57% | 93% |
+
+The rejected variant lowered the weight of contradicting buckets until the first longer window had closed, so it hid a stock-out for as long.

@@ -1,12 +1,18 @@
-# Longer windows and delays made stores abandon their best offer (partly fixed)
+# Longer delays made stores abandon their best offer (partly fixed)
 
 - **Found by:** an independent tester (a model) of learning.
 - **Symptom:** After a change from 30 s to 7 days, the best offer had under half of the checkouts for 13 days.
-- **Cause:** The histogram of delays stayed, so the missing redemptions were a fall.
-- **Fix:** `extend_delays` moves the prior's share of the reports to the added delays. Stores earn 99.7% of the optimal value
-  instead of 74% to 90%. A uniform distribution lost up to 15% where the delays did not change.
-- **Test:** `test_store_keeps_its_best_offer_when_windows_and_delays_grow`.
-- **Cost:** If the best offer falls a day after the change, and delays stay short, a store earns 79% instead of 94% of 18 days.
-- **Still open:** If the delays grow and the window stays, stores earn 86% on average and as little as 68%. At first that is an
-  outage, and the late reports then inflate the offers that were tried. Scaling them with their bucket's level gained only
-  3 points. `test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window` is the expected failure.
+- **Cause:** The missing redemptions first look like an outage. Two errors then overruled closed evidence:
+  - The hazard that a fallen offer returns also applied to falls. It cut the leader's 3,400 closed redemptions to the weight of one,
+    which kept the offer fallen and the hazard high.
+  - A merge scaled a low bucket's exposure down, but gave its late reports full weight. An offer of 5% then showed 12%.
+- **Fix:** The hazard of a return applies only to rises, and late reports get the scale of their exposure.
+- **Test:** `test_store_keeps_its_best_offer_when_windows_and_delays_grow` and
+  `test_closed_evidence_keeps_the_best_offer_once_the_first_late_reports_have_arrived`.
+- **Result:** In the two weeks after the change, 84 stores earn 97.9% of the optimal value instead of 96.4%, and the worst 93% instead of 79%.
+  With only the first fix, it is 97.0% and 73%.
+- **Cost:** If only the best offer is reported weekly, and there is an outage, stores earn 97% instead of 98%.
+- **What failed:** [Expecting the delays that a longer window adds](n-lengthened-window-with-same-delays.md). Weighting late reports by each
+  bucket's missing redemptions gained as much as the second fix, with more code.
+- **Still open:** Until late reports arrive, the store tests other offers as in a stock-out, and loses about a tenth of the value.
+  `test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window` is the expected failure.

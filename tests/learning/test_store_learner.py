@@ -275,7 +275,6 @@ def test_store_keeps_its_best_offer_when_windows_and_delays_grow(seed):
     assert (store.serve_checkouts(15_000, interval_s=60.0) == 0).mean() > 0.8
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a longer window adds delays that the reports do not have")
 def test_stores_keep_their_best_offer_when_only_the_windows_grow():
     def serve_day(store):
         share = (store.serve_checkouts(1440, interval_s=30.0) == 0).mean()
@@ -293,7 +292,7 @@ def test_stores_keep_their_best_offer_when_only_the_windows_grow():
 
 @pytest.mark.parametrize("old_window_s", [0.0, 30.0, DAY_S])
 @pytest.mark.parametrize("window_s", [0.0, DAY_S, 180 * DAY_S])
-def test_only_a_longer_window_moves_reports_to_longer_delays(old_window_s, window_s):
+def test_new_window_keeps_the_histogram_of_delays(old_window_s, window_s):
     store, histograms = LoneStore([0.5], outcome_window_s=old_window_s), []
     store.serve_checkouts(100)
     for each_s in (old_window_s, window_s):
@@ -301,7 +300,7 @@ def test_only_a_longer_window_moves_reports_to_longer_delays(old_window_s, windo
         store.learner.set_offers(create_catalogue(1, outcome_window_s=each_s), None, store.now_s)
         histograms.append(read_table(store.learner)[layout.REPORT_COUNT :][:BIN_COUNT])
     assert histograms[1].sum() == pytest.approx(histograms[0].sum(), rel=1e-5)
-    assert np.allclose(*histograms, atol=1e-4) == (window_s <= old_window_s)
+    assert np.allclose(*histograms, atol=1e-4)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="short tests do not outweigh the decisions without a redemption")
@@ -312,8 +311,17 @@ def test_store_finds_a_best_offer_that_could_not_be_redeemed_at_first():
     assert (store.serve_checkouts(12_000, interval_s=30.0)[-1000:] == 0).mean() > 0.5
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_closed_evidence_keeps_the_best_offer_once_the_first_late_reports_have_arrived(seed):
+    store = LoneStore([0.09, 0.03, 0.04, 0.05], seed=seed, outcome_window_s=7 * DAY_S)
+    store.serve_checkouts(70_000)
+    store.median_delay_s, store.delay_log_sd = 2.2 * DAY_S, 0.4
+    store.serve_checkouts(26_000)
+    assert (store.serve_checkouts(35_000) == 0).mean() > 0.95
+
+
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="the first late reports are taken for a high rate")
+@pytest.mark.xfail(raises=AssertionError, reason="until late reports arrive, their absence looks like a stock-out")
 def test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window():
     shares = []
     for seed in range(4):

@@ -16,7 +16,7 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.constants import DELAY_WINDOW_SHARE, StoreConstants
 from fedbandit.learning.store import state as layout
-from fedbandit.learning.view.delay import BIN_COUNT, BIN_END_S, BINS_PER_OCTAVE, MIN_DELAY_S
+from fedbandit.learning.view.delay import BIN_COUNT, BINS_PER_OCTAVE, MIN_DELAY_S
 
 _TINY = 1e-12
 _LAST_BIN_WIDTH = 3.0
@@ -178,18 +178,3 @@ def estimate_observable_share(
 def clip_share(share: FloatArray) -> FloatArray:
     clipped: FloatArray = np.minimum(np.maximum(share, 1e-6), 1.0)
     return clipped
-
-
-def extend_delays(table: FloatArray, old_window_s: FloatArray) -> None:
-    """Move the prior's share of each offer's reports to the delays that its longer window has added.
-
-    Reports under `old_window_s` say nothing about those delays. An `old_window_s` of 0 is unknown, and changes nothing.
-    """
-    window_s = table[layout.WINDOW_S]
-    old_window_s = np.where(old_window_s > 0.0, old_window_s, window_s)
-    old_share = compute_prior_share(old_window_s, window_s)
-    reports = table[layout.REPORT_COUNT : layout.REPORT_COUNT + BIN_COUNT]
-    shares = np.maximum(compute_prior_share(BIN_END_S[:, None], window_s), old_share)
-    reports[:] = reports * old_share + reports.sum(axis=0) * np.diff(
-        shares[:-1], axis=0, prepend=old_share[None], append=1.0
-    )

@@ -220,10 +220,12 @@ def filter_buckets(
             damping = 1.0 / (1.0 + precision * (variance + drift_per_s * later_s))
             level_variance = level_drift_per_s * interval_s + (level_step - 1.0) ** 2 / level_step
             level_damping = 1.0 / (1.0 + precision * damping * level_variance)
+            # A return is a rise. As the hazard of a fall, it would discount the evidence that disproves the fall.
+            return_hazard_per_s = (later_redeemed > later_expected) * table[layout.RETURN_HAZARD_PER_DAY] / DAY_S
             tail_variance = compute_tail_variance(
                 np.maximum(inverse_dispersion * deviance * damping * level_damping, 0.0),
                 precision * damping * level_damping,
-                (hazard_per_s + table[layout.RETURN_HAZARD_PER_DAY] / DAY_S) * interval_s,
+                (hazard_per_s + return_hazard_per_s) * interval_s,
                 constants.jump_variance,
             )
             variance += tail_variance

@@ -15,7 +15,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IntArray
-from fedbandit.learning.store import delay_fit, migration, posterior
+from fedbandit.learning.store import migration, posterior
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.ranking import Ranking
 from fedbandit.learning.view import delay
@@ -125,10 +125,8 @@ class StoreLearner:
             if mask.any()
         ]
         windows_s = np.array([offer.outcome_window_s for offer in offers], float)
-        old_windows_s = table[layout.WINDOW_S].copy()
         for group in self._groups:
             layout.set_windows(table, group.columns, windows_s[group.columns])
-        delay_fit.extend_delays(table, old_windows_s)
         self.prior_values = {}
         if is_active.any():
             group = self._groups[-1]

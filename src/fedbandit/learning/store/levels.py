@@ -23,7 +23,6 @@ _MIN_LEVEL, _MAX_LEVEL = 1e-5, 100.0
 _MIN_WEIGHT = 1e-5
 _MIN_EXPONENT = -30.0
 _TIE_RATIO = 0.999  # Without evidence the levels are equal, and rounding must not order them.
-_FULL_WEIGHT_OPEN_SHARE = 0.3  # A truly low bucket then loses at most a quarter of this share of its redemptions.
 
 Evidence = tuple[FloatArray, FloatArray]
 """Redemptions and exposure, by offer."""
@@ -138,6 +137,16 @@ def fit_levels(prior: FloatArray, scratch: FloatArray, constants: StoreConstants
         later = later[0] + weight * redeemed, later[1] + weight * exposure
 
 
+def compute_mean_level(scratch: FloatArray) -> FloatArray:
+    """Return the mean of `SCRATCH_LEVEL` over the store's redemptions, to which an outage adds nothing."""
+    level_sum, redeemed_sum = 0.0 * scratch[layout.SCRATCH_LEVEL] + 1.0, 1.0
+    for bucket in range(layout.BUCKET_COUNT):
+        redeemed = float(scratch[layout.SCRATCH_REDEEMED + bucket].sum())
+        level_sum, redeemed_sum = level_sum + redeemed * scratch[layout.SCRATCH_LEVEL + bucket], redeemed_sum + redeemed
+    mean_level: FloatArray = level_sum / redeemed_sum
+    return mean_level
+
+
 def discount_transitions(
     table: FloatArray, prior: FloatArray, scratch: FloatArray, merged_bucket: int, constants: StoreConstants
 ) -> None:
@@ -187,8 +196,7 @@ def equalize_buckets(table: FloatArray, scratch: FloatArray, bucket: int, weight
     for each in (old, new):
         scale = scratch[layout.SCRATCH_LEVEL + each] / level
         table[layout.EXPOSURE + each] = table[layout.EXPOSURE + each] * scale
-        # Reports that the delays do not predict would disprove a low level, so they get the exposure's scale.
-        open_share = 1.0 - scratch[layout.SCRATCH_SHARE + each]
-        late_scale = np.minimum(np.maximum(scale, open_share / _FULL_WEIGHT_OPEN_SHARE), 1.0)
+        # Late reports can disprove a low level, so they get the exposure's scale.
+        late_scale = np.minimum(scale, 1.0)
         table[layout.LATE_WEIGHT + each] = table[layout.LATE_WEIGHT + each] * late_scale
         table[layout.WEIGHT + each] = table[layout.WEIGHT + each] * late_scale

@@ -18,7 +18,7 @@ from fedbandit.learning.store.history import (
     compute_tail_variance,
     filter_buckets,
 )
-from fedbandit.learning.store.levels import discount_transitions, fit_levels
+from fedbandit.learning.store.levels import compute_mean_level, discount_transitions, fit_levels
 from fedbandit.learning.view.delay import BIN_COUNT
 from fedbandit.learning.view.prior import MAX_FACTOR_COUNT, compute_tail_probability
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -81,6 +81,7 @@ def refresh_posterior(
     weigh_open_buckets(table, store, prior, scalars, scratch, now_s, constants)
     fit_levels(prior, scratch, constants)
     discount_transitions(table, prior, scratch, merged_bucket, constants)
+    mean_level = np.minimum(compute_mean_level(scratch), 1.0)
     view_age_s = max(now_s - scalars[layout.PRIOR_TIME_S], 0.0)
 
     set_rise_rate(table, values, constants)
@@ -124,7 +125,7 @@ def refresh_posterior(
     test_count = horizon * table[layout.RISE_RATE]
     table[layout.RISE_ODDS] = table[layout.RISE_ODDS] * test_count * constants.test_scale
     table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.test_scale) + compute_zero_odds(
-        total_redeemed, exposure, store, prior, constants
+        total_redeemed, exposure / mean_level, store, prior, constants
     )
 
     cycle_factor = compute_cycle_factor(prior, scalars, now_s)
