@@ -49,7 +49,7 @@ WINDOW_CATALOGUE = Catalogue(
 PRIVACY = PrivacyConfig(epsilon=1.0)
 BUDGET = convert_to_nanoepsilon(1.0)
 INCREMENT_COST = BUDGET // 5
-SYNC_DURATION_S = 0.045
+SYNC_DURATION_S = 0.21
 """Long enough for three requests, with the padding between them."""
 REPLICA_URLS = tuple(f"https://replica-{index}.test" for index in range(3))
 

@@ -18,7 +18,15 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
 from fedbandit.protocol.view import ViewVersion
-from tests.client.harness import Coordinator, FixedPlanner, ManualClock, Store, create_config, fail_writes
+from tests.client.harness import (
+    SYNC_DURATION_S,
+    Coordinator,
+    FixedPlanner,
+    ManualClock,
+    Store,
+    create_config,
+    fail_writes,
+)
 from tests.client.holding_link import HoldingLink
 
 INTERVAL_S = 600.0
@@ -75,7 +83,7 @@ def test_recall_arrives_while_the_disk_is_full(store):
 def test_view_age_starts_when_the_hold_ended(store, claimed_held_s):
     store.link.claimed_held_s = claimed_held_s
     store.run_for(100)
-    assert store.status.view_age_s == pytest.approx(105, abs=0.1)
+    assert store.status.view_age_s == pytest.approx(105 + SYNC_DURATION_S, abs=0.1)
     pause_bread(store)
     store.run_for(10)
     assert 9 < store.status.view_age_s < 11
@@ -83,10 +91,10 @@ def test_view_age_starts_when_the_hold_ended(store, claimed_held_s):
 
 def test_reply_that_was_delayed_on_the_link_counts_as_old(store):
     store.run_for(10)
-    store.link.claimed_held_s = 2
+    store.link.claimed_held_s, sent_s = 2, store.link.exchanges[-1].time_s
     pause_bread(store)
     store.run_for(1)
-    assert store.status.view_age_s == pytest.approx(14, abs=0.1)
+    assert store.status.view_age_s == pytest.approx(store.clock.true_s - sent_s - 2, abs=0.1)
 
 
 def test_older_version_is_rejected(store):
@@ -169,6 +177,8 @@ def test_silent_link_loss_is_reported_and_survived(tmp_path, outage_s, recovery_
     store.run_for(recovery_s)
     assert store.status.last_error is None
     store.run_for(1)  # The next hold starts.
+    if store.clock.true_s - store.link.exchanges[-1].time_s >= download_schedule.MAX_HOLD_LIMIT_REAL_S:
+        store.run_for(1)  # It has ended already, and the one after it starts.
     pause_bread(store)
     store.run_for(1)
     assert not is_bread_active(store) and store.status.last_error is None

@@ -1,6 +1,8 @@
 """The background thread wakes at a public time, whenever its work ended and whatever the coordinator sent."""
 
+import sys
 import time
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -9,14 +11,19 @@ from msgspec.structs import replace
 from fedbandit import StoreClient
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.wakeup import Wakeup
+from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.learning.view.model import SegmentModel, encode_model
 from fedbandit.learning.view.prior import create_default_prior
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
 from fedbandit.protocol.messages import ViewReply
 from tests.client.harness import START_S, Coordinator, ManualClock, Store
 from tests.client.test_running_time import measure_request_gaps_s
 from tests.waiting import wait_until
+
+LINE_DURATION_S = 1.3e-6
+"""The CPU time of a refresh per executed line (journal/n-refresh-overruns-padding.md)."""
 
 
 @pytest.mark.parametrize("timeout_s", [0.00005, 0.00505])
@@ -71,3 +78,29 @@ def test_compressed_model_does_not_use_up_the_padding(tmp_path):
 
     fast_s, slow_s = measure_request_gaps_s(tmp_path, install_model)
     assert fast_s == pytest.approx(slow_s, abs=1e-3)
+
+
+@pytest.mark.parametrize("has_recall", [False, True])
+def test_padding_is_twice_the_work_of_a_step_that_refreshes_the_learner(tmp_path, has_recall):
+    """Executed lines stand in for CPU time, which depends on the host. Inactive offers have a refresh of their own."""
+    catalogue = Catalogue(tuple(Offer(f"offer-{number}", number, is_paused=number == 0) for number in range(60)))
+    store, event_counts = Store(Coordinator(ManualClock(), catalogue=catalogue), tmp_path), Counter()
+
+    def count_event(frame, event, argument):
+        event_counts[frame.f_code.co_name if event == "call" else event] += 1
+        return count_event
+
+    if has_recall:
+        store.coordinator.apply_change(UpdateOffers(("offer-1",), is_paused=True))
+        store.coordinator.publish_demand()
+    store.serve_customers(3_000, is_private=True)
+    store.clock.advance_time(61 if has_recall else 40)
+    previous_trace = sys.gettrace()
+    sys.settrace(count_event)
+    try:
+        store.client.run_step()
+    finally:
+        sys.settrace(previous_trace)
+    padding_s = store.client.run_step()
+    assert event_counts["refresh_posterior"] >= (4 if has_recall else 2)
+    assert padding_s >= 2 * event_counts["line"] * LINE_DURATION_S

@@ -15,7 +15,7 @@ import pytest
 
 from fedbandit import StoreClient
 from fedbandit.client.database import FILE_NAME, Database
-from fedbandit.client.engine import STEP_PADDING_REAL_S
+from fedbandit.client.engine import STEP_PADDING_REAL_S, VIEW_PADDING_REAL_S
 from fedbandit.client.exchanger import KEEP_ALIVE_REAL_S
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT
@@ -174,11 +174,11 @@ def measure_request_gaps_s(directory, prepare_store):
             clock.advance_time(store.client.run_step() + 1e-6)  # The second call returns the rest of the padding.
         return store.link.exchanges[-1].time_s - store.link.exchanges[-2].time_s
 
-    return [measure_request_gap_s(STEP_PADDING_REAL_S + offset_s) for offset_s in (-0.001, 0.001)]
+    return [measure_request_gap_s(STEP_PADDING_REAL_S + VIEW_PADDING_REAL_S + offset_s) for offset_s in (-0.001, 0.001)]
 
 
 def test_large_reply_does_not_use_up_the_padding(tmp_path):
-    """Saving this reply takes about as long as the base padding."""
+    """Saving this reply takes about 20 ms."""
 
     def enlarge_reply(path, status, body):
         reply, segments = decode_message(body, ViewReply), tuple(f"{index:064}" for index in range(256))

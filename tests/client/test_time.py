@@ -29,11 +29,11 @@ def test_view_age_across_a_clock_jump_and_a_crash(store, wall_error_s):
     store.clock.wall_error_s = wall_error_s
     store.clock.advance_time(500)
     store.start_client()
-    assert store.client.select_offer().view_age_s == pytest.approx(1500, abs=0.1)
+    assert store.client.select_offer().view_age_s == pytest.approx(1500 + 2 * SYNC_DURATION_S, abs=0.1)
     store.link.is_down = False
     store.client.request_sync()
     store.run_for(SYNC_DURATION_S)
-    assert store.status.view_age_s == pytest.approx(0, abs=0.1)
+    assert store.status.view_age_s == pytest.approx(SYNC_DURATION_S, abs=0.1)
 
 
 def test_view_age_across_a_reboot_ignores_an_earlier_clock_jump(store):
@@ -44,7 +44,7 @@ def test_view_age_across_a_reboot_ignores_an_earlier_clock_jump(store):
     store.clock.advance_time(500)
     store.clock.monotonic_s = 0.0
     store.start_client()
-    assert store.status.view_age_s == pytest.approx(1500, abs=0.1)
+    assert store.status.view_age_s == pytest.approx(1500 + 2 * SYNC_DURATION_S, abs=0.1)
 
 
 @pytest.mark.parametrize("wall_error_s", WALL_ERRORS_S)

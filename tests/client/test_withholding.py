@@ -11,7 +11,7 @@ from fedbandit.client.blocklist import FILE_NAME, MAX_FILE_BYTES, Blocklist
 from fedbandit.coordinator.changes import RetireOffers, UpdateOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.client.harness import OFFER_IDS, Coordinator, ManualClock, Store, create_config, fail_writes
+from tests.client.harness import OFFER_IDS, SYNC_DURATION_S, Coordinator, ManualClock, Store, create_config, fail_writes
 
 
 def list_served_ids(store):
@@ -90,7 +90,7 @@ def test_offer_is_withheld_while_the_view_is_too_old(tmp_path):
     store.link.is_down = True
     store.clock.advance_time(HOUR_S - 10)
     assert {each.offer_id: each.ends_in_s for each in store.client.get_ranking()} == {
-        "apple": pytest.approx(10, abs=0.1),
+        "apple": pytest.approx(10 - SYNC_DURATION_S, abs=0.1),
         "bread": None,
     }
     assert list_served_ids(store) == ["apple", "bread"]

@@ -35,7 +35,8 @@ from tests.client.holding_link import HoldingLink
 WEEK_START_S = START_S - START_S % (7 * DAY_S)
 """The campaign's start. Cycles refer to the hour of the week."""
 MIN_TICK_S = 1.0
-EXCHANGE_S = 0.05
+EXCHANGE_S = 0.125
+"""Above the padding of a step that receives a view."""
 EXCHANGES_PER_TICK = 4
 FIGURES = ("regret", "uploads_per_store", "shared_decision_percent")
 

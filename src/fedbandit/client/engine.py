@@ -48,6 +48,7 @@ from fedbandit.privacy.noise import Sampler
 from fedbandit.privacy.padding import find_next_slot_s, pad_running_time
 from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.errors import ConfigurationError, StorageError
+from fedbandit.protocol.messages import RESERVE_PATH
 from fedbandit.protocol.store_config import StoreConfig
 
 PERSIST_INTERVAL_REAL_S = 0.9
@@ -57,9 +58,12 @@ MAX_SAVE_DELAY_REAL_S = 10.0
 DECISION_LOG_CLOSE_TIMEOUT_S = 5.0
 PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
-STEP_PADDING_REAL_S = 0.02
+STEP_PADDING_REAL_S = 0.05
 STEP_PADDING_PER_OFFER_REAL_S = 2e-5
-"""With `STEP_PADDING_REAL_S`, at least three times the decoding of the largest model and a refresh of the learner."""
+"""With `STEP_PADDING_REAL_S`, at least three times a snapshot that refreshes the learner."""
+VIEW_PADDING_REAL_S = 0.05
+VIEW_PADDING_PER_OFFER_REAL_S = 4e-5
+"""Added for a view, which is decoded, and refreshes the learner once for its recalls and once for itself."""
 STEP_PADDING_PER_BLOCK_REAL_S = 4e-6
 """Twice a snapshot's time per block of checkouts with an open window. One long window keeps all blocks open."""
 STEP_PADDING_PER_REPLY_BYTE_REAL_S = 5e-7
@@ -402,7 +406,7 @@ class Engine:
     def _is_disconnection_due(self, now_s: float) -> bool:
         return self.exchanger.is_disconnection_due(max(now_s, self._get_next_request_s()))
 
-    def _get_step_padding_real_s(self) -> float:
+    def _get_step_padding_real_s(self, *, has_view: bool = False) -> float:
         view = self.synchronizer.view
         catalogue = self._config.catalogue if view is None else view.catalogue
         model_offer_count = 0 if view is None or view.model is None else len(view.model.offer_numbers)
@@ -417,6 +421,7 @@ class Engine:
             STEP_PADDING_REAL_S
             + STEP_PADDING_PER_OFFER_REAL_S * offer_count
             + STEP_PADDING_PER_BLOCK_REAL_S * block_count
+            + has_view * (VIEW_PADDING_REAL_S + VIEW_PADDING_PER_OFFER_REAL_S * offer_count)
         )
 
     def _is_commit_outstanding(self) -> bool:
@@ -447,9 +452,11 @@ class Engine:
         if self._dependencies.recall_poller is not None and request.release is None:
             self._dependencies.recall_poller.record_download(now_s)
         self._recall_offers()
-        self._padding_real_s = max(self._padding_real_s, self._get_step_padding_real_s())  # For a larger catalogue.
+        has_changes = self._unsaved.change_count != change_count  # Earlier rows can be outcomes from a disk wait.
+        padding_real_s = self._get_step_padding_real_s(has_view=has_changes and request.path != RESERVE_PATH)
+        self._padding_real_s = max(self._padding_real_s, padding_real_s)
         self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * len(body)
-        if self._unsaved.change_count != change_count:  # Earlier rows can be outcomes from a wait for the disk.
+        if has_changes:
             self._commit_state(result.end_s, is_durable=True)
         if self._is_commit_outstanding():  # After a restart, the version of an unsaved view would go backward.
             view = self.synchronizer.view
