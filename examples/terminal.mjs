@@ -167,9 +167,10 @@ export class Terminal {
   }
 
   async #refreshRanking(timeoutMs, headers) {
-    const [requestedS, knownVersion] = [uptime(), getCatalogueVersion(this.#ranking)];
+    const [requestedS, knownVersion] = [uptime(), this.#ranking.view_version];
+    const knownCatalogueVersion = getCatalogueVersion(this.#ranking);
     const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs, headers), this.#ranking];
-    if (isOlder(reply.view_version, knownVersion)) {
+    if (isOlder(reply.view_version, knownVersion) || isOlder(getCatalogueVersion(reply), knownCatalogueVersion)) {
       await this.#refreshAllowedOffers(timeoutMs);
       throw new Error("its view is older than the terminal's");
     }
@@ -260,8 +261,8 @@ function formatOfflineCouponCode(prefix, index) {
   return [...digits, checkDigit].map((each) => "0123456789ABCDEFGHJKMNPQRSTVWXYZ"[each]).join("");
 }
 
-function getCatalogueVersion(ranking) {
-  return ranking.allowed?.catalogue_version ?? ranking.view_version;
+function getCatalogueVersion({ allowed, view_version, recall_version = null }) {
+  return allowed?.catalogue_version ?? (isOlder(view_version, recall_version) ? recall_version : view_version);
 }
 
 function isOlder(version, other) {
@@ -278,9 +279,10 @@ function readBlocklist(path) {
     if (!path || !fs.lstatSync(path, { throwIfNoEntry: false })) return () => false;
     if (!fs.statSync(path).isFile()) throw new Error("it is not a regular file");
     const text = new TextDecoder("utf-8", { fatal: true }).decode(fs.readFileSync(path));
-    if (text.includes("\0")) throw new Error("it is not UTF-8");
-    const offerIds = new Set(text.split(/[\r\n\uFEFF]/).map((line) => line.trim().normalize()));
-    return (offerId) => offerIds.has(offerId.normalize());
+    if (/[\0-\x08\x0e-\x1f]/.test(text)) throw new Error("it is not UTF-8");
+    const normalizeId = (line) => line.replace(/\p{Cf}/gu, "").normalize().trim();
+    const offerIds = new Set(text.split(/[\n\v\f\r\x85\u2028\u2029\uFEFF]/).map(normalizeId));
+    return (offerId) => offerIds.has(normalizeId(offerId));
   } catch (error) {
     console.error(`cannot read the blocklist ${path}, so every offer is withheld: ${error.message}`);
     return () => true;

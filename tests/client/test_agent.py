@@ -352,6 +352,36 @@ def test_token_outlives_the_state_directory_and_can_be_replaced(create_agent):
     assert is_accepted(new_token) and not is_accepted(token)
 
 
+@pytest.mark.parametrize("is_write_failing", [False, True])
+def test_token_outlives_a_start_that_does_not_restore_it(create_agent, is_write_failing):
+    host_option = "--host=127.1"
+    agent = create_agent().start_process(host_option)
+    token_path = agent.directory / "state" / "agent-token"
+    token = token_path.read_text()
+    agent.stop_process()
+    shutil.rmtree(token_path.parent)
+    (temporary_path := token_path.with_name(".agent-token.tmp")).mkdir(parents=True)
+    agent.start_process(host_option if is_write_failing else "--host=127.0.0.1")
+    assert agent.call_api("/v2/status", Authorization=f"Bearer {token.strip()}")[0] == 200
+    agent.stop_process(signal.SIGTERM)
+    temporary_path.rmdir()
+    agent.start_process(host_option)
+    assert token_path.read_text() == token
+
+
+def test_replaced_token_does_not_return_from_a_copy_that_could_not_be_written(create_agent):
+    agent = create_agent().start_process("--host=127.1")
+    token_path = agent.directory / "state" / "agent-token"
+    token = token_path.read_text()
+    agent.stop_process()
+    token_path.unlink()
+    (agent.directory / ".store.toml.agent-token.tmp").mkdir()
+    agent.start_process("--host=127.1").stop_process()
+    shutil.rmtree(token_path.parent)
+    agent.start_process("--host=127.1")
+    assert token_path.read_text() != token
+
+
 @pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
 def test_javascript_example_keeps_its_state_and_obeys_the_blocklist(create_agent, tmp_path):
     def run_example(*arguments):

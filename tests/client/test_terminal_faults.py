@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
@@ -478,3 +479,60 @@ def test_offline_terminal_of_a_holdout_has_substitutes_for_its_fixed_offer(store
     assert run_terminal() == "cheese"
     recall_at_an_agent_without_a_view(store, agent, ("cheese", "apple"))
     assert run_terminal() == "bread"
+
+
+def test_terminal_keeps_a_recall_that_its_agent_could_not_save(store, agent, run_terminal):
+    assert run_terminal() is not None
+    store.coordinator.apply_change(UpdateOffers(OFFER_IDS, is_paused=True))
+    with fail_writes():
+        store.skip_time(61)
+    assert run_terminal() is None
+    store.link.is_down = True
+    store.restart_after_crash()
+    agent.client = store.client
+    assert run_terminal() is None
+    store.link.is_down = False
+    store.coordinator.apply_change(UpdateOffers(("apple",), is_paused=False))
+    store.skip_time(61)
+    assert run_terminal() == "apple"
+
+
+def test_terminal_stays_with_an_agent_that_obeys_an_unsaved_recall(store, open_terminal):
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        for is_paused in (True, True, False, True):
+            store.coordinator.apply_change(UpdateOffers(("apple",), is_paused=is_paused))
+            with fail_writes():
+                store.skip_time(61)
+            decision_ids = [each.decision_id for each in terminal.select_offers(3)]
+            assert [each.startswith("t") for each in decision_ids] == [False] * (3 - is_paused)
+
+
+def test_checkout_does_not_wait_for_a_reply_that_arrives_in_small_parts(agent, tmp_path):
+    def slow_down_reply(handler):
+        def write_slowly(content):
+            for index in range(len(content)):
+                has_returned.wait(0.1)
+                handler.connection.sendall(content[index : index + 1])
+
+        if handler.path == api.DECISIONS_PATH:
+            handler.wfile = SimpleNamespace(write=write_slowly, flush=lambda: None, close=lambda: None, closed=True)
+
+    agent.on_request, has_returned = slow_down_reply, threading.Event()
+    with TerminalClient(agent.url, state_path=tmp_path / "terminal", timeout_s=0.5) as terminal:
+        wait_for_delivery(terminal)
+        decision = terminal.select_offer()
+        has_returned.set()
+    assert decision.decision_id.startswith("t")
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+@pytest.mark.parametrize("text", ["\u200eapple \u200b\nbre\xadad", *(f"apple{each}bread" for each in "\v\f\x85\u2028")])
+def test_javascript_terminal_reads_the_blocklist_like_the_agent(store, agent, tmp_path, text):
+    command = ["node", EXAMPLE_PATH, agent.url, tmp_path / "terminal.json"]
+    subprocess.check_output(command)
+    agent.is_down = True
+    (store.directory / "blocklist.txt").write_text(f"{text}\ncheese", encoding="utf-8")
+    store.run_for(1)
+    assert store.client.select_offer().offer_id is None
+    assert json.loads(subprocess.check_output(command))["offer_id"] is None

@@ -31,6 +31,7 @@ from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.view import ViewVersion
 
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
@@ -64,6 +65,7 @@ class Decider:
         self._decision_log = decision_log
         self._initial_catalogue = catalogue
         self._blocklist = blocklist
+        self.recall_version: ViewVersion | None = None
         self._latest_catalogue: LatestCatalogue | None = None
         self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
         self._next_learner_save_s = -math.inf
@@ -262,6 +264,7 @@ class Decider:
             previous, self._latest_catalogue = self._latest_catalogue, latest
             is_new = previous is None or latest.catalogue is not previous.catalogue
             if is_new and restrict_catalogue(self._get_catalogue(), latest.catalogue) is not self._restricted_catalogue:
+                self.recall_version = latest.version
                 self._apply_offers()
 
     def apply_blocklist(self) -> None:

@@ -37,6 +37,7 @@ from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import ProtocolError, StorageError
 from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.protocol.view import ViewVersion
 
 logger = logging.getLogger(__name__)
 
@@ -192,6 +193,11 @@ class StoreClient:
     def get_offers_revision(self) -> tuple[str, int]:
         """Return this process's ID, and a number that rises whenever the offers of `get_ranking` may have changed."""
         return self.get_save_progress().instance_id, self._decider.offers_revision
+
+    def get_recall_version(self) -> ViewVersion | None:
+        """Return the version of the last reply that changed the withheld offers before its view was saved."""
+        self._process.check_owner()
+        return self._decider.recall_version
 
     def get_status(self) -> StoreStatus:
         self._process.check_owner()

@@ -1,5 +1,4 @@
 import logging
-import os
 import signal
 import ssl
 from contextlib import ExitStack, suppress
@@ -7,7 +6,6 @@ from pathlib import Path
 
 import click
 
-from fedbandit.client import database
 from fedbandit.client.agent import api
 from fedbandit.client.agent.background_task import BackgroundTask
 from fedbandit.client.agent.server import AgentServer, load_token
@@ -19,6 +17,8 @@ from fedbandit.protocol.files import write_atomically
 logger = logging.getLogger(__name__)
 
 TOKEN_FILE_NAME = "agent-token"
+TOKEN_MARKER_NAME = "token-marker"
+"""Shows that the state directory has had a token, so that a missing one was deleted on purpose."""
 REGISTRY_SAVE_TIMEOUT_S = 5.0
 
 _FILE = click.Path(dir_okay=False, path_type=Path)
@@ -53,7 +53,7 @@ def command(
     if key_path is not None and certificate_path is None:
         raise click.UsageError("--tls-key needs --tls-certificate")
     tls_context = None if certificate_path is None else _create_tls_context(certificate_path, key_path)
-    backup_path, is_new_state = None, not os.path.exists(state_directory / database.FILE_NAME)
+    backup_path = None
     if token_path is None and not api.is_loopback_host(host):
         token_path, backup_path = state_directory / TOKEN_FILE_NAME, Path(f"{config_path}.{TOKEN_FILE_NAME}")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
@@ -74,7 +74,7 @@ def command(
         save_task = BackgroundTask("terminal-registry", terminals.save_ids, REGISTRY_SAVE_TIMEOUT_S)
         save_task.start_thread()
         stack.callback(save_task.stop_thread, REGISTRY_SAVE_TIMEOUT_S)
-        token = None if token_path is None else _load_or_restore_token(token_path, backup_path, is_new_state)
+        token = None if token_path is None else _load_or_restore_token(token_path, backup_path)
         with AgentServer(client, host, port, token, tls_context, terminals) as server:
             click.echo(f"The agent of store {config.store_id} listens on {server.url}")
             if token_path is not None:
@@ -82,14 +82,23 @@ def command(
             server.serve_forever()
 
 
-def _load_or_restore_token(path: Path, backup_path: Path | None, is_new_state: bool) -> str:
+def _load_or_restore_token(path: Path, backup_path: Path | None) -> str:
     """The copy in `backup_path` outlives a deleted state directory. Deleting only `path` draws a new token."""
     if backup_path is None:
         return load_token(path)
-    if is_new_state and not path.exists() and backup_path.exists():
-        write_atomically(path, backup_path.read_bytes())
+    marker_path = path.with_name(TOKEN_MARKER_NAME)
+    if not path.exists() and not marker_path.exists() and backup_path.exists():
+        try:
+            write_atomically(path, backup_path.read_bytes())
+        except OSError as error:
+            logger.warning("cannot write %s, so the token is only in %s: %s", path, backup_path, error)
+            return load_token(backup_path)
+    if not path.exists():
+        with suppress(OSError):  # A full disk would otherwise keep the replaced token in the copy.
+            backup_path.unlink()
     token = load_token(path)
     try:
+        marker_path.touch(mode=0o600)
         write_atomically(backup_path, path.read_bytes())
     except OSError as error:
         logger.warning("cannot write %s, so deleting the state directory changes the token: %s", backup_path, error)

@@ -32,7 +32,7 @@ REFRESH_INTERVAL_S = 1.0
 
 
 class _OlderViewError(AgentError):
-    """The agent's `view_version` is below the terminal's."""
+    """The agent's `view_version` or `catalogue_version` is below the terminal's."""
 
 
 class AgentLink:
@@ -110,9 +110,10 @@ class AgentLink:
             self.error = str(error)
 
     def _refresh_ranking(self, connection: HTTPConnection, headers: dict[str, str] | None = None) -> api.Ranking:
-        start_s, known_version = read_uptime_s(), self.dated_ranking.ranking.catalogue_version
+        start_s, known = read_uptime_s(), self.dated_ranking.ranking
         ranking = self._endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking, headers)
-        _check_version(ranking.view_version, known_version)
+        _check_version(ranking.view_version, known.view_version)
+        _check_version(ranking.catalogue_version, known.catalogue_version)
         with self._ranking_lock:
             previous = self.dated_ranking.ranking
             if not ranking.is_older_than(previous):  # A checkout's refresh can overtake the regular one.

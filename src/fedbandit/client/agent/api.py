@@ -124,11 +124,15 @@ class Ranking(msgspec.Struct, frozen=True):
     """For a holdout, once all of `offers` have ended or are withheld."""
     allowed_offers: AllowedOffers | msgspec.UnsetType = msgspec.UNSET
     """Only a terminal sets it, while its agent has an older view. Its ends count from this ranking's request."""
+    recall_version: ViewVersion | None = None
+    """Above `view_version` while the agent obeys recalls from a view that it has not saved."""
 
     @property
     def catalogue_version(self) -> ViewVersion | None:
         """The newest version whose recalls this ranking obeys."""
-        return self.view_version if self.allowed_offers is msgspec.UNSET else self.allowed_offers.catalogue_version
+        if self.allowed_offers is not msgspec.UNSET:
+            return self.allowed_offers.catalogue_version
+        return max(filter(None, (self.view_version, self.recall_version)), default=None)
 
     @property
     def all_offers(self) -> list[RankedOffer]:

@@ -13,12 +13,12 @@ from http.client import HTTPConnection
 
 from fedbandit.client.agent import api
 from fedbandit.client.agent.connection import AgentEndpoint, AgentError
+from fedbandit.client.agent.deadline import limit_duration
 from fedbandit.client.agent.report_queue import ReportQueue
 from fedbandit.protocol.clock import read_uptime_s
 
 LOCK_TIMEOUT_S = 1.0
 """For other threads than a checkout's. A signal handler that closes the terminal can interrupt the lock's holder."""
-_MIN_SOCKET_TIMEOUT_S = 0.001
 
 
 class DecisionChannel:
@@ -75,18 +75,15 @@ class DecisionChannel:
         checkout_id = f"c{self._stream_id}-{self._checkout_count}"
         headers = {api.CHECKOUT_ID_HEADER: checkout_id}
         try:
-            connection.sock.settimeout(self._timeout_s)
-            if isinstance(checkout, api.ReceiptCheckout):
-                receipt = self._endpoint.send_request(connection, api.RECEIPTS_PATH, checkout, api.Receipt, headers)
-            else:
-                reply = self._endpoint.send_request(
-                    connection, api.DECISIONS_PATH, checkout, api.DecisionReply, headers
-                )
-                receipt = reply.convert_to_receipt()
-            if connection.sock is not None:
-                remaining_s = self._last_use_s + self._timeout_s - read_uptime_s()
-                connection.sock.settimeout(max(_MIN_SOCKET_TIMEOUT_S, remaining_s))
-            check_reply(receipt, connection)
+            with limit_duration(connection, self._timeout_s):
+                if isinstance(checkout, api.ReceiptCheckout):
+                    receipt = self._endpoint.send_request(connection, api.RECEIPTS_PATH, checkout, api.Receipt, headers)
+                else:
+                    reply = self._endpoint.send_request(
+                        connection, api.DECISIONS_PATH, checkout, api.DecisionReply, headers
+                    )
+                    receipt = reply.convert_to_receipt()
+                check_reply(receipt, connection)
         except BaseException:
             self._queue.add_report(api.Report(checkout_id))
             self._stream_id = secrets.token_hex(12)

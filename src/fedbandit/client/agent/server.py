@@ -119,7 +119,7 @@ def _resolve_id(client: StoreClient, decision_id: str) -> str:
 def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
     if (terminal_id := request.get_terminal_id()) is not None and request.terminals is not None:
         request.terminals.record_contact(terminal_id)
-    offers_revision = client.get_offers_revision()
+    offers_revision, recall_version = client.get_offers_revision(), client.get_recall_version()
     status, blocklist_path = client.get_status(), str(client.state_directory / blocklist.FILE_NAME)
     store_tag = compute_store_tag(status.store_id)
     return api.Ranking(
@@ -132,6 +132,7 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
         status.storage_error,
         offers_revision,
         client.get_substitute_offers(),
+        recall_version=recall_version,
     )
 
 
