@@ -250,7 +250,9 @@ def test_restart_loads_the_last_saved_snapshot(tmp_path_factory, steps):
                 raise StorageError("timeout")
 
     def open_writer():
-        writer = StateWriter(directory, FaultyDatabase(directory), CopyDetector(directory), is_threaded=False)
+        writer = StateWriter(
+            create_config(), directory, FaultyDatabase(directory), CopyDetector(directory), is_threaded=False
+        )
         loaded = writer.load_records()
         assert list(loaded.decode_rows(Table.KEY_CHARGES, int)) == [saved_rows[key] for key in sorted(saved_rows)]
         return writer

@@ -7,13 +7,16 @@ from dataclasses import dataclass
 import pytest
 from msgspec.structs import replace
 
+from fedbandit.client.recall_file import RecallFile
 from fedbandit.client.transport import TransportError
+from fedbandit.client.views import LatestCatalogue
 from fedbandit.coordinator.changes import UpdateOffers
 from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, ViewReply
-from tests.client.harness import START_S, Coordinator, ManualClock, Store, fail_writes
+from fedbandit.protocol.view import ViewVersion
+from tests.client.harness import CATALOGUE, START_S, Coordinator, ManualClock, Store, create_config, fail_writes
 from tests.client.holding_link import HoldingLink
 
 MAX_RECALL_DELAY_S = 30
@@ -128,3 +131,40 @@ def test_unsaved_catalogue_restricts_dates_and_adds_nothing(tmp_path, seed):
         served_ids = {each.offer_id for each in store.client.get_ranking()}
         assert served_ids == find_active_ids(saved) & find_active_ids(latest)
         store.clock.advance_time(1_000)
+
+
+@pytest.mark.parametrize(
+    "max_file_bytes",
+    [
+        pytest.param(4_096, id="full"),
+        pytest.param(0, id="read-only", marks=pytest.mark.xfail(raises=AssertionError, reason="no write succeeds")),
+    ],
+)
+def test_recall_that_no_commit_has_saved_survives_an_offline_restart(store, max_file_bytes):
+    version = store.status.view_version
+    store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+    with fail_writes(max_file_bytes):
+        store.skip_time(61)
+    store.link.is_down = True
+    for _ in range(2):
+        store.restart_after_crash()
+        decision = store.client.select_offer(["bread"])
+        assert (decision.offer_id, decision.view_version) == (None, version)
+    store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=False))
+    for store.link.is_down in (False, True):
+        store.restart_after_crash()
+        assert store.client.select_offer(["bread"]).offer_id == "bread"
+
+
+def test_recall_file_that_is_damaged_or_of_another_chain_is_ignored(tmp_path):
+    latest, recall_file = LatestCatalogue(ViewVersion(1, 2), CATALOGUE), RecallFile(tmp_path, create_config())
+    recall_file.save_catalogue(latest, is_durable=False)
+    assert recall_file.load_catalogue() == latest
+    for config in (create_config(ca_certificate="other"), create_config(store_id="other")):
+        assert RecallFile(tmp_path, config).load_catalogue() is None
+    (path,) = tmp_path.iterdir()
+    content = path.read_bytes().rstrip(b"\0") + bytes(8)
+    for index, byte in enumerate(content):
+        for damaged in (content[:index], content[:index] + bytes([byte ^ 1]) + content[index + 1 :]):
+            path.write_bytes(damaged)
+            assert recall_file.load_catalogue() in (None, latest)

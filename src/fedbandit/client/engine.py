@@ -144,6 +144,7 @@ class Engine:
         if self._is_durable_commit_due:  # The recovered records can hold a seal, which needs a new marker.
             dependencies.copy_detector.expire_marker()
         view = load_view(saved)
+        uncommitted_catalogue = None if self._database is None else self._database.recall_file.load_catalogue()
         dependencies.blocklist.reload_file()
         is_threaded = dependencies.is_threaded
         self._blocklist_task = FileTask("fedbandit-blocklist", self._reload_blocklist, is_threaded=is_threaded)
@@ -174,7 +175,7 @@ class Engine:
             ),
             timeline=self._timeline,
             view=view,
-            latest_catalogue=load_latest_catalogue(saved, view),
+            latest_catalogue=load_latest_catalogue(saved, view, uncommitted_catalogue),
             unsaved=self._unsaved,
             discard_evidence=self._discard_evidence,
         )
@@ -373,6 +374,7 @@ class Engine:
                     self._unsaved,
                     on_wait,
                     is_durable=self._is_durable_commit_due,
+                    latest_catalogue=self.synchronizer.latest_catalogue,
                     saves_charges=grant_state != self._saved_grant_state,
                 )
             except StorageError as error:

@@ -17,8 +17,11 @@ from fedbandit.client.copy_detector import CopyDetector
 from fedbandit.client.database import FILE_NAME, Database
 from fedbandit.client.file_task import QUICK_IO_TIMEOUT_S
 from fedbandit.client.overflow_file import OverflowFile
+from fedbandit.client.recall_file import RecallFile
 from fedbandit.client.records import Records, Section, Table
+from fedbandit.client.views import LatestCatalogue
 from fedbandit.protocol.errors import StorageError
+from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.worker import Worker
 
 T = TypeVar("T")
@@ -32,11 +35,20 @@ DISK_TIMEOUT_S = 15.0
 class StateWriter:
     """Not thread-safe. Failures raise `StorageError`."""
 
-    def __init__(self, directory: Path, database: Database, copy_detector: CopyDetector, *, is_threaded: bool) -> None:
+    def __init__(
+        self,
+        config: StoreConfig,
+        directory: Path,
+        database: Database,
+        copy_detector: CopyDetector,
+        *,
+        is_threaded: bool,
+    ) -> None:
         self._path = directory.absolute() / FILE_NAME
         self._database, self._copy_detector = database, copy_detector
         self._overflow = OverflowFile(directory)
         self.charge_backup = ChargeBackup(database, directory)
+        self.recall_file = RecallFile(directory, config)
         self._database_worker = Worker("fedbandit-database", is_threaded=is_threaded)
         self._overflow_worker = Worker("fedbandit-overflow", is_threaded=is_threaded)
         self._committed_number = self._snapshot_number = self._timeout_count = 0
@@ -71,13 +83,25 @@ class StateWriter:
         return self._run_call(self._database.checkpoint_log, on_wait)
 
     def commit_records(
-        self, unsaved: Records, on_wait: OnWait, *, is_durable: bool, saves_charges: bool = False
+        self,
+        unsaved: Records,
+        on_wait: OnWait,
+        *,
+        is_durable: bool,
+        latest_catalogue: LatestCatalogue | None = None,
+        saves_charges: bool = False,
     ) -> None:
         """Remove the committed rows from `unsaved`, which keeps what `on_wait` has added."""
 
         def commit_snapshot() -> None:
-            self._copy_detector.create_marker(snapshot)
-            self._database.commit_records(snapshot, is_durable=is_durable)
+            is_committed = False
+            try:
+                self._copy_detector.create_marker(snapshot)
+                self._database.commit_records(snapshot, is_durable=is_durable)
+                is_committed = True
+            finally:
+                if latest_catalogue is not None:
+                    self.recall_file.save_catalogue(latest_catalogue, is_durable=not is_committed)
             self._copy_detector.delete_expired_markers()
             if saves_charges:
                 self.charge_backup.save_charges()

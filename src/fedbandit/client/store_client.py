@@ -105,7 +105,7 @@ class StoreClient:
         )
         self._database = self.database_class(state_directory)
         copy_detector = self._dependencies.copy_detector
-        self._writer = StateWriter(state_directory, self._database, copy_detector, is_threaded=start_thread)
+        self._writer = StateWriter(config, state_directory, self._database, copy_detector, is_threaded=start_thread)
         try:
             self._engine = self._load_engine(config, state_directory)
         except BaseException:

@@ -83,8 +83,12 @@ def load_view(saved: Records) -> DecodedView | None:
     return decode_view(View(record.version, 0.0, catalogue, estimates), None, record.confirmed_s)
 
 
-def load_latest_catalogue(saved: Records, view: DecodedView | None) -> LatestCatalogue | None:
-    latest = saved.decode_section(Section.LATEST_CATALOGUE, LatestCatalogue)
-    if view is not None and (latest is None or latest.version <= view.version):
-        return LatestCatalogue(view.version, view.catalogue)
-    return latest
+def load_latest_catalogue(
+    saved: Records, view: DecodedView | None, uncommitted: LatestCatalogue | None
+) -> LatestCatalogue | None:
+    candidates = (
+        None if view is None else LatestCatalogue(view.version, view.catalogue),
+        saved.decode_section(Section.LATEST_CATALOGUE, LatestCatalogue),
+        uncommitted,
+    )
+    return max(filter(None, candidates), key=lambda each: each.version, default=None)
