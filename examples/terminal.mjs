@@ -25,6 +25,9 @@ export class Terminal {
   #terminalId = drawHex(12);
   #ranking = { offers: [], view_version: null, requestedS: 0 };
   #savedVersion; // Undefined while a restart would find no ranking.
+  #lastSave = Promise.resolve();
+  #queuedSave;
+  #rankingSave; // Resolves once the latest revision is saved, or after `timeoutMs`.
   #queuedReports = [];
   #deliveries = []; // Batches that the agent has taken, until it has synced them.
   #saveProgress = {};
@@ -47,6 +50,7 @@ export class Terminal {
       throw new TypeError("customerKey must be a non-empty string, null or undefined");
     }
     const decision = (this.isConnected && (await this.#requestDecision(customerKey))) || this.#selectFromRanking();
+    await this.#rankingSave;
     const isUnsaved = this.#savedVersion !== undefined && isOlder(this.#savedVersion, decision.view_version);
     return isUnsaved ? { ...decision, view_version: this.#savedVersion } : decision;
   }
@@ -60,22 +64,13 @@ export class Terminal {
     return true;
   }
 
-  // Call it every second, also while `synchronizeAgent` waits. It returns whether the state is on disk.
+  // Call it every second, also while `synchronizeAgent` waits. It resolves to whether the state is on disk. Calls
+  // during a write share the next one.
   saveState() {
-    const { statePath } = this.#options;
-    if (!statePath) return false;
-    const [ranking, measuredAgeS] = [this.#ranking, uptime() - this.#ranking.requestedS];
-    const unixTimeS = ranking.restoredUnixTimeS ?? Date.now() / 1000 - measuredAgeS;
-    const reports = [...this.#deliveries.flatMap((each) => each.reports), ...this.#queuedReports];
-    const state = { terminalId: this.#terminalId, ranking, measuredAgeS, unixTimeS, reports };
-    try {
-      writeAtomically(statePath, JSON.stringify(state));
-    } catch (error) {
-      console.error(`cannot write ${statePath}: ${error.message}`);
-      return false;
-    }
-    this.#savedVersion = ranking.view_version;
-    return true;
+    return (this.#queuedSave ??= this.#lastSave = this.#lastSave.then(() => {
+      this.#queuedSave = undefined;
+      return this.#writeState();
+    }));
   }
 
   // Call it every second, once the last call has returned. The agent times its seals by the refreshes, so it only
@@ -97,13 +92,31 @@ export class Terminal {
     const departure = this.#callAgent("/v2/departures", {}, BACKGROUND_TIMEOUT_MS, headers).catch((error) => {
       console.error(`cannot send the departure: ${error.message}`);
     });
-    const isKept = () => this.saveState() || this.#hasAgentWrittenAll();
+    const isKept = async () => (await this.saveState()) || this.#hasAgentWrittenAll();
     await this.#runningDelivery;
-    while ((await this.#startDelivery()) && uptime() < endS && (this.#queuedReports.length || !isKept())) {
+    while ((await this.#startDelivery()) && uptime() < endS && (this.#queuedReports.length || !(await isKept()))) {
       await sleep(100);
     }
     await departure;
-    if (!isKept()) throw new Error("reports are lost, because neither this terminal nor the agent has saved them");
+    if (await isKept()) return;
+    throw new Error("reports are lost, because neither this terminal nor the agent has saved them");
+  }
+
+  async #writeState() {
+    const { statePath } = this.#options;
+    if (!statePath) return false;
+    const [ranking, measuredAgeS] = [this.#ranking, uptime() - this.#ranking.requestedS];
+    const unixTimeS = ranking.restoredUnixTimeS ?? Date.now() / 1000 - measuredAgeS;
+    const reports = [...this.#deliveries.flatMap((each) => each.reports), ...this.#queuedReports];
+    const state = { terminalId: this.#terminalId, ranking, measuredAgeS, unixTimeS, reports };
+    try {
+      await writeAtomically(statePath, JSON.stringify(state));
+    } catch (error) {
+      console.error(`cannot write ${statePath}: ${error.message}`);
+      return false;
+    }
+    this.#savedVersion = ranking.view_version;
+    return true;
   }
 
   async #requestDecision(customerKey) {
@@ -178,7 +191,8 @@ export class Terminal {
     const isOvertaken = instanceId === previousRevision?.[0] && number < previousRevision[1];
     if (isOvertaken || isOlder(reply.view_version, previous.view_version)) return;
     this.#ranking = { ...reply, offers: [...reply.offers, ...reply.substitute_offers], requestedS };
-    if (describeRevision(reply) !== describeRevision(previous)) this.saveState();
+    if (describeRevision(reply) === describeRevision(previous)) return;
+    this.#rankingSave = Promise.race([this.saveState(), sleep(this.#options.timeoutMs, false, { ref: false })]);
   }
 
   // Resolves to false after a failure. Concurrent calls share one delivery.
@@ -289,20 +303,16 @@ function readBlocklist(path) {
   }
 }
 
-function syncFile(path, flags) {
-  const descriptor = fs.openSync(path, flags);
-  try {
-    fs.fsyncSync(descriptor);
-  } finally {
-    fs.closeSync(descriptor);
-  }
+async function syncFile(path, flags) {
+  const file = await fs.promises.open(path, flags);
+  await file.sync().finally(() => file.close());
 }
 
-function writeAtomically(path, text) {
-  fs.writeFileSync(`${path}.tmp`, text, { mode: 0o600 });
-  syncFile(`${path}.tmp`, "r+");
-  fs.renameSync(`${path}.tmp`, path);
-  if (process.platform !== "win32") syncFile(dirname(path), "r");
+async function writeAtomically(path, text) {
+  await fs.promises.writeFile(`${path}.tmp`, text, { mode: 0o600 });
+  await syncFile(`${path}.tmp`, "r+");
+  await fs.promises.rename(`${path}.tmp`, path);
+  if (process.platform !== "win32") await syncFile(dirname(path), "r");
 }
 
 if (process.argv[1] && fs.realpathSync(process.argv[1]) === fileURLToPath(import.meta.url)) {

@@ -1,7 +1,9 @@
 """A real terminal and agent, whose store saves and synchronizes only when the test runs its steps."""
 
 import json
+import os
 import resource
+import select
 import shutil
 import subprocess
 import threading
@@ -536,3 +538,19 @@ def test_javascript_terminal_reads_the_blocklist_like_the_agent(store, agent, tm
     store.run_for(1)
     assert store.client.select_offer().offer_id is None
     assert json.loads(subprocess.check_output(command))["offer_id"] is None
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+def test_javascript_checkout_does_not_wait_for_a_hung_disk(store, agent, tmp_path):
+    command, saved_version = ["node", EXAMPLE_PATH, agent.url, tmp_path / "terminal"], store.status.view_version
+    subprocess.check_output(command)
+    store.coordinator.apply_change(UpdateOffers(("apple", "bread"), is_paused=True))
+    store.skip_time(61)
+    os.mkfifo(tmp_path / "terminal.tmp")  # Opening it blocks.
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            assert select.select([process.stdout], [], [], 60)[0]
+            decision = json.loads(process.stdout.readline())
+        finally:
+            process.kill()
+    assert (decision["offer_id"], tuple(decision["view_version"])) == ("cheese", saved_version)
