@@ -91,6 +91,11 @@ def read_table(
             titles = " and ".join(repr(header[index]) for index in column_indexes)
             raise InputError(f"{path}, line {header_line_number}: columns {titles} both mean {name}; keep one")
     used = {name: column_indexes[0] for name, column_indexes in indexes.items()}
+    if len(header) - 1 in used.values() and header[-1].endswith(tuple(_DELIMITERS)):
+        raise InputError(
+            f"{path}, line {header_line_number}: the delimiter is {delimiter!r}, but the header ends with "
+            f"{header[-1][-1]!r}; delete that from the end of every line"
+        )
     table = Table(path, ignored_columns=[title for i, title in enumerate(header) if title and i not in used.values()])
     table.lines_above_header = lines[:header_index]
     for line_number, line in enumerate(table.lines_above_header, 1):
