@@ -23,8 +23,3 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 - "Chance best" can exceed 99% beside intervals that overlap widely.
 - Revoked stores still count in a segment's weight in the chain's ranking.
-
-## The way back
-
-- After changes of the renewal period, the way back raised `period_index` from 2 to 5, because the converted records have no times.
-  The stores' own periods should still bind.

@@ -20,12 +20,16 @@ from fedbandit.coordinator.changes import (
     RetireOffers,
     RevokePreviousTokens,
     RotateStoreTokens,
+    SetBudgets,
     SetStoreToken,
     UpsertOffers,
     UpsertStores,
 )
 from fedbandit.coordinator.commands import ApplyChange
+from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.genesis import decode_state
 from fedbandit.coordinator.operator_records import ChangeRecords
+from fedbandit.coordinator.settings import encode_settings
 from fedbandit.coordinator.store_api import UPGRADE_REQUIRED
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message, load_toml
@@ -171,3 +175,26 @@ def test_offer_is_paused_for_a_release_that_cannot_limit_it(monkeypatch):
     convert_offer = runpy.run_path(str(CONVERTER_PATH))["convert_offer"]
     assert convert_offer({"offer_id": "tea", "prior_rate": 0.1}) == {"offer_id": "tea"}
     assert convert_offer({"offer_id": "tea", "segments": ["city"]}) == {"offer_id": "tea", "is_paused": True}
+
+
+@pytest.mark.parametrize("renewals_ms", [(None, 7_000), (7_000, 90_000), (7_000, 0), (13_000, 7_000, 11_000)])
+def test_converted_backup_keeps_the_period_index_after_changes_of_the_renewal_period(tmp_path, renewals_ms):
+    coordinator, converted_path = InMemoryCoordinator(renewals_ms[0]), tmp_path / "converted.sqlite"
+    state, records = decode_state(coordinator.create_backup()), ChangeRecords(tmp_path / "changes.sqlite")
+    enrolment = UpsertStores((Enrolment("new", "city", bytes(32), 1, renewals_ms[0]),))
+    for index, change in enumerate([enrolment, *(SetBudgets(("a", "new"), None, each) for each in renewals_ms[1:])]):
+        coordinator.advance_time(30)
+        records.add_change(str(index), ChangePosition(1, 1), change)
+        coordinator.apply_change(change, str(index))
+        records.confirm_change(str(index), coordinator.state.change_receipts[str(index)])
+    records.save_settings(encode_settings(capture_settings(coordinator.state), "chain"))
+    coordinator.advance_time(20)
+    subprocess.check_call([sys.executable, CONVERTER_PATH, records.path, converted_path])
+    converter = runpy.run_path(str(CONVERTER_PATH.with_name("convert_backup.py")))
+    converter["apply_converted_changes"](state, converted_path)
+    converter["copy_period_indexes"](state, records.path, coordinator.state.time_ms)
+    assert state.change_count == coordinator.state.change_count
+    for store_id, expected in coordinator.state.accounts.items():
+        account = state.accounts[store_id]
+        released_index = account.period_offset + coordinator.state.count_renewals(account.renewal_ms)
+        assert released_index == coordinator.state.get_period_index(expected)

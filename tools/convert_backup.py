@@ -1,0 +1,85 @@
+"""Writes a backup for release 0.2 with the converted changes and each store's current budget period.
+
+That release would repeat a change of the renewal period at the backup's time, and so shift the period's index.
+Run it with that release's Python, after convert_changes.py.
+"""
+
+import argparse
+import contextlib
+import sqlite3
+import time
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from fedbandit.coordinator.admin.backup_file import decode_backup, encode_backup
+from fedbandit.coordinator.changes import Change
+from fedbandit.coordinator.genesis import decode_state, encode_state
+from fedbandit.coordinator.operator_commands import apply_change
+from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.protocol.errors import FedbanditError, InputError
+from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.replication.checksums import verify_checksum
+
+ACCOUNT_FIELD_INDEXES = {"store_id": 0, "renewal_ms": 5, "period_index": 6, "period_offset": 20, "period_origin_ms": 28}
+"""In an `Account` of release 0.3."""
+
+
+def read_rows(path: Path, query: str) -> list[Any]:
+    with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as connection:
+        return connection.execute(query).fetchall()
+
+
+def apply_converted_changes(state: CoordinatorState, path: Path) -> None:
+    """Afterwards the state's position follows all of them, so a restore repeats none."""
+    backup_position = last_position = (state.version.epoch, state.change_count)
+    for epoch, count, encoded in read_rows(path, "SELECT epoch, change_count, change FROM changes ORDER BY rowid"):
+        if (epoch, count) >= backup_position:
+            last_position = max(last_position, (epoch, count + 1))
+            try:
+                apply_change(state, msgspec.json.decode(encoded, type=Change))
+            except InputError as error:
+                print(f"Omitted {encoded.decode()[:200]}: {error}")
+    state.version, state.change_count = ViewVersion(last_position[0], state.version.position), last_position[1]
+
+
+def copy_period_indexes(state: CoordinatorState, path: Path, time_ms: int) -> None:
+    """Give each account the period index that the newest copy of the settings in `path` gives it at `time_ms`."""
+
+    def count_renewals(renewal_ms: int | None, origin_ms: int = 0) -> int:
+        return (time_ms - state.created_ms - origin_ms) // renewal_ms if renewal_ms else 0
+
+    if not (rows := read_rows(path, "SELECT content FROM settings ORDER BY epoch DESC LIMIT 1")):
+        raise InputError(f"{path} has no copy of the settings")
+    _, _, settings = msgspec.msgpack.decode(verify_checksum(rows[0][0], str(path)))
+    for fields in settings["accounts"]:
+        store_id, renewal_ms, charged_index, offset, origin_ms = (fields[i] for i in ACCOUNT_FIELD_INDEXES.values())
+        if (account := state.accounts.get(store_id)) is not None:
+            period_index = max(charged_index, offset + count_renewals(renewal_ms, origin_ms))
+            state.accounts[store_id] = replace(account, period_offset=period_index - count_renewals(account.renewal_ms))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("backup_path", type=Path)
+    parser.add_argument("original_changes_path", type=Path)
+    parser.add_argument("converted_changes_path", type=Path)
+    parser.add_argument("output_path", type=Path, help="a new file")
+    arguments = parser.parse_args()
+    try:
+        cluster_id, snapshot_state = decode_backup(arguments.backup_path.read_bytes(), arguments.backup_path)
+        state = decode_state(snapshot_state)
+        apply_converted_changes(state, arguments.converted_changes_path)
+        copy_period_indexes(state, arguments.original_changes_path, round(time.time() * 1000))
+        arguments.output_path.touch(exist_ok=False)
+        write_atomically(arguments.output_path, encode_backup(cluster_id, encode_state(state)))
+    except (FedbanditError, OSError, sqlite3.Error, msgspec.DecodeError) as error:
+        parser.error(f"cannot convert {arguments.backup_path}: {error}")
+    print(f"Wrote {arguments.output_path}.")
+
+
+if __name__ == "__main__":
+    main()
