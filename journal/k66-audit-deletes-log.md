@@ -8,3 +8,4 @@
 - **Fix.** `database_reader.py` opens the file and its shared index read-only, and repeats a read that overlaps a restart of
   the log. A plain `mode=ro` is not enough: without the locks it truncates the index that the store has mapped.
 - **Test.** `test_state_files.py`.
+- **Cost.** A read fails if a checkpoint overlaps each of its five attempts.

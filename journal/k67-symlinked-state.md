@@ -4,3 +4,4 @@
 - **Cause.** The store looked for the log beside the link.
 - **Fix.** Resolve the link.
 - **Tests.** `test_storage.py`.
+- **Cost.** One `realpath` per connection and reader.

@@ -6,3 +6,4 @@
 - **Fix.** Control characters mark a file as not UTF-8, lines and IDs are normalized, and a dangling link is unreadable. A
   dangling link to the directory counts only once a list was seen there, so that a deleted state withholds nothing.
 - **Test.** `test_withholding.py`, with a property over appended lines.
+- **Cost.** A line also withholds the IDs that differ from it only in invisible characters.

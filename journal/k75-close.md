@@ -5,3 +5,4 @@
 - **Fix.** `close()` releases that lock while the background thread saves, and waits at most 60 s. An interrupted
   `record_outcome` raises `ClosedError`. A child closes its clients after its last non-daemon thread.
 - **Test.** `test_process_hooks.py` closes the client at successive calls within a checkout.
+- **Cost.** `close()` takes 60 s on a hung disk.

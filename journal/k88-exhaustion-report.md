@@ -5,3 +5,4 @@
   left. One keyed checkout counted for ever.
 - **Fix.** One function gives the cost of the next plan and of its start. Only the last 1,000 checkouts count.
 - **Test.** `test_budget.py`.
+- **Cost.** The state keeps the number of the last keyed checkout.

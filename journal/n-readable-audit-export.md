@@ -4,3 +4,4 @@
 - **Cause.** It used the default mode, although it includes increments that never left the store.
 - **Fix.** A regular file gets mode 0600.
 - **Test.** `test_audit.py`.
+- **Cost.** An auditor with another account needs a `chmod`.
