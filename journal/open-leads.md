@@ -6,11 +6,6 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 - Never run: etcd 3.5 to 3.7, which neither Debian 12 nor conda-forge provided, and arm64.
 
-## Clients
-
-- With 1,000 offers, one recall was missing after 130 s on a 64 kbit/s link that worked for 10 s in every 30. A recall sends the whole
-  catalogue, here 95 kB, and such a link carries 80 kB at a time. A fix needs a smaller or resumable reply, and was not tried.
-
 ## Learning
 
 - A window that was lengthened under 0.2.0, just before the upgrade, left a true 18% at 1% to 8.5% for 32 hours.

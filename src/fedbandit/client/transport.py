@@ -12,8 +12,9 @@ import select
 import socket
 import ssl
 import time
+import zlib
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from typing import Any, Protocol, cast, runtime_checkable
 
 from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT
@@ -84,6 +85,8 @@ class HttpsTransport:
         self._connection: HttpsConnection | None = None
         self._requested_url = ""
         self._substitute_count = 0
+        self._has_lost_reply = False
+        """A reply has ended early, so later ones are requested compressed. For all stores that would slow a storm."""
         self._link_times = LinkTimes()
         self._hedge_urls: list[str] = []
         """Empty for the aggregator, whose batches are too large and too slow to send twice."""
@@ -139,7 +142,9 @@ class HttpsTransport:
 
         def start_attempt(replica_url: str, connection: HttpsConnection | None = None) -> HttpsConnection:
             connection = connection or HttpsConnection(replica_url, self._tls_context)
-            connection.start_request(path, self._token, body, address_timeout_s=timeout_s / 2)
+            connection.start_request(
+                path, self._token, body, address_timeout_s=timeout_s / 2, accepts_deflate=self._has_lost_reply
+            )
             return connection
 
         kept = self._connection
@@ -174,12 +179,23 @@ class HttpsTransport:
         reader = _ReplyReader(connection, timeout_s + 2 * self._link_times.round_trip_s, on_wait)
         response = http.client.HTTPResponse(cast(socket.socket, reader))
         response.begin()
+        had_lost_reply, self._has_lost_reply = self._has_lost_reply, True
         body = b"".join(iter(functools.partial(response.read, io.DEFAULT_BUFFER_SIZE), b""))
         if response.length:
             raise TransportError(f"the connection closed {response.length} bytes before the end of the reply")
+        self._has_lost_reply = had_lost_reply
         if response.will_close:
             self.close()
-        return response.status, body
+        return response.status, _decompress_body(body) if response.getheader("content-encoding") == "deflate" else body
+
+
+def _decompress_body(body: bytes) -> bytes:
+    decompressor = zlib.decompressobj()
+    with suppress(zlib.error):
+        content = decompressor.decompress(body, MAX_REPLY_BYTES)
+        if decompressor.eof:
+            return content
+    raise TransportError(f"the compressed reply is damaged or exceeds {MAX_REPLY_BYTES} bytes")
 
 
 def _advance_attempts(request: HedgedRequest[HttpsConnection], *, waits_for_reply: bool) -> HttpsConnection | None:

@@ -13,6 +13,7 @@ import os
 import pkgutil
 import socket
 import time
+import zlib
 from collections import Counter
 from collections.abc import Mapping
 
@@ -48,6 +49,7 @@ MAX_FORWARDED_COUNT = 4_096
 MAX_REQUESTS_PER_TOKEN = 8
 FLOOD_DELAY_S = 1.0
 """A token above its limit waits this long for its refusal, which slows a client that ignores Retry-After."""
+MIN_COMPRESSED_BYTES = 4_096
 MAX_AUTHORIZED_BODY_BYTES = 128 * 1024 * 1024
 
 _MESSAGE_HEADERS = [("content-type", CONTENT_TYPE)]
@@ -81,6 +83,7 @@ class Ingress:
         self._forwarded: dict[int, tuple[HTTPProtocol, bytes | HttpRequest]] = {}
         """For each request, its protocol, and either the token hash of a parsed request or the `HttpRequest`."""
         self._held_ids: set[int] = set()
+        self._deflate_protocols: set[HTTPProtocol] = set()
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
         self._refusal_counts: Counter[int] = Counter()
@@ -142,6 +145,8 @@ class Ingress:
             return
         self._forward(parser(token_hash, body), protocol, token_hash)
         self._request_counts[token_hash] = count + 1
+        if scope.headers.get("accept-encoding") == "deflate":
+            self._deflate_protocols.add(protocol)
 
     def _forward_unparsed(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
         _check_body_length(scope, MAX_AUTHORIZED_BODY_BYTES)
@@ -168,6 +173,9 @@ class Ingress:
         if isinstance(context, bytes):
             if count := self._request_counts.pop(context) - 1:
                 self._request_counts[context] = count
+            if protocol in self._deflate_protocols:
+                self._deflate_protocols.remove(protocol)
+                response = _compress_response(response)
         elif response.status == CONTINUE_STATUS:
             self._body_readers.add(task := asyncio.create_task(self._forward_with_body(protocol, context)))
             task.add_done_callback(self._body_readers.discard)
@@ -180,6 +188,13 @@ class Ingress:
             self._refuse_request(protocol, encode_json_refusal(refusal))
         else:
             self._forward(replace(request, body=body), protocol, request)
+
+
+def _compress_response(response: Response) -> Response:
+    if len(response.body) < MIN_COMPRESSED_BYTES:
+        return response
+    headers = [*(response.headers or _MESSAGE_HEADERS), ("content-encoding", "deflate")]
+    return Response(response.status, zlib.compress(response.body, level=1), headers)
 
 
 def _write_response(protocol: HTTPProtocol, response: Response) -> None:
