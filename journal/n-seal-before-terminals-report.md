@@ -21,5 +21,13 @@ cut off and holds a redemption. It must seal at some time in the first case, and
 escape this: the next increment is sealed while the terminal is still silent. A correction would noise and charge the same decisions
 twice. Waiting for a backlog, or discarding because of one, would show outcomes in the time of an upload.
 
-A longer limit is possible, and would cover a night. It was not chosen: every terminal that crashes without `state_path` would then
-delay a launch's uploads by that limit. That cost in regret was not measured.
+**A limit of 16 hours** would cover a night, and was tried. The table has the simulated regret per store on `launch-day` with 1,000 stores,
+as the mean of four seeds, if some stores cannot seal for one limit from the launch. Without any wait it is 174.
+
+| Stores with a silent terminal | 30 minutes | 16 hours |
+|---|---|---|
+| 10% | 168 | 169 |
+| All, as where terminals are switched off without closing | 242 | 328 |
+
+It also failed outright. An agent that runs for 14 hours a day starts the wait anew each morning, so one removed terminal
+prevented seals on all of ten days, against none. Saving the silences would repair that, but not the regret. It was not kept.
