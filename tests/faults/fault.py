@@ -23,6 +23,7 @@ class Requirement(enum.Enum):
     STATE_LOSS = "replicas on this machine, since a load that is run again reuses its lineages"
     REPLICAS = "control of the replica processes"
     PEERS = "at least 3 replicas"
+    SINGLE_REPLICA = "--replicas 1"
     NAMESPACES = "user namespaces or root, with unshare and ip"
     STRACE = "strace"
     TERMINALS = "an agent on this machine"

@@ -3,8 +3,11 @@
 import asyncio
 import contextlib
 import functools
+import os
+import random
 import shutil
 import time
+from pathlib import Path
 
 from fedbandit.admin import recovery
 from fedbandit.admin.client import AdminClient, UnavailableError
@@ -16,10 +19,13 @@ from fedbandit.coordinator.deployment import ADMIN_FILE_NAME
 from fedbandit.coordinator.genesis import decode_state
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.view import ViewVersion
-from fedbandit.replication.lifecycle import read_log_offline
+from fedbandit.replication.lifecycle import open_log, read_log_offline
+from fedbandit.replication.sqlite_log import DATABASE_NAME
 from tests.faults import events
 from tests.faults.chain import has_small_budget
+from tests.faults.cluster import Replica
 from tests.faults.fault import Fault, Requirement, System, define_fault, enter_all
 
 OPERATOR_FAULTS: list[Fault] = []
@@ -113,18 +119,33 @@ def _record_epoch(system: System, source_version: ViewVersion, epoch: int) -> No
     system.epochs.append(epoch)
 
 
+def _choose_backup(system: System, random_source: random.Random) -> tuple[Path, ViewVersion]:
+    path = random_source.choice(sorted(system.deployment_directory.glob("backup-*"))[-BACKUP_CHOICE_COUNT:])
+    return path, decode_state(decode_backup(path.read_bytes(), path)[1]).version
+
+
+def _restore_backup(system: System, replica: Replica, path: Path, version: ViewVersion) -> None:
+    _delete_archives(system)
+    recovered = recovery.restore_backup(replica.config, path, open_session(system).changes, _build_options(system))
+    _record_epoch(system, version, recovered.epoch)
+
+
+def _force_start(system: System, replica: Replica) -> None:
+    _delete_archives(system)
+    position = asyncio.run(read_log_offline(replica.config.replication))[-1].position
+    epoch = recovery.force_start(replica.config, open_session(system).changes, _build_options(system)).epoch
+    _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)
+
+
 @define_recovery_fault()
 def restore_old_backup(system, random_source):
     with contextlib.suppress(UnavailableError):
         create_backup(system)
-    path = random_source.choice(sorted(system.deployment_directory.glob("backup-*"))[-BACKUP_CHOICE_COUNT:])
-    version = decode_state(decode_backup(path.read_bytes(), path)[1]).version
+    path, version = _choose_backup(system, random_source)
     replica = random_source.choice(system.cluster.replicas)
     yield f"of {tuple(version)} on {replica}"
     with enter_all(each.stop() for each in system.cluster.replicas):
-        _delete_archives(system)
-        recovered = recovery.restore_backup(replica.config, path, open_session(system).changes, _build_options(system))
-        _record_epoch(system, version, recovered.epoch)
+        _restore_backup(system, replica, path, version)
 
 
 @define_recovery_fault(Requirement.PEERS)
@@ -136,7 +157,32 @@ def force_start_from_lagging_replica(system, random_source):
         with enter_all(replica.stop() for replica in system.cluster.replicas):
             for replica in set(system.cluster.replicas) - {survivor}:
                 replica.wipe_disk()
-            _delete_archives(system)
-            position = asyncio.run(read_log_offline(survivor.config.replication))[-1].position
-            epoch = recovery.force_start(survivor.config, open_session(system).changes, _build_options(system)).epoch
-            _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)
+            _force_start(system, survivor)
+
+
+async def _can_open_log(replica: Replica) -> bool:
+    with contextlib.suppress(StorageError):
+        async with open_log(replica.config.replication):
+            return True
+    return False
+
+
+@define_recovery_fault(Requirement.SINGLE_REPLICA)
+def flip_bit_on_single_replica(system, random_source):
+    """Damage the running replica's log, and restart it. The operator starts an epoch only if it refuses the log."""
+    (replica,) = system.cluster.replicas
+    name, fraction = random_source.choice([DATABASE_NAME, f"{DATABASE_NAME}-wal"]), random_source.random()
+    mask, offset = 1 << random_source.randrange(8), None
+    with contextlib.suppress(FileNotFoundError), (replica.data_directory / "sqlite" / name).open("r+b") as file:
+        if content := file.read():
+            offset = int(fraction * len(content))
+            os.pwrite(file.fileno(), bytes([content[offset] ^ mask]), offset)
+    if is_restarted := random_source.random() < 0.5:  # Otherwise a checkpoint may overwrite the damage.
+        replica.kill_processes()
+    yield f"{name} at {offset}{', restarted' * is_restarted}"
+    with replica.stop():
+        if not asyncio.run(_can_open_log(replica)):
+            try:
+                _force_start(system, replica)
+            except StorageError:
+                _restore_backup(system, replica, *_choose_backup(system, random_source))

@@ -74,6 +74,7 @@ def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dic
         Requirement.STATE_LOSS: cluster is not None,
         Requirement.REPLICAS: cluster is not None,
         Requirement.PEERS: cluster is not None and len(cluster.replicas) > 1,
+        Requirement.SINGLE_REPLICA: cluster is not None and len(cluster.replicas) == 1,
         Requirement.NAMESPACES: cluster is not None and cluster.network is not None,
         Requirement.STRACE: can_inject_into_syscalls(),
         Requirement.TERMINALS: system.agent_store is not None,

@@ -1,7 +1,8 @@
 import asyncio
+import itertools
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from hypothesis import strategies as st
 
 from fedbandit.protocol.errors import StorageError
 from fedbandit.replication.lifecycle import open_log, read_log_offline
+from fedbandit.replication.log import Snapshot
 from fedbandit.replication.position_file import SLOT_BYTES, SLOT_COUNT, read_position, write_position
 from tests.replication.cluster import Deployment
 
@@ -34,6 +36,7 @@ def configuration(tmp_path):
         ("UPDATE entry SET record = x'00' WHERE position = 2", "entry 2 is missing or fails its checksum"),
         ("DELETE FROM entry WHERE position = 2", "entry 2 is missing"),
         ("UPDATE snapshot SET state = x'00'", "snapshot is missing or fails its checksum"),
+        ("UPDATE snapshot SET position = 1", "entry 1 is not after the snapshot"),
         ("PRAGMA user_version = 2", "schema version 2"),
     ],
 )
@@ -42,6 +45,23 @@ def test_damaged_database_is_an_error(configuration, statement, message):
         connection.execute(statement)
     with pytest.raises(StorageError, match=message):
         asyncio.run(append_records(configuration))
+
+
+def test_flipped_bit_in_a_row_is_an_error_or_changes_nothing(configuration):
+    async def save_snapshot():
+        async with open_log(configuration) as log:
+            await log.save_snapshot(Snapshot(2, b"state"))
+
+    asyncio.run(save_snapshot())
+    expected = asyncio.run(read_log_offline(configuration))
+    path = Path(configuration.data_directory) / "sqlite/log.sqlite3"
+    content = path.read_bytes()
+    # Each window has a row's header and integers, and the start of its first string.
+    ends = [content.rindex(text) + 1 for text in (b"snapshotsnapshot", b"state", b"record")]
+    for offset, bit in itertools.product([end - index for end in ends for index in range(16)], range(8)):
+        path.write_bytes(content[:offset] + bytes([content[offset] ^ 1 << bit]) + content[offset + 1 :])
+        with suppress(StorageError):
+            assert asyncio.run(read_log_offline(configuration)) == expected, f"offset {offset}, bit {bit}"
 
 
 @pytest.mark.parametrize("subdirectory", ["", "sqlite"])

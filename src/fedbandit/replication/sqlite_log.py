@@ -54,6 +54,10 @@ class _Database:
         # SQLite's recovery accepts a commit whose writer was killed before its fsync, and does not sync it.
         sync_file(path.with_name(f"{path.name}-wal"))
         self._snapshot_position = self._inserted_position = self._read_snapshot().position
+        # The snapshot's checksum does not cover its position, and a higher one would skip entries.
+        (first_position,) = self._connection.execute("SELECT min(position) FROM entry").fetchone()
+        if first_position is not None and first_position <= self._snapshot_position:
+            raise self._create_damage_error(f"entry {first_position} is not after the snapshot")
         while items := self.read_after(self._inserted_position):
             self._inserted_position = items[-1].position
         self.last_position = self._inserted_position
@@ -180,7 +184,7 @@ async def open_sqlite_log(directory: Path, *, allow_truncation: bool = False) ->
     path = directory / DATABASE_NAME
     try:
         database = await asyncio.to_thread(_Database, path, allow_truncation=allow_truncation)
-    except (sqlite3.Error, OSError) as error:
+    except (sqlite3.Error, OSError, TypeError, UnicodeDecodeError) as error:  # Damage can change a value's type.
         raise StorageError(f"cannot open {path} ({error}); restore a backup") from error
     with (
         closing(database),
