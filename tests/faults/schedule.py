@@ -113,10 +113,11 @@ def run_storm(system: System, release_s: float, killed_replicas: Sequence[Replic
     `killed_replicas` are killed, and start again, once `KILL_FRACTION` of the stores are acknowledged.
     """
     controls = system.fleet.controls
-    initial_counts = controls["acknowledged_count"].copy()
+    initial_counts, held_count = controls["acknowledged_count"].copy(), controls["is_held"].sum()
     system.fleet.hold_uploads(release_s)
-    time.sleep(release_s - time.time() - 0.1)
-    system.writer.write(events.StormStarted(release_s, int(controls["is_held"].sum())))
+    time.sleep(max(0.0, release_s - time.time() - 0.1))
+    held_count = max(held_count, controls["is_held"].sum())  # If the sleep ends late, some stores have been released.
+    system.writer.write(events.StormStarted(release_s, int(held_count)))
 
     def wait_for_stores(fraction: float) -> None:
         wait_until(lambda: (controls["acknowledged_count"] > initial_counts).mean() >= fraction, RECOVERY_TIMEOUT_S)

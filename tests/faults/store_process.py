@@ -83,9 +83,11 @@ def run_store(assignment: StoreAssignment) -> None:
     recorder.run_call = create_stall_meter(writer.write, assignment.config.store_id).run_call
     control = open_control(assignment.controls_path, assignment.slot_index)
     plant_store_bug(assignment.load.planted_bug)
+    # Reading a long history takes seconds. During a request, that would count as a wait for the network.
+    decision_ids = list_reported_decision_ids(_read_lineage_events(assignment))[-MAX_REPEATED_OUTCOME_COUNT:]
     try:
         recorder.client = _open_client(assignment, control, recorder)
-        for decision_id in list_reported_decision_ids(_read_lineage_events(assignment))[-MAX_REPEATED_OUTCOME_COUNT:]:
+        for decision_id in decision_ids:
             recorder.repeat_outcome(decision_id)
         _serve_checkouts(assignment, control, recorder)
     except Exception:

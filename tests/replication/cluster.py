@@ -2,6 +2,7 @@
 
 import asyncio
 import mmap
+import os
 import random
 import secrets
 import shutil
@@ -26,6 +27,7 @@ from fedbandit.replication.log import LogUnavailableError
 from tests.waiting import wait_for_processes, wait_until
 
 TIMEOUT_S = 120
+STABLE_ELECTION_TIMEOUT_S = 2.0
 EMPTY_STATE = b"[]"
 MAX_INLINE_BUCKET_BYTES = mmap.PAGESIZE // 4
 """bbolt can keep a smaller bucket in memory, where damage to the file does not reach it."""
@@ -87,8 +89,13 @@ class Deployment:
 
 
 class Cluster(Deployment):
-    def __init__(self, directory, member_count, **settings):
+    def __init__(self, directory, member_count, *, has_stable_leader=False, **settings):
+        """With `has_stable_leader`, other tests' load on the disk and the cores does not move the leadership."""
         super().__init__(directory, member_count, **settings)
+        self._environment = {}
+        if has_stable_leader:
+            self.settings.setdefault("election_timeout_s", STABLE_ELECTION_TIMEOUT_S)
+            self._environment["TEST_SLOW_FSYNC_S"] = "inf"
         self.processes = {}
         self.acknowledged = {}
         self._socket_prefix = f"fedbandit-test-{secrets.token_hex(8)}"
@@ -107,6 +114,7 @@ class Cluster(Deployment):
             with (self.directory / f"{name}.log").open("a") as output:
                 self.processes[name] = psutil.Popen(
                     [sys.executable, Path(__file__).with_name("replica_main.py"), *arguments],
+                    env=os.environ | self._environment,
                     stdout=output,
                     stderr=subprocess.STDOUT,
                 )

@@ -14,7 +14,7 @@ import uvloop
 from fedbandit.replication.configuration import ReplicationConfiguration
 from fedbandit.replication.lifecycle import open_log
 from fedbandit.replication.log import LogUnavailableError, Snapshot
-from fedbandit.replication.supervisor import verification
+from fedbandit.replication.supervisor import leadership, verification
 
 
 class Replica:
@@ -88,4 +88,5 @@ if __name__ == "__main__":
     logging.getLogger("fedbandit.replication.etcd").setLevel(logging.DEBUG)
     if interval_s := os.environ.get("TEST_SCRUB_INTERVAL_S"):
         verification.MIN_SCRUB_INTERVAL_S = verification.MIN_SOURCE_SCRUB_INTERVAL_S = float(interval_s)
+    leadership.SLOW_FSYNC_S = float(os.environ.get("TEST_SLOW_FSYNC_S", leadership.SLOW_FSYNC_S))
     uvloop.run(serve(Path(sys.argv[1]), sys.argv[2]))

@@ -19,7 +19,7 @@ import psutil
 
 from fedbandit.replication.log import LogUnavailableError
 from tests.replication.cluster import Cluster, retry_until
-from tests.replication.test_damage import get_database_path, replace_in_place
+from tests.replication.test_damage import damage_database
 
 DISK_FAULTS = ("intact", "old", "empty", "corrupt")
 SIGNALS = {
@@ -92,7 +92,7 @@ class FaultInjector:
         print(f"{time.strftime('%X')} flip a bit on the leader {leader}", flush=True)
         record = f"marker-{secrets.token_hex(8)}"
         cluster.acknowledged[retry_until(lambda: cluster.call(leader, "append", record), cluster.describe)] = record
-        replace_in_place(get_database_path(cluster, leader), record.encode(), record.capitalize().encode())
+        damage_database(cluster, leader, record.encode(), record.capitalize().encode())
         cluster.kill(follower := self.generator.choice([name for name in self.names if name != leader]))
         time.sleep(self.generator.uniform(0, 8 * FENCE_DELAY_S))
         cluster.start(follower)

@@ -25,12 +25,30 @@ def get_database_path(cluster, name):
     return cluster.directory / name / "etcd/member/snap/db"
 
 
+def replace_matches(file, old, new):
+    """Return whether `file` had `old`. bbolt keeps stale copies in free pages, which are replaced too."""
+    file.seek(0)
+    matches = list(re.finditer(re.escape(old), file.read()))
+    for match in matches:
+        os.pwrite(file.fileno(), new, match.start())
+    return bool(matches)
+
+
 def replace_in_place(path, old, new):
-    """bbolt keeps stale copies in free pages, which are replaced too."""
+    """No commit of the database may be in progress."""
     wait_until(lambda: old in path.read_bytes())
     with path.open("r+b") as file:
-        for match in re.finditer(re.escape(old), path.read_bytes()):
-            os.pwrite(file.fileno(), new, match.start())
+        replace_matches(file, old, new)
+
+
+def damage_database(cluster, name, old, new):
+    """Repeat the replacement, because a commit in progress writes the intact pages that it has already copied."""
+    path = get_database_path(cluster, name)
+    wait_until(lambda: old in path.read_bytes())
+    with path.open("r+b", buffering=0) as file:
+        while replace_matches(file, old, new):
+            with contextlib.suppress(LogUnavailableError):
+                cluster.call(name, "read")  # It waits for the commit's end.
 
 
 def fence_member(cluster, name):
@@ -85,12 +103,12 @@ def test_replaced_log_is_kept_until_its_copy_is_verified(create_cluster, tmp_pat
 
 
 def test_damaged_leader_is_replaced_instead_of_copied(create_cluster):
-    cluster = create_cluster(3, fence_delay_s=1.0)
+    cluster = create_cluster(3, fence_delay_s=1.0, has_stable_leader=True)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
     take_raft_snapshot(cluster, "a")
     fence_member(cluster, "c")
     leader = cluster.wait_for_leader()
-    replace_in_place(get_database_path(cluster, leader), record, record.upper())
+    damage_database(cluster, leader, record, record.upper())
     cluster.start("c")
     cluster.assert_acknowledged_records("c")
     assert "the disk is damaged" in cluster.read_output(leader)
@@ -114,7 +132,7 @@ def test_voter_of_a_fenced_pair_that_skips_writes_is_not_confirmed_by_its_own_co
         if index + 15 < (commit_index := cluster.read_state(damaged).commit_index):
             break
         cluster.start("a", "b")  # etcd had just committed its database, and has too few writes to replay.
-    replace_in_place(path, *(b"consistent_index" + value.to_bytes(8) for value in (index, commit_index - 5)))
+    damage_database(cluster, damaged, *(b"consistent_index" + value.to_bytes(8) for value in (index, commit_index - 5)))
     cluster.start(*"abc")
     cluster.assert_acknowledged_records()
     assert "the database differs from the writes in its WAL" in cluster.read_output(damaged)
@@ -133,7 +151,7 @@ def test_damaged_removal_key_is_found_before_the_member_serves(create_cluster):
     cluster.append("b")
     cluster.kill("b")
     member_id = cluster.read_state("b").member_id
-    replace_in_place(path, store.REMOVAL_KEY, b"0/removal")
+    damage_database(cluster, "b", store.REMOVAL_KEY, b"0/removal")
     cluster.start("b")
     cluster.assert_acknowledged_records()
     assert cluster.read_state("b").member_id != member_id
@@ -143,7 +161,7 @@ def test_damaged_removal_key_is_found_before_the_member_serves(create_cluster):
 def test_scrub_replaces_a_running_member_with_a_damaged_entry(create_cluster):
     cluster = create_cluster(3)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
-    replace_in_place(get_database_path(cluster, "b"), record, record.upper())
+    damage_database(cluster, "b", record, record.upper())
     wait_until(lambda: "joining as a new member" in cluster.read_output("b"), cluster.describe)
     cluster.assert_acknowledged_records()
 
@@ -171,7 +189,7 @@ def test_damaged_leader_keeps_only_its_vote_until_an_absent_member_returns(creat
         leader = cluster.wait_for_leader()
         (intact,) = {"a", "b"} - {leader}
         record = cluster.acknowledged[max(cluster.acknowledged)].encode()
-        replace_in_place(get_database_path(cluster, leader), record, record.upper())
+        damage_database(cluster, leader, record, record.upper())
         wait_until(lambda: "an entry fails its checksum" in cluster.read_output(leader), cluster.describe)
         retry_until(lambda: cluster.call(intact, "get_status")["is_leader"], cluster.describe)
         cluster.append(intact, 3)
@@ -263,7 +281,7 @@ def test_damage_that_etcd_has_copied_is_repaired_while_a_quorum_remains(create_c
         record = cluster.acknowledged[max(cluster.acknowledged)].encode()
         commit_more_than_etcd_retains(cluster, "a")
         leader = cluster.wait_for_leader()
-        replace_in_place(get_database_path(cluster, leader), record, record.upper())
+        damage_database(cluster, leader, record, record.upper())
     wait_until(lambda: "joining as a new member" in cluster.read_output(leader), cluster.describe)
     cluster.assert_acknowledged_records()
     assert not any("voters with a log are required" in cluster.read_output(name) for name in "abc")
@@ -288,11 +306,11 @@ def assert_intact_copy(cluster, name, damaged_content):
 @pytest.mark.xfail(raises=AssertionError, reason="etcd has no hook before it sends its database")
 def test_damage_after_the_leaders_last_scrub_is_not_copied(create_cluster, monkeypatch):
     monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "3600")  # No periodic scrub runs between the damage and the transfer.
-    cluster = create_cluster(3)
+    cluster = create_cluster(3, has_stable_leader=True)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
     with pause_replica(cluster, "c"):
         cluster.append("a")
-        replace_in_place(get_database_path(cluster, cluster.wait_for_leader()), record, record.upper())
+        damage_database(cluster, cluster.wait_for_leader(), record, record.upper())
         commit_more_than_etcd_retains(cluster, "a")
         cluster.append("a")
     assert_intact_copy(cluster, "c", record.upper())
@@ -306,7 +324,7 @@ def test_damaged_key_name_is_not_copied(create_cluster, monkeypatch):
         (follower,) = {"a", "b"} - {leader := cluster.wait_for_leader()}
         path = get_database_path(cluster, leader)
         key = wait_until(lambda: re.search(rb"1/chunk/\d{20}/[0-9a-f]{16}/0", path.read_bytes()))[0]
-        replace_in_place(path, key, key.upper())
+        damage_database(cluster, leader, key, key.upper())
         retry_until(lambda: cluster.call(follower, "get_status")["is_leader"], cluster.describe)  # After a scrub.
         commit_more_than_etcd_retains(cluster, "a")
         cluster.append("a")
@@ -319,7 +337,7 @@ def test_lagging_member_joins_although_the_only_follower_is_damaged(create_clust
     cluster.kill("c")
     take_raft_snapshot(cluster, "a")
     (follower,) = {"a", "b"} - {cluster.wait_for_leader()}
-    replace_in_place(get_database_path(cluster, follower), record, record.upper())
+    damage_database(cluster, follower, record, record.upper())
     cluster.start("c")
     wait_until(lambda: "joining as a new member" in cluster.read_output(follower), cluster.describe)
     cluster.assert_acknowledged_records()

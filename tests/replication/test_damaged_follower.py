@@ -9,9 +9,9 @@ import pytest
 from fedbandit.replication.data_directory import DataDirectory, Identity
 from tests.replication.test_damage import (
     commit_more_than_etcd_retains,
+    damage_database,
     get_database_path,
     pause_replica,
-    replace_in_place,
 )
 from tests.waiting import wait_until
 
@@ -26,7 +26,7 @@ def test_damaged_follower_does_not_overwrite_a_lagging_member_when_the_leader_st
         commit_more_than_etcd_retains(cluster, "a")
         leader = cluster.wait_for_leader()
         (follower,) = {"a", "b"} - {leader}
-        replace_in_place(get_database_path(cluster, follower), record, record.upper())
+        damage_database(cluster, follower, record, record.upper())
         wait_until(lambda: "is damaged" in cluster.read_output(follower), cluster.describe)
         cluster.kill(leader)
 
@@ -68,7 +68,7 @@ def test_four_of_five_start_although_one_is_damaged_and_two_lag(create_cluster, 
     commit_more_than_etcd_retains(cluster, "a")
     leader = cluster.wait_for_leader()
     follower = min({"a", "b", "c"} - {leader})
-    replace_in_place(get_database_path(cluster, follower), record, record.upper())
+    damage_database(cluster, follower, record, record.upper())
     wait_until(lambda: "is damaged" in cluster.read_output(follower), cluster.describe)
     cluster.kill(leader)
     offset = len(cluster.read_output("d"))

@@ -71,11 +71,12 @@ def test_disk_without_the_fence_waits_for_the_third_replica(cluster, disk):
 
 
 def test_interrupted_fence_of_a_member_that_returned_is_finished_while_all_work(create_cluster):
-    cluster = create_cluster(3)
+    cluster = create_cluster(3, has_stable_leader=True)
     member_id = cluster.read_state("c").member_id
     cluster.run_etcd_client("a", lambda client: client.put(store.REMOVAL_KEY, b"%d" % member_id))
     cluster.kill(*"abc")
     cluster.start(*"abc")
     wait_until(lambda: member_id not in cluster.read_state("a").latest_voter_ids, cluster.describe)
+    cluster.append("a")  # Until the removal commits, the previous member can still serve.
     cluster.assert_acknowledged_records()
     assert cluster.read_state("c").member_id != member_id

@@ -13,7 +13,7 @@ from fedbandit.replication.etcd.client import CompactedError, EtcdClient
 from fedbandit.replication.etcd.process import EtcdProcess
 from fedbandit.replication.log import Snapshot
 from tests.replication.cluster import MAX_INLINE_BUCKET_BYTES
-from tests.replication.test_damage import get_database_path, replace_in_place
+from tests.replication.test_damage import damage_database, replace_in_place
 from tests.waiting import TIMEOUT_S, wait_until
 
 
@@ -50,6 +50,12 @@ async def write_history(client):
     return position, list(pairs.values())
 
 
+async def wait_for_commit(client, directory, last_content):
+    """Wait until the database has committed its last write, which has `last_content`."""
+    wait_until(lambda: last_content in wal.get_database_path(directory / "etcd").read_bytes())
+    await client.read(store.ENTRY_KEY)  # A read waits until the database's commit has ended.
+
+
 def flip_bit(pair, field):
     value, damaged = getattr(pair, field), rpc.KeyValue.FromString(pair.SerializeToString())
     setattr(damaged, field, value[:-1] + bytes([value[-1] ^ 64]) if field == "key" else value ^ 64)
@@ -70,6 +76,7 @@ def test_flipped_bit_in_the_metadata_of_any_revision_is_found(tmp_path, field):
         undetected_pairs = []
         async with open_single_member(tmp_path) as client:
             position, pairs = await write_history(client)
+            await wait_for_commit(client, tmp_path, pairs[-1].SerializeToString())
             # The numbers of an older revision are unused, and have no predecessor to be checked against.
             for pair in (pair for pair in pairs if field == "key" or pair.mod_revision > position):
                 with damage_pair(tmp_path / "etcd/member/snap/db", pair, field):
@@ -88,7 +95,7 @@ def test_damaged_revision_of_the_leaders_manifest_does_not_compact_the_other_log
     async def damage_manifest(client):
         pair = await client.read(store.MANIFEST_KEY)
         old, new = pair.SerializeToString(), flip_bit(pair, "mod_revision").SerializeToString()
-        replace_in_place(get_database_path(cluster, leader), old, new)
+        damage_database(cluster, leader, old, new)
 
     cluster = create_cluster(3)
     leader = cluster.wait_for_leader()
@@ -127,6 +134,7 @@ def test_intact_history_matches_its_wal(tmp_path):
             await write_history(client)
             barrier, revision = await integrity.write_unique_barrier(client, "a")
             await integrity.verify_against_wal(client, tmp_path / "etcd", barrier, revision)
+            await wait_for_commit(client, tmp_path, (await client.read(barrier.key)).SerializeToString())
             replace_in_place(tmp_path / "etcd/member/snap/db", b" first", b" First")
             with pytest.raises(DamagedDataError, match="differs from the writes"):
                 await integrity.verify_against_wal(client, tmp_path / "etcd", barrier, revision)
@@ -162,8 +170,7 @@ def test_stopped_database_without_a_manifest_is_damaged_unless_it_never_had_one(
                 assert await store.append_record(client, b"") == 4
                 await store.save_snapshot(client, Snapshot(position, b"state"), is_repair=True)
             await store.write_barrier(client, "last")
-            wait_until(lambda: b"1/barrier/last" in path.read_bytes())
-            await client.read(store.ENTRY_KEY)  # A read waits until the database's commit has ended.
+            await wait_for_commit(client, tmp_path, b"1/barrier/last")
         replace_in_place(path, old, new)
         offline._prepare_copy(tmp_path / "etcd", tmp_path / "copy", wal.read_raft_state(tmp_path / "etcd"))
         return await offline._read_copy(find_etcd(), tmp_path / "copy", compare_with_wal=True)

@@ -35,7 +35,7 @@ def test_leadership_moves_at_most_once_while_the_disks_stay_the_same(durations_s
 
 @pytest.mark.parametrize("action", ["kill", "suspend"])
 def test_followers_elect_a_leader_without_waiting_for_the_raft_timer(create_cluster, action):
-    cluster = create_cluster(3, election_timeout_s=2.0)
+    cluster = create_cluster(3, has_stable_leader=True)
     leader = cluster.wait_for_leader()
     followers = [name for name in cluster.members if name != leader]
     (etcd,) = cluster.get_etcd_processes(leader)
@@ -54,7 +54,7 @@ def test_followers_elect_a_leader_without_waiting_for_the_raft_timer(create_clus
 
 @needs_strace
 def test_leader_with_a_slow_disk_transfers_the_leadership(create_cluster):
-    cluster = create_cluster(3)
+    cluster = create_cluster(3, election_timeout_s=2.0)  # An election must not replace the leader first.
     leader = cluster.wait_for_leader()
 
     def has_transferred():
@@ -108,5 +108,6 @@ def test_slow_fsync_on_every_replica_causes_no_election(create_cluster):
     with delay_fsync(cluster, cluster.members, 2_500):
         wait_until(is_append_delayed)  # strace attaches in the background.
         cluster.append(leader, 3)
-    assert cluster.read_state(leader).term == term, cluster.describe()
+        # Afterwards the disks recover one by one, which may rightly move the leadership.
+        assert cluster.read_state(leader).term == term, cluster.describe()
     cluster.assert_acknowledged_records()

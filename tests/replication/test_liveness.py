@@ -80,6 +80,7 @@ def test_two_replacements_at_new_addresses_join_after_an_interrupted_one(create_
         cluster.members[name] = cluster.create_member(name)
     cluster.start("d", "e")
     cluster.assert_acknowledged_records()
+    cluster.append("a")  # It may have lagged behind the last promotion.
     assert cluster.read_state("a").latest_voter_ids == {cluster.read_state(name).member_id for name in "abcde"}
 
 
@@ -97,11 +98,11 @@ def test_client_reconnects_after_its_last_stream_id_and_a_failed_comparison_take
         await client.refresh_status()
         assert client.revision >= revision + 2
 
-    create_cluster(3).run_etcd_client("a", exhaust_stream_ids)
+    create_cluster(3, has_stable_leader=True).run_etcd_client("a", exhaust_stream_ids)
 
 
 def test_replacement_joins_although_the_name_of_another_lost_replica_does_not_resolve(create_cluster):
-    cluster = create_cluster(5)
+    cluster = create_cluster(5, has_stable_leader=True)
     cluster.kill("d", "e")
     cluster.append("a")
     member_id = cluster.read_state("e").member_id

@@ -1,6 +1,7 @@
 """The contract of `Log`, on both implementations."""
 
 import asyncio
+import math
 import random
 import shutil
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -10,14 +11,16 @@ import pytest
 from fedbandit.protocol.errors import StorageError
 from fedbandit.replication.lifecycle import initialize_data_directory, open_log, read_log_offline
 from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, LogUnavailableError, Snapshot, read_until
+from fedbandit.replication.supervisor import leadership
 from tests.replication.cluster import Deployment
 
 GENESIS = Snapshot(0, b"genesis")
 
 
 @pytest.fixture(params=[1, 3], ids=["sqlite", "etcd"])
-def deployment(request, tmp_path):
-    # The members share one event loop, and no test here needs an election.
+def deployment(request, tmp_path, monkeypatch):
+    # The members share one event loop, and no test here needs an election, which would fail its open requests.
+    monkeypatch.setattr(leadership, "SLOW_FSYNC_S", math.inf)
     deployment = Deployment(tmp_path, request.param, election_timeout_s=2.0, request_timeout_s=30.0)
     deployment.initialize(GENESIS.state)
     yield deployment

@@ -7,10 +7,10 @@ from fedbandit.replication.etcd.store import ENTRY_KEY
 from tests.replication.cluster import retry_until
 from tests.replication.test_damage import (
     commit_more_than_etcd_retains,
+    damage_database,
     fence_member,
     get_database_path,
     pause_replica,
-    replace_in_place,
     take_raft_snapshot,
 )
 from tests.waiting import wait_until
@@ -31,7 +31,7 @@ def test_member_that_the_quorum_needs_is_repaired_by_snapshots(create_cluster, m
     monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
     cluster = create_cluster(3)
     cluster.kill("c")
-    replace_in_place(get_database_path(cluster, "a"), content, content.upper())
+    damage_database(cluster, "a", content, content.upper())
     save_requested_snapshots(cluster, "a")
     cluster.kill("a", "b")
     cluster.start(*"abc")
@@ -48,7 +48,7 @@ def test_copy_of_damage_that_no_scrub_has_found_is_repaired_without_the_third_re
         cluster.append("a")
         commit_more_than_etcd_retains(cluster, "a")
         (follower,) = {"a", "b"} - {leader := cluster.wait_for_leader()}
-        replace_in_place(get_database_path(cluster, follower), record, record.upper())
+        damage_database(cluster, follower, record, record.upper())
         cluster.kill(leader)
     save_requested_snapshots(cluster, "c")
     cluster.append("c", 3)
@@ -66,7 +66,7 @@ def test_last_intact_database_is_copied_although_its_log_ends_before_the_others_
     take_raft_snapshot(cluster, "a")
     cluster.append("a", 3)
     for name in "ab":
-        replace_in_place(get_database_path(cluster, name), record, record.upper())
+        damage_database(cluster, name, record, record.upper())
     cluster.kill("a", "b")
     cluster.start(*"abc")
     cluster.assert_acknowledged_records()
@@ -81,7 +81,7 @@ def test_cold_start_does_not_copy_damage_that_nobody_has_found(create_cluster):
     wait_until(lambda: all(record in get_database_path(cluster, name).read_bytes() for name in "ab"))
     cluster.kill(*"abc")
     damaged = max("ab", key=lambda name: (cluster.read_state(name).last_entry, cluster.read_state(name).commit_index))
-    replace_in_place(get_database_path(cluster, damaged), record, record.upper())
+    damage_database(cluster, damaged, record, record.upper())
     cluster.start(*"abde")
     cluster.assert_acknowledged_records()
     assert [name for name in "abde" if f" {name}: the disk is damaged" in cluster.read_output(name)] == [damaged]
@@ -89,7 +89,7 @@ def test_cold_start_does_not_copy_damage_that_nobody_has_found(create_cluster):
 
 def test_failed_copy_is_repeated_from_another_source(create_cluster):
     """etcd reads the compacted revision only when it opens a database, so the leader cannot find this damage."""
-    cluster = create_cluster(3, fence_delay_s=1.0)
+    cluster = create_cluster(3, fence_delay_s=1.0, has_stable_leader=True)
     position = max(cluster.acknowledged)
     cluster.save_snapshot("a")
     take_raft_snapshot(cluster, "a")
@@ -99,7 +99,7 @@ def test_failed_copy_is_repeated_from_another_source(create_cluster):
 
     def damage_revision():
         """Return False if an open transaction had a copy of the inline bucket, and its commit undid the damage."""
-        replace_in_place(path, intact, damaged)
+        damage_database(cluster, leader, intact, damaged)
         cluster.append("a")
         wait_until(lambda: cluster.acknowledged[max(cluster.acknowledged)].encode() in path.read_bytes())
         cluster.run_etcd_client(leader, lambda client: client.read(ENTRY_KEY))  # It waits for the commit's end.
@@ -118,7 +118,7 @@ def test_damaged_leader_of_a_fenced_pair_does_not_outvote_its_intact_follower(cr
     take_raft_snapshot(cluster, "a")
     fence_member(cluster, "c")
     (follower,) = {"a", "b"} - {leader := cluster.wait_for_leader()}
-    replace_in_place(get_database_path(cluster, leader), b"1/chunk/000", b"1/CHUNK/000")
+    damage_database(cluster, leader, b"1/chunk/000", b"1/CHUNK/000")
 
     def is_outvoted():
         return f" {follower}: the disk is damaged" in cluster.read_output(follower)
@@ -138,7 +138,7 @@ def test_damaged_voter_is_repaired_while_two_new_members_have_not_joined(create_
     cluster.members.update({name: cluster.create_member(name) for name in "de"})
     cluster.write_configurations()
     wait_until(lambda: "members are now" in cluster.read_output("a"), cluster.describe)
-    replace_in_place(get_database_path(cluster, "a"), b"record-", b"RECORD-")
+    damage_database(cluster, "a", b"record-", b"RECORD-")
     save_requested_snapshots(cluster, "a")
     cluster.kill("c")  # It is not fenced, and the new members join without it.
     cluster.start("d", "e")
@@ -152,7 +152,7 @@ def test_cold_start_replaces_a_database_whose_verification_times_out(create_clus
     cluster.append("a")
     commit_more_than_etcd_retains(cluster, "a")
     cluster.kill(*"abc")
-    replace_in_place(get_database_path(cluster, "b"), b"consistent_index\0", b"consistent_index\1")
+    damage_database(cluster, "b", b"consistent_index\0", b"consistent_index\1")
     cluster.start(*"bcde")
     cluster.assert_acknowledged_records()
 

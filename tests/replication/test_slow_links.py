@@ -70,6 +70,7 @@ def test_admission_moves_the_leadership_once(tmp_path):
                 stack.enter_context(closing(await asyncio.start_server(handler, member.host, member.peer_port)))
             return await asyncio.to_thread(restart_follower, cluster)
 
-    with closing(ProxiedCluster(tmp_path, election_timeout_s=3.0, request_timeout_s=20.0)) as cluster:
+    cluster = ProxiedCluster(tmp_path, has_stable_leader=True, election_timeout_s=3.0, request_timeout_s=20.0)
+    with closing(cluster):
         assert asyncio.run(run(cluster)) == 1, cluster.describe()
     shutil.rmtree(tmp_path)

@@ -1,9 +1,10 @@
 """Faults on real replica processes. After each, every replica must serve every acknowledged record."""
 
 import asyncio
-import time
+from contextlib import suppress
 
 import msgspec
+import psutil
 import pytest
 
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
@@ -28,7 +29,8 @@ def test_leader_is_killed_paused_and_loses_only_its_etcd(create_cluster):
     etcd.suspend()
     cluster.append(next(name for name in cluster.members if name != leader))
     cluster.assert_unavailable(leader)
-    etcd.resume()
+    with suppress(psutil.NoSuchProcess):  # Its supervisor kills it after the stall timeout.
+        etcd.resume()
     cluster.assert_acknowledged_records()
 
     for name in cluster.members:
@@ -155,16 +157,16 @@ def test_forced_start_keeps_the_records_and_excludes_the_old_epoch(create_cluste
     assert all(list((cluster.directory / name).glob("superseded-*/etcd")) for name in "abc")
 
 
-def test_log_of_a_learner_can_be_read_for_a_forced_start(create_cluster):
+def test_log_of_a_learner_can_be_read_for_a_forced_start(create_cluster, tmp_path):
     cluster = create_cluster(3)
+    last_index = cluster.read_state("a").last_entry[1]
     cluster.kill("c")
     cluster.wipe_disk("c")
     # The supervisor is paused before it can request the promotion.
+    cluster.settings["etcd_path"] = str(write_etcd_wrapper(tmp_path, '[ "$ETCD_NAME" = c ] && kill -STOP $PPID'))
     cluster.start("c")
-    while not (cluster.directory / "c/etcd-socket").exists() or not cluster.get_etcd_processes("c"):
-        time.sleep(0.001)
-    cluster.processes["c"].suspend()
-    wait_until(lambda: (state := cluster.read_state("c")) and state.commit_index > max(cluster.acknowledged) + 6)
+    del cluster.settings["etcd_path"]
+    wait_until(lambda: (state := cluster.read_state("c")) and state.commit_index > last_index)
     cluster.kill(*"abc")
     state = cluster.read_state("c")
     assert state.member_id not in state.latest_voter_ids
@@ -227,7 +229,7 @@ def test_replica_moves_to_a_new_address_and_the_cluster_grows(create_cluster):
 
 
 def test_terminated_leader_transfers_leadership(create_cluster):
-    cluster = create_cluster(3, election_timeout_s=2.0, request_timeout_s=10.0)
+    cluster = create_cluster(3, has_stable_leader=True, request_timeout_s=10.0)
     leader = cluster.wait_for_leader()
     term = cluster.read_state(leader).term
     cluster.terminate(leader)

@@ -30,11 +30,9 @@ def test_logging_continues_while_nobody_reads_standard_error():
 @pytest.mark.slow
 def test_stopped_ingress_workers_are_replaced(tmp_path):
     deployment = create_test_deployment(tmp_path)
-    with LocalCluster(deployment.replica_config_paths):
-        children = psutil.Process().children(recursive=True)
-        workers = [
-            child for child in children if WORKER_NAME in (command := child.cmdline()) and str(tmp_path) in command[-1]
-        ]
+    with LocalCluster(deployment.replica_config_paths) as cluster:
+        children = psutil.Process(cluster.get_pid(0)).children()
+        workers = [child for child in children if WORKER_NAME in child.cmdline()]
         assert workers
         for worker in workers:
             worker.suspend()
