@@ -14,6 +14,7 @@ from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.timeline import LOGGED_TIME_LAG_REAL_S, Timeline
 from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.coordinator.commands import Tick
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
 from tests.client.harness import START_S, SYNC_DURATION_S, Coordinator, ManualClock, Store, create_config, fail_writes
@@ -156,6 +157,49 @@ def test_logged_time_that_has_missed_an_outage_revives_no_ended_offer(coordinato
     decision = store.client.select_offer(["dates"])
     assert decision.view_age_s < HOUR_S
     assert decision.offer_id is None
+
+
+class ReplicatedCoordinator(Coordinator):
+    """Each request follows a few ticks of every running replica."""
+
+    def __init__(self, clock, replica_count):
+        super().__init__(clock)
+        self.replica_count, self.clock_errors_s = replica_count, [0.0] * replica_count
+
+    def apply_command(self, command):
+        if not isinstance(command, Tick):
+            return super().apply_command(command)
+        for index, error_s in list(enumerate(self.clock_errors_s)) * 10:
+            super().apply_command(Tick(str(index), self.replica_count, command.time_ms + round(1000 * error_s)))
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize(("is_rebooted", "lag_s"), [(True, DAY_S), (True, 600), (False, 600)])
+def test_store_sides_with_the_right_clock_of_a_bare_majority(tmp_path, replica_count, is_rebooted, lag_s):
+    coordinator = ReplicatedCoordinator(ManualClock(), replica_count)
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + 2 * DAY_S - 60),)))
+    store = Store(coordinator, tmp_path)
+    coordinator.clock_errors_s = [-lag_s] + [0.0] * (replica_count // 2)
+    store.reboot_machine(2 * DAY_S, wall_error_s=20) if is_rebooted else store.skip_time(2 * DAY_S)
+    store.client.request_sync()
+    store.run_for(120)
+    decision = store.client.select_offer(["dates"])
+    assert decision.view_age_s < HOUR_S and coordinator.machine.state.time_ms / 1000 < START_S + 2 * DAY_S - 60
+    assert decision.offer_id is None
+
+
+@pytest.mark.parametrize(
+    ("clock_errors_s", "wall_error_s"),
+    [([0, DAY_S], 0), ([0, DAY_S], 0.9 * DAY_S), ([0, DAY_S], 2 * DAY_S), ([0, 0, DAY_S], DAY_S)],
+)
+def test_fast_clock_of_a_replica_ends_no_offer_without_a_majority(tmp_path, clock_errors_s, wall_error_s):
+    coordinator = ReplicatedCoordinator(ManualClock(), 3)
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + 2 * HOUR_S),)))
+    store = Store(coordinator, tmp_path)
+    coordinator.clock_errors_s = clock_errors_s
+    store.reboot_machine(HOUR_S, wall_error_s)
+    store.run_for(120)
+    assert store.client.select_offer(["dates"]).offer_id == "dates"
 
 
 @given(st.floats(-1e-3, 1e-3), st.lists(st.floats(1, 30 * DAY_S), min_size=1))

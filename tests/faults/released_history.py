@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import UploadReply, ViewReply
-from fedbandit.protocol.view import compute_checksum, compute_tag
+from fedbandit.protocol.view import View, compute_checksum, compute_tag
 from tests.faults import events
 from tests.faults.history import Exchange, History, Release, list_event_files
 from tests.faults.planner import BASE_COST
+
+CHECKSUM_INDEX = View.__struct_fields__.index("checksum")
 
 
 class ReleasedHistory(History):
@@ -40,7 +42,8 @@ class ReleasedHistory(History):
             return super()._decode_reply(exchange, body, reply_type)
         fields = decode_message(body, list)
         view = fields[reply_type.__struct_fields__.index("view")]
-        self._outdated_views.append((exchange, view.pop()))
+        self._outdated_views.append((exchange, view[CHECKSUM_INDEX]))
+        del view[CHECKSUM_INDEX:]
         return decode_message(encode_message(fields), reply_type)
 
     def _add_checksums(self) -> None:

@@ -321,7 +321,7 @@ class Synchronizer:
         self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
         save_view(view, decoded_view.confirmed_s, self._unsaved)
         self.schedule.record_view(byte_count, now_s)
-        self._timeline.set_coordinator_time(view.time_s, decoded_view.confirmed_s, now_s)
+        self._timeline.set_coordinator_time(view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s)
         failure = self._get_upload_failure()
         self.view, self.is_online, self.last_error = decoded_view, True, None if failure is None else failure.error
         if (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:

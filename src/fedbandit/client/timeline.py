@@ -97,17 +97,21 @@ class Timeline:
             self.missing_s = self._estimate_missing_s(wall_offset_s)
             self.campaign_offset_s = self._confirmed_offset_s + self.missing_s
 
-    def set_coordinator_time(self, time_s: float, request_s: float, reply_s: float) -> None:
+    def set_coordinator_time(self, time_s: float, request_s: float, reply_s: float, disputed_lag_s: float = 0) -> None:
         """Correct campaign time by a logged `time_s` that was read between the elapsed `request_s` and `reply_s`.
 
         That only bounds the time. The store's own estimate stays if it is within the bounds. After an outage, logged
-        time can follow a replica's slow clock, so it does not overrule both an earlier view and the wall clock.
+        time can follow a replica's slow clock, so it does not overrule both an earlier view and the wall clock. Nor does
+        it overrule an estimate that agrees with the other replicas' clocks, which are `disputed_lag_s` ahead of it.
         """
         scale, previous_offset_s = self.clock.scale, self._confirmed_offset_s
         self.follow_wall_clock()
         min_offset_s, request_offset_s = time_s - reply_s - REPLY_TIME_RESOLUTION_REAL_S * scale, time_s - request_s
-        if self.campaign_offset_s > request_offset_s + LOGGED_TIME_LAG_REAL_S * scale:
-            self.campaign_offset_s = self._limit_backward_step(request_offset_s, reply_s)
+        max_offset_s, tolerance_s = request_offset_s, WALL_CLOCK_TOLERANCE_S * scale
+        if min_offset_s - tolerance_s <= self.campaign_offset_s - disputed_lag_s <= request_offset_s + tolerance_s:
+            max_offset_s += disputed_lag_s
+        if self.campaign_offset_s > max_offset_s + LOGGED_TIME_LAG_REAL_S * scale:
+            self.campaign_offset_s = self._limit_backward_step(max_offset_s, reply_s)
         elif self.campaign_offset_s < min_offset_s:  # Without an estimate, the later bound serves no ended offer.
             self.campaign_offset_s = request_offset_s if self.follows_wall_clock else time_s - reply_s
         if self._reboot_wall_offset_s is not None and previous_offset_s is not None:

@@ -262,4 +262,5 @@ def _build_view(state: CoordinatorState, account: Account, request: StoreRequest
         None if known.catalogue_tag == catalogue.tag else catalogue.encoded,
         estimates,
         checksum,
+        state.logged_time.compute_disputed_lag_s(),
     )

@@ -23,6 +23,7 @@ class CompleteView:
     """None for a store of 0.1.0 at an upgraded replica, which also sends it no model."""
     is_model_known: bool
     """False for such a store, and if the request deferred the model. `estimates` then says nothing."""
+    disputed_lag_s: int
 
 
 def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
@@ -36,7 +37,10 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
         is_deferred = hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is view.estimates is None
         is_model_known = not is_deferred and view.checksum is not None
-        yield exchange, CompleteView(view.time_s, catalogue, estimates, view.checksum, is_model_known)
+        yield (
+            exchange,
+            CompleteView(view.time_s, catalogue, estimates, view.checksum, is_model_known, view.disputed_lag_s),
+        )
 
 
 def check_view_versions_never_decrease(history: History) -> Iterator[str]:
