@@ -5,3 +5,4 @@
   and the checkers took the request for a probe's.
 - **Fix.** The recorder waits for the client. No checker changed, and they now see those requests too.
 - **Test.** `tests/faults/test_recording.py`.
+- **Cost.** None: only the harness changed.
