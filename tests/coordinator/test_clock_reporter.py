@@ -9,16 +9,17 @@ from fedbandit.coordinator.clock_reporter import MAX_LAG_S, ClockReporter, is_ti
 from fedbandit.coordinator.commands import Tick
 from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.client.harness import ManualClock
+from tests.client.harness import START_S, ManualClock
 
 
 class FakeGroupCommit:
     is_leading = False
     quorum_timeout_s = 3_600.0
 
-    def __init__(self, voter_count):
+    def __init__(self, voter_count, genesis_s=0.0):
+        time_ms = round(1000 * genesis_s)
         self.log = SimpleNamespace(get_status=lambda: SimpleNamespace(voter_count=voter_count))
-        self.state = SimpleNamespace(logged_time=LoggedTime(0), time_ms=0, catalogue_revision=0)
+        self.state = SimpleNamespace(logged_time=LoggedTime(time_ms), time_ms=time_ms, catalogue_revision=0)
         self.replicated = SimpleNamespace(machine=self)
         self.has_committed = asyncio.Event()
 
@@ -33,7 +34,7 @@ class FakeGroupCommit:
 
 async def check_time_after_first_tick(replica_count, *, is_clock_behind=False, voter_count=0):
     """Return `is_time_current` after the first tick, and again when logged time lags by more than `MAX_LAG_S`."""
-    clock, group_commit = ManualClock(), FakeGroupCommit(voter_count)
+    clock, group_commit = ManualClock(), FakeGroupCommit(voter_count, START_S - DAY_S)
     if is_clock_behind:
         group_commit.state.logged_time = LoggedTime(round(1000 * (clock.get_time_s() + 1_800)))
     reporter = ClockReporter(group_commit, clock, "a", replica_count)
@@ -84,17 +85,21 @@ def test_two_of_three_voters_advance_time_while_the_cluster_grows_to_five():
     )
 
 
+async def start_single_replica(group_commit, clock, **options):
+    """Run until the first tick. Return any error."""
+    group_commit.has_committed.clear()
+    tasks = ClockReporter(group_commit, clock, "a", 1, **options).run(), group_commit.has_committed.wait()
+    done, pending = await asyncio.wait(map(asyncio.create_task, tasks), return_when=asyncio.FIRST_COMPLETED)
+    for task in pending:
+        task.cancel()
+    return "".join(str(task.exception()) for task in done if task.exception())
+
+
 async def restart_single_replica(offset_s, **options):
     """Start with the right clock, with `offset_s` added, and right again. Return logged time's lead and any error."""
-    clock, wrong_clock, group_commit, errors = ManualClock(), ManualClock(), FakeGroupCommit(0), []
+    clock, wrong_clock, group_commit = ManualClock(), ManualClock(), FakeGroupCommit(0, START_S)
     wrong_clock.advance_time(offset_s)
-    for item in (clock, wrong_clock, clock):
-        group_commit.has_committed.clear()
-        tasks = ClockReporter(group_commit, item, "a", 1, **options).run(), group_commit.has_committed.wait()
-        done, pending = await asyncio.wait(map(asyncio.create_task, tasks), return_when=asyncio.FIRST_COMPLETED)
-        errors += [str(task.exception()) for task in done if task.exception()]
-        for task in pending:
-            task.cancel()
+    errors = [await start_single_replica(group_commit, item, **options) for item in (clock, wrong_clock, clock)]
     return group_commit.state.time_ms / 1000 - clock.get_time_s(), "".join(errors)
 
 
@@ -103,6 +108,13 @@ def test_one_start_of_a_single_replica_with_its_clock_ahead_does_not_move_logged
     lead_s, error = asyncio.run(restart_single_replica(offset_days * DAY_S))
     assert lead_s < HOUR_S
     assert f"{offset_days}.0 days ahead of the last logged time, and max_downtime_days is 7" in error
+
+
+def test_first_start_of_an_epoch_refuses_a_clock_that_is_ahead():
+    clock, group_commit = ManualClock(), FakeGroupCommit(0, START_S)
+    clock.advance_time(400 * DAY_S)
+    assert "400.0 days ahead" in asyncio.run(start_single_replica(group_commit, clock))
+    assert group_commit.state.time_ms == 1000 * START_S
 
 
 def test_single_replica_starts_after_a_downtime_that_the_operator_permits():

@@ -41,7 +41,7 @@ def choose_report_s(
 def check_downtime(logged_time: LoggedTime, clock: Clock, max_downtime_days: float) -> None:
     """A single replica cannot tell a long outage from a clock that is ahead, and logged time never decreases."""
     downtime_days = clock.to_real_s(clock.get_time_s() - logged_time.time_ms / 1000) / DAY_S
-    if logged_time.reports and downtime_days > max_downtime_days:
+    if downtime_days > max_downtime_days:
         raise ConfigurationError(
             f"this host's clock is {downtime_days:.1f} days ahead of the last logged time, and max_downtime_days is "
             f"{max_downtime_days:g}. A start would end offers and budget periods irreversibly. Correct the clock, or "
