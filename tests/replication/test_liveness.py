@@ -2,17 +2,21 @@
 
 import asyncio
 import contextlib
+import errno
+import threading
 import time
 from types import SimpleNamespace
 
 import pytest
 
+from fedbandit.replication import data_directory
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.etcd import store
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor import learner_timeout, progress
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.progress import track_progress
+from tests.faults.syscalls import inject_into_syscalls
 from tests.replication.cluster import Deployment
 from tests.replication.test_leadership import delay_fsync, needs_strace
 from tests.waiting import TIMEOUT_S, wait_until
@@ -193,12 +197,62 @@ def test_entries_that_a_member_applies_before_it_serves_count_as_progress(
 
 def test_duration_of_an_admission_does_not_count_as_a_stall(tmp_path):
     async def start_member():
-        local = LocalMember(deployment.get_configuration("a"), DataDirectory(tmp_path / "a"))
-        await local.refresh()
+        local = await open_stopped_member(tmp_path)
         admitted_s = time.monotonic()
         await local.start(local.start_token)
         await local.close()
         assert local.last_progress_s >= admitted_s
 
-    (deployment := Deployment(tmp_path, 3)).initialize()
     asyncio.run(start_member())
+
+
+async def open_stopped_member(directory, **settings):
+    (deployment := Deployment(directory, 3, **settings)).initialize()
+    local = LocalMember(deployment.get_configuration("a"), DataDirectory(directory / "a"))
+    local.directory.remove_marker()
+    await local.refresh()
+    return local
+
+
+def test_stopped_member_reports_a_disk_that_hangs(tmp_path, monkeypatch):
+    async def refresh_on_hung_disk():
+        local, is_released = await open_stopped_member(tmp_path, request_timeout_s=0.1), threading.Event()
+        monkeypatch.setattr(local.directory, "read_etcd_version", lambda: is_released.wait() and None)
+        task = asyncio.create_task(local.refresh())
+        try:
+            assert "has not completed" in await asyncio.to_thread(wait_until, lambda: local.get_report(()).host_problem)
+        finally:
+            is_released.set()
+        await task
+        assert not local.get_report(()).host_problem
+
+    asyncio.run(refresh_on_hung_disk())
+
+
+def test_stopped_member_reports_a_disk_that_has_become_read_only(tmp_path, monkeypatch):
+    def fail_unlink(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    async def start_on_read_only_disk():
+        local = await open_stopped_member(tmp_path)
+        monkeypatch.setattr(data_directory, "remove_durably", fail_unlink)
+        with pytest.raises(OSError):
+            await local.start(local.start_token)
+        await local.refresh()
+        assert "Read-only file system" in local.get_report(()).host_problem
+
+    asyncio.run(start_on_read_only_disk())
+
+
+@needs_strace
+def test_follower_that_cannot_write_its_wal_is_replaced(create_cluster):
+    cluster = create_cluster(3)
+    pids = [process.pid for process in (cluster.processes["c"], *cluster.get_etcd_processes("c"))]
+
+    def is_replaced():
+        cluster.append("a")
+        return "joining as a new member" in cluster.read_output("c")
+
+    with inject_into_syscalls(pids, "write,pwrite64", "error=EIO", (cluster.directory / "c").rglob("*.wal")):
+        wait_until(is_replaced, cluster.describe)
+    cluster.assert_acknowledged_records()

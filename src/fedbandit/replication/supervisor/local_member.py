@@ -5,14 +5,16 @@ Invariant: the member starts only with the `start_token` under which the permiss
 
 import asyncio
 import logging
+import math
 import secrets
 import shutil
 import socket
 import ssl
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
@@ -47,6 +49,11 @@ MAX_FAILURE_COUNT = 2
 FAILURE_MEMORY_S = 60.0
 SLOW_SYNC_S = 0.25
 MAX_ENTRY_BATCH_BYTES = 2_000_000
+HUNG_DISK_TIMEOUT_FACTOR = 4
+"""Times `request_timeout_s`. By then, every request that waits for the operation has timed out."""
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 
 class LocalMember:
@@ -88,6 +95,8 @@ class LocalMember:
         self._wal_signature: object = None
         self._verified_wal_signature: object = None
         self._host_problem = "the data directory has not been read yet"
+        self._disk_deadline_s = math.inf
+        """From this time on, the disk operation in progress counts as hung."""
         self._listen_ip = ""
         self._etcd_version = EtcdVersion(0, 0)
         self._version_errors: dict[EtcdVersion, str] = {}
@@ -128,7 +137,7 @@ class LocalMember:
             is_coordinating=self.is_coordinating,
             cold_start_count=self.cold_start_count,
             marker=None if client else self._marker,
-            host_problem=self._host_problem,
+            host_problem=self._get_host_problem(),
         )
 
     def get_leader_client(self) -> EtcdClient:
@@ -217,7 +226,7 @@ class LocalMember:
             if self._must_stop:
                 await self._stop_process()
             if self._process is None:
-                await asyncio.to_thread(self._inspect_host)
+                await self._access_disk(self._inspect_host)
             if (
                 self._process is None or self.is_available
             ) and time.monotonic() > self._last_failure_s + FAILURE_MEMORY_S:
@@ -236,27 +245,27 @@ class LocalMember:
         async with self._lock:
             await self._require_token(start_token)
             if self._raft_state and not self._marker:
-                await asyncio.to_thread(advance_hard_state, self.directory.etcd_directory, term=term)
+                await self._access_disk(advance_hard_state, self.directory.etcd_directory, term=term)
                 self._raft_state = replace(self._raft_state, term=max(term, self._raft_state.term))
                 self._wal_signature = self._get_wal_signature()
 
     async def read_entries(self, start_token: str, after_index: int) -> wal.EntryBatch:
         async with self._lock:
             state, directory = await self._require_log(start_token), self.directory.etcd_directory
-            return await asyncio.to_thread(wal.read_entry_batch, directory, state, after_index, MAX_ENTRY_BATCH_BYTES)
+            return await self._access_disk(wal.read_entry_batch, directory, state, after_index, MAX_ENTRY_BATCH_BYTES)
 
     async def append_entries(self, start_token: str, batch: wal.EntryBatch) -> None:
         async with self._lock:
             state = await self._require_log(start_token)
-            await asyncio.to_thread(wal.append_entry_batch, self.directory.etcd_directory, state, batch)
-            self._raft_state = await asyncio.to_thread(read_raft_state, self.directory.etcd_directory)
+            await self._access_disk(wal.append_entry_batch, self.directory.etcd_directory, state, batch)
+            self._raft_state = await self._access_disk(read_raft_state, self.directory.etcd_directory)
             self._wal_signature = self._get_wal_signature()
 
     async def read_log_image(self, start_token: str, offset: int) -> bytes:
         async with self._lock:
             state, directory = await self._require_log(start_token), self.directory.etcd_directory
             if offset == 0:
-                self._log_image[:] = await asyncio.to_thread(log_image.read_log_image, directory, state)
+                self._log_image[:] = await self._access_disk(log_image.read_log_image, directory, state)
             return bytes(self._log_image[offset : offset + MAX_ENTRY_BATCH_BYTES])
 
     async def write_log_image(self, start_token: str, offset: int, content: bytes) -> None:
@@ -264,7 +273,7 @@ class LocalMember:
             state = await self._require_log(start_token)
             self._log_image[offset:] = content
             if not content:
-                await asyncio.to_thread(self._install_log_image, state)
+                await self._access_disk(self._install_log_image, state)
 
     async def verify_stopped_log(self, start_token: str) -> None:
         """The result is remembered, because a large log takes longer than one request may.
@@ -306,9 +315,9 @@ class LocalMember:
             self.start_token = secrets.token_hex(8)
             self._log_image.clear()
             self._start_state = None if joined_peer_urls else self._raft_state
-            await asyncio.to_thread(self._prepare_disk, joined_peer_urls is not None)
+            await self._access_disk(self._prepare_disk, joined_peer_urls is not None)
             if new_ids:
-                await asyncio.to_thread(wal.create_empty_wal, self.directory.etcd_directory, *new_ids)
+                await self._access_disk(wal.create_empty_wal, self.directory.etcd_directory, *new_ids)
             settings = build_member_settings(
                 self.configuration, self._etcd_version, self.epoch, self._listen_ip, joined_peer_urls
             )
@@ -323,8 +332,25 @@ class LocalMember:
         """Archive the log of an earlier epoch, and continue with an empty disk."""
         async with self._lock:
             await self._stop_process()
-            await asyncio.to_thread(self._reset_directory, epoch)
+            await self._access_disk(self._reset_directory, epoch)
             self.epoch = epoch
+
+    def _get_host_problem(self) -> str:
+        if time.monotonic() > self._disk_deadline_s:
+            return f"data_directory {self.directory.path} has not completed an operation in time"
+        return self._host_problem
+
+    async def _access_disk(self, operation: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> T:
+        """Call it with the lock. A hang or an error shows in the next report, so that no plan repeats the step."""
+        self._disk_deadline_s = time.monotonic() + HUNG_DISK_TIMEOUT_FACTOR * self.configuration.request_timeout_s
+        try:
+            return await asyncio.to_thread(operation, *arguments, **options)
+        except OSError as error:
+            self._count_failure(f"cannot use data_directory {self.directory.path}: {error}", is_damage=False)
+            self._wal_signature = None  # The next inspection reads the log and syncs the directory again.
+            raise
+        finally:
+            self._disk_deadline_s = math.inf
 
     def _count_failure(self, cause: str, *, is_damage: bool) -> None:
         logger.warning("%s: %s", self.configuration.name, cause)
@@ -354,7 +380,7 @@ class LocalMember:
 
     async def _require_token(self, start_token: str) -> None:
         if self._process is None:
-            await asyncio.to_thread(self._inspect_host)
+            await self._access_disk(self._inspect_host)
         if start_token != self.start_token or self._process or self._host_problem or self._is_closed:
             raise LogUnavailableError("the member's state changed after it was reported")
 
