@@ -1,4 +1,5 @@
 import asyncio
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -7,9 +8,14 @@ from hypothesis import strategies as st
 
 from fedbandit.coordinator.clock_reporter import MAX_LAG_S, ClockReporter, is_time_confirmed
 from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.genesis import decode_state
 from fedbandit.coordinator.logged_time import LoggedTime
-from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
+from fedbandit.replication.lifecycle import read_log_offline
+from fedbandit.server.config import load_replica_config
 from tests.client.harness import START_S, ManualClock
+from tests.coordinator.live import create_test_deployment
 
 
 class FakeGroupCommit:
@@ -115,6 +121,55 @@ def test_first_start_of_an_epoch_refuses_a_clock_that_is_ahead():
     clock.advance_time(400 * DAY_S)
     assert "400.0 days ahead" in asyncio.run(start_single_replica(group_commit, clock))
     assert group_commit.state.time_ms == 1000 * START_S
+
+
+async def step_single_clock(uptime_s, step_s):
+    """Return the logged time after the clock's step."""
+    clock, group_commit = ManualClock(), FakeGroupCommit(0, START_S)
+    task = asyncio.create_task(ClockReporter(group_commit, clock, "a", 1).run())
+    await group_commit.has_committed.wait()
+    group_commit.has_committed.clear()
+    clock.advance_time(uptime_s)
+    clock.true_s += step_s
+    await group_commit.has_committed.wait()
+    task.cancel()
+    return group_commit.state.logged_time
+
+
+def test_single_replica_follows_a_correction_of_its_clock_soon_after_its_start():
+    assert asyncio.run(step_single_clock(5, 2 * DAY_S)).time_ms / 1000 == START_S + 5 + 2 * DAY_S
+
+
+@pytest.mark.parametrize(("uptime_s", "step_s"), [(5, 8 * DAY_S), (HOUR_S, 2 * DAY_S)])
+def test_single_replica_leaves_a_late_or_large_step_of_its_clock_to_the_stores(uptime_s, step_s):
+    logged_time = asyncio.run(step_single_clock(uptime_s, step_s))
+    logged_s = logged_time.time_ms / 1000 - START_S
+    assert logged_s < 2 * uptime_s
+    assert logged_s + logged_time.compute_disputed_lag_s() == pytest.approx(uptime_s + step_s, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("init_error_s", "clock_errors_s"),
+    [(10 * DAY_S, [0]), (10 * DAY_S, [0] * 3), (10 * DAY_S, [0] * 5), (0, [-DAY_S, 0, 0]), (0, [DAY_S, 0, 0])],
+)
+def test_one_wrong_clock_at_init_or_at_the_first_start_moves_no_time(tmp_path, init_error_s, clock_errors_s):
+    class MachineGroupCommit(FakeGroupCommit):
+        async def commit(self, tick):
+            CoordinatorMachine(self.state).apply_commands(self.state.version.position + 1, [tick])
+            self.has_committed.set()
+
+    now_s, group_commit = time.time(), MachineGroupCommit(0)
+    (path,) = create_test_deployment(tmp_path, clock=Clock(1 + init_error_s / now_s)).replica_config_paths
+    (snapshot,) = asyncio.run(read_log_offline(load_replica_config(path).replication))
+    state = group_commit.state = decode_state(snapshot.state)
+    (clock := ManualClock()).true_s = now_s
+    for name, clock.wall_error_s in list(zip("abcde", clock_errors_s, strict=False)) * 2:
+        group_commit.has_committed = asyncio.Event()
+        asyncio.run(commit_first_ticks(group_commit, clock, name, len(clock_errors_s)))
+    times_ms = state.time_ms, state.created_ms, state.accounts["store-0"].enrolment_ms
+    times_s = [state.catalogue.campaign_start_s, *(time_ms / 1000 for time_ms in times_ms)]
+    assert times_s == [pytest.approx(now_s, abs=HOUR_S)] * 4
+    assert not state.logged_time.is_provisional
 
 
 def test_single_replica_starts_after_a_downtime_that_the_operator_permits():

@@ -101,8 +101,8 @@ class Timeline:
         """Correct campaign time by a logged `time_s` that was read between the elapsed `request_s` and `reply_s`.
 
         That only bounds the time. The store's own estimate stays if it is within the bounds. After an outage, logged
-        time can follow a replica's slow clock, so it does not overrule both an earlier view and the wall clock. Nor does
-        it overrule an estimate that agrees with the other replicas' clocks, which are `disputed_lag_s` ahead of it.
+        time can follow a replica's slow clock, so it does not overrule both an earlier view and the wall clock.
+        Nor does it overrule an estimate that agrees with another replica's clock, which is `disputed_lag_s` ahead.
         """
         scale, previous_offset_s = self.clock.scale, self._confirmed_offset_s
         self.follow_wall_clock()

@@ -97,6 +97,8 @@ class Tick(LoggedCommand, frozen=True, tag=3):
     """By store ID, where `Contact.catalogue_tag` differs from the logged one. None before log format 4."""
     new_exhaustion_flags: dict[str, bool] = {}
     """The same for `Contact.is_budget_exhausted`."""
+    clock_lead_ms: int = 0
+    """How far a single replica's wall clock has jumped beyond `time_ms`."""
 
 
 class SegmentEstimates(LoggedCommand, frozen=True):

@@ -12,6 +12,7 @@ from fedbandit.coordinator.aggregation.connection import write_connection
 from fedbandit.coordinator.changes import UpsertStores
 from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME, STORES_DIRECTORY_NAME, AdminConfig
 from fedbandit.coordinator.genesis import create_state, encode_state
+from fedbandit.coordinator.logged_time import LoggedTime
 from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
@@ -77,6 +78,7 @@ def create_deployment(
         ),
         enrolments=decode_message(encode_message(UpsertStores(enrolments)), UpsertStores).stores,
     )
+    state.logged_time = LoggedTime(state.time_ms, is_provisional=True)
     with create_directory(directory):
         replica_config_paths = create_replicas(directory, options, encode_state(state))
         if options.aggregator is not None:

@@ -1,7 +1,8 @@
 """The state machine's time, agreed from the replicas' clocks.
 
 Invariant: logged time never decreases, and advances only to a time that a majority of the replicas recently reported
-or exceeded. A minority of wrong clocks therefore cannot advance it.
+or exceeded. A minority of wrong clocks therefore cannot advance it. The exception is the time of `init`, which comes
+from one clock: the first majority sets it back if all of their clocks are behind it, before any view is served.
 """
 
 import msgspec
@@ -22,26 +23,35 @@ class ClockReport(msgspec.Struct, frozen=True, array_like=True):
     time_ms: int
     replica_count: int
     tick_index: int
+    clock_lead_ms: int = 0
 
 
 class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
     time_ms: int
     tick_count: int = 0
     reports: dict[str, ClockReport] = {}
+    is_provisional: bool = False
+    """From `init` until a majority has reported."""
 
     def apply_tick(self, tick: Tick) -> "LoggedTime":
         oldest_index = self.tick_count - REPORT_LIFETIME_TICKS
         reports = {name: report for name, report in self.reports.items() if report.tick_index >= oldest_index}
-        reports[tick.replica_name] = ClockReport(tick.time_ms, tick.replica_count, self.tick_count)
+        reports[tick.replica_name] = ClockReport(tick.time_ms, tick.replica_count, self.tick_count, tick.clock_lead_ms)
         majority = max(report.replica_count for report in reports.values()) // 2 + 1
         times_ms = sorted((report.time_ms for report in reports.values()), reverse=True)
-        agreed_ms = times_ms[majority - 1] if len(times_ms) >= majority else 0
-        return LoggedTime(max(self.time_ms, agreed_ms), self.tick_count + 1, reports)
+        if len(times_ms) < majority:
+            return LoggedTime(self.time_ms, self.tick_count + 1, reports, self.is_provisional)
+        min_time_ms = min(self.time_ms, times_ms[0]) if self.is_provisional else self.time_ms
+        return LoggedTime(max(min_time_ms, times_ms[majority - 1]), self.tick_count + 1, reports)
 
     def compute_disputed_lag_s(self) -> int:
-        """A bare majority follows its slowest clock, because it cannot tell which is wrong. A store's clock can."""
+        """Return how far logged time lags if the slowest clock of a bare majority is wrong, which a store can tell.
+
+        A single replica's two clocks are its wall clock and its monotonic one.
+        """
         oldest_index = self.tick_count - RUNNING_REPLICA_TICKS
         reports = [report for report in self.reports.values() if report.tick_index >= oldest_index]
-        if len(reports) < 2 or len(reports) != max(report.replica_count for report in reports) // 2 + 1:
+        if not reports or len(reports) != max(report.replica_count for report in reports) // 2 + 1:
             return 0
-        return max(0, sorted(report.time_ms for report in reports)[1] - self.time_ms) // 1000
+        slowest_times_ms = sorted(report.time_ms + report.clock_lead_ms for report in reports)[:2]
+        return max(0, slowest_times_ms[-1] - self.time_ms) // 1000

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator import snapshots
 from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
+from fedbandit.coordinator.changes import SetCampaign
 from fedbandit.coordinator.commands import (
     ApplyChange,
     Command,
@@ -25,7 +26,8 @@ from fedbandit.coordinator.commands import (
     Tick,
 )
 from fedbandit.coordinator.epochs import apply_settings_report, mark_released_restore
-from fedbandit.coordinator.operator_commands import apply_operator_command
+from fedbandit.coordinator.logged_time import to_milliseconds
+from fedbandit.coordinator.operator_commands import apply_operator_command, plan_change, write_plan
 from fedbandit.coordinator.state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
 from fedbandit.coordinator.uploads import apply_merge, apply_resend, apply_reserve
 from fedbandit.protocol.view import ViewVersion
@@ -79,8 +81,21 @@ class CoordinatorMachine:
         self.state = snapshots.restore_state(parts)
 
 
+def _correct_creation_time(state: CoordinatorState) -> None:
+    """Replace each time that `init` took from its own clock, which was ahead, by logged time."""
+    catalogue = state.catalogue
+    if to_milliseconds(catalogue.campaign_start_s) == state.created_ms:
+        change = SetCampaign(state.time_ms / 1000, catalogue.campaign_end_s, catalogue.limits_offers)
+        write_plan(state, plan_change(state, change, keeps_period_start=True))
+    for store_id, account in state.accounts.items():
+        state.accounts[store_id] = replace(account, enrolment_ms=state.time_ms)
+    state.created_ms = state.time_ms
+
+
 def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     previous_ms, state.logged_time = state.time_ms, state.logged_time.apply_tick(tick)
+    if state.time_ms < previous_ms:
+        _correct_creation_time(state)
     if state.recovery is not None:  # Logged time skips the intervals that a restore lost, once the clocks are right.
         state.resend_allowance += (state.time_ms - previous_ms) // max(1, state.upload_interval_ms)
     if tick.new_catalogue_tags is not None and not state.keeps_store_history:
