@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import threading
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
@@ -58,7 +59,7 @@ class InMemoryDriver(CohortDriver):
         self._group_commit, self._machine, self._public_key = self, coordinator.machine, aggregator.public_key
         self._failover = Failover(["aggregator"], random.Random(0), clock_scale=1.0)
         self._scanned_version, self._next_scan_s = None, 0.0
-        self.request_count = 0
+        self._is_stopped, self.request_count = threading.Event(), 0
 
     async def commit(self, command):
         self._coordinator.apply(command)

@@ -1,10 +1,12 @@
 """On the leader, closes cohorts, asks the aggregator for their sums of masks and logs the result.
 
-Invariant: every step can be repeated by any replica, so a failure only delays a merge.
+Invariant: every step can be repeated by any replica, so a failure only delays a merge. The followers do so when
+a batch is overdue, because only the leader may be cut off from the aggregator.
 """
 
 import asyncio
 import logging
+import math
 import random
 import threading
 import time
@@ -38,7 +40,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.messages import Message
 from fedbandit.protocol.view import ViewVersion
-from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.group_commit import LEADERSHIP_POLL_INTERVAL_S, GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 
 logger = logging.getLogger(__name__)
@@ -48,6 +50,9 @@ MAX_SCAN_DUTY_CYCLE = 0.02
 MIN_TIMEOUT_S = 3.0
 MAX_RETRY_DELAY_S = 5.0
 MAX_LOGGED_REPLY_BYTES = 300
+TAKEOVER_DELAY_S = 15.0
+TAKEOVER_DURATION_S = 30.0
+"""After a batch was overdue, a follower also drives the next ones for this long."""
 
 
 class CohortDriver:
@@ -63,9 +68,11 @@ class CohortDriver:
         self._next_scan_s = 0.0
 
     async def run(self) -> None:
+        takeover_end_s = -math.inf
         try:
             while True:
-                await self._group_commit.wait_for_leadership()
+                if time.monotonic() > takeover_end_s and not await self._wait_for_leadership():
+                    takeover_end_s = time.monotonic() + TAKEOVER_DURATION_S
                 start_s = time.monotonic()
                 try:
                     if not await self._run_step():
@@ -76,6 +83,20 @@ class CohortDriver:
                     await asyncio.sleep(min(delay_s, MAX_RETRY_DELAY_S))
         finally:
             self._is_stopped.set()
+
+    async def _wait_for_leadership(self) -> bool:
+        """Return False instead once one batch has waited for the aggregator for `TAKEOVER_DELAY_S`."""
+        batch_count, deadline_s = None, math.inf
+        while not self._group_commit.is_leading:
+            state = self._machine.state if self._group_commit.is_available else None
+            if state is None or not (state.is_replaying_batches or state.aggregation.closed_cohorts):
+                batch_count = None
+            elif state.aggregation.batch_count != batch_count:
+                batch_count, deadline_s = state.aggregation.batch_count, time.monotonic() + TAKEOVER_DELAY_S
+            elif time.monotonic() > deadline_s:
+                return False
+            await asyncio.sleep(LEADERSHIP_POLL_INTERVAL_S)
+        return True
 
     async def _run_step(self) -> bool:
         """Take the next step, and return whether there was one."""
