@@ -29,4 +29,4 @@ second wrong clock. With real processes and a clock 30 minutes behind, a new age
 `test_slow_clock_advances_logged_time_at_full_speed_while_it_lags_another_clock`, and
 `test_two_replicas_skip_an_outage_although_one_clock_is_behind` (expected to fail).
 
-**Cost:** A restarted replica waits up to 1 s for another's tick, and up to 10 s if clocks disagree. A view has one more byte, and up to five in a dispute.
+**Cost:** A restarted replica waits up to 1 s for another's tick, and up to 10 s if clocks disagree. In a dispute, a view has up to five more bytes.

@@ -188,6 +188,16 @@ def test_store_sides_with_the_right_clock_of_a_bare_majority(tmp_path, replica_c
     assert decision.offer_id is None
 
 
+def test_store_sides_with_the_only_replica_that_reports_its_clock(tmp_path):
+    coordinator = ReplicatedCoordinator(ManualClock(), 3)
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + HOUR_S),)))
+    coordinator.clock_errors_s = [0.0]
+    coordinator.clock.advance_time(2 * HOUR_S)
+    decision = Store(coordinator, tmp_path).client.select_offer(["dates"])
+    assert decision.view_version is not None and coordinator.machine.state.time_ms == 1000 * START_S
+    assert decision.offer_id is None
+
+
 @pytest.mark.parametrize(
     ("clock_errors_s", "wall_error_s"),
     [([0, DAY_S], 0), ([0, DAY_S], 0.9 * DAY_S), ([0, DAY_S], 2 * DAY_S), ([0, 0, DAY_S], DAY_S)],

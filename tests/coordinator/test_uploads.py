@@ -273,7 +273,7 @@ def test_outdated_store_gets_offers_and_its_acknowledgement_but_no_model():
 
     coordinator = InMemoryCoordinator()
     coordinator.state.segments["city"].estimates = Section.from_bytes(b"new")
-    (_, _, catalogue, estimates, _), *_ = call_outdated_path("view", ViewRequest("a", KnownSections()), list)
+    (_, _, catalogue, estimates, *_), *_ = call_outdated_path("view", ViewRequest("a", KnownSections()), list)
     assert decode_message(estimates, list) == [0, [[]] * 5, b""]
     known = KnownSections(compute_tag(catalogue), b"old")
     assert "upgrade fedbandit" in call_outdated_path("view", ViewRequest("a", known), Refusal).message
@@ -282,7 +282,7 @@ def test_outdated_store_gets_offers_and_its_acknowledgement_but_no_model():
     call_outdated_path("reserve", ["a", 1, compute_digest(sealed_bytes), 100, 0, 0], Grant)
     _, view, ledger = call_outdated_path("upload", UploadRequest("a", sealed_bytes, known), tuple[list, list, Ledger])
     assert (ledger.period_cost, ledger.merged_count) == (100, 1)
-    assert view[3:] == [None, [[]] * 5]
+    assert view[3:] == [None, [[]] * 5, 0]  # That release ignores further fields.
 
 
 def test_view_includes_the_increments_of_a_store_that_has_moved():

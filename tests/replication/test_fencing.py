@@ -1,8 +1,14 @@
 """A second fault while one of three replicas is down."""
 
+import asyncio
+from contextlib import closing
+
 import pytest
 
 from fedbandit.replication.etcd import store
+from fedbandit.replication.supervisor.control import ControlTransport
+from fedbandit.replication.supervisor.messages import Report
+from fedbandit.replication.supervisor.peers import IDLE_POLL_INTERVAL_S
 from tests.waiting import wait_until
 
 
@@ -80,3 +86,16 @@ def test_interrupted_fence_of_a_member_that_returned_is_finished_while_all_work(
     cluster.append("a")  # Until the removal commits, the previous member can still serve.
     cluster.assert_acknowledged_records()
     assert cluster.read_state("c").member_id != member_id
+
+
+def test_replica_that_cannot_join_the_epoch_is_fenced(create_cluster):
+    async def report_empty_disk(*_):
+        return Report(name="c", epoch=0, member_names=frozenset("abc"))
+
+    async def wait_beside_empty_replica():
+        with closing(await ControlTransport(cluster.get_configuration("c")).listen(report_empty_disk, lambda *_: None)):
+            await asyncio.to_thread(wait_for_fence, cluster)
+
+    cluster = create_cluster(3, fence_delay_s=1.5 * IDLE_POLL_INTERVAL_S)  # Both others see its new report first.
+    cluster.kill("c")
+    asyncio.run(wait_beside_empty_replica())

@@ -5,11 +5,11 @@ import contextlib
 import errno
 import threading
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-from fedbandit.replication import data_directory
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.etcd import store
 from fedbandit.replication.log import LogUnavailableError
@@ -209,7 +209,6 @@ def test_duration_of_an_admission_does_not_count_as_a_stall(tmp_path):
 async def open_stopped_member(directory, **settings):
     (deployment := Deployment(directory, 3, **settings)).initialize()
     local = LocalMember(deployment.get_configuration("a"), DataDirectory(directory / "a"))
-    local.directory.remove_marker()
     await local.refresh()
     return local
 
@@ -229,18 +228,21 @@ def test_stopped_member_reports_a_disk_that_hangs(tmp_path, monkeypatch):
     asyncio.run(refresh_on_hung_disk())
 
 
-def test_stopped_member_reports_a_disk_that_has_become_read_only(tmp_path, monkeypatch):
-    def fail_unlink(*_):
+def test_stopped_member_reports_a_disk_that_has_become_read_only(create_cluster, monkeypatch):
+    def fail_unlink(*_, **__):
         raise OSError(errno.EROFS, "Read-only file system")
 
     async def start_on_read_only_disk():
-        local = await open_stopped_member(tmp_path)
-        monkeypatch.setattr(data_directory, "remove_durably", fail_unlink)
-        with pytest.raises(OSError):
-            await local.start(local.start_token)
+        local = LocalMember(cluster.get_configuration("a"), DataDirectory(cluster.directory / "a"))
         await local.refresh()
+        with monkeypatch.context() as patch:
+            patch.setattr(Path, "unlink", fail_unlink)
+            with pytest.raises(OSError):
+                await local.start(local.start_token)
+            await local.refresh()
         assert "Read-only file system" in local.get_report(()).host_problem
 
+    (cluster := create_cluster(3)).terminate("a")
     asyncio.run(start_on_read_only_disk())
 
 

@@ -23,7 +23,6 @@ class ClockReport(msgspec.Struct, frozen=True, array_like=True):
     time_ms: int
     replica_count: int
     tick_index: int
-    clock_lead_ms: int = 0
 
 
 class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
@@ -32,26 +31,29 @@ class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
     reports: dict[str, ClockReport] = {}
     is_provisional: bool = False
     """From `init` until a majority has reported."""
+    clock_lead_ms: int = 0
+    """That of the last `Tick`."""
 
     def apply_tick(self, tick: Tick) -> "LoggedTime":
         oldest_index = self.tick_count - REPORT_LIFETIME_TICKS
         reports = {name: report for name, report in self.reports.items() if report.tick_index >= oldest_index}
-        reports[tick.replica_name] = ClockReport(tick.time_ms, tick.replica_count, self.tick_count, tick.clock_lead_ms)
+        reports[tick.replica_name] = ClockReport(tick.time_ms, tick.replica_count, self.tick_count)
         majority = max(report.replica_count for report in reports.values()) // 2 + 1
         times_ms = sorted((report.time_ms for report in reports.values()), reverse=True)
         if len(times_ms) < majority:
             return LoggedTime(self.time_ms, self.tick_count + 1, reports, self.is_provisional)
         min_time_ms = min(self.time_ms, times_ms[0]) if self.is_provisional else self.time_ms
-        return LoggedTime(max(min_time_ms, times_ms[majority - 1]), self.tick_count + 1, reports)
+        time_ms = max(min_time_ms, times_ms[majority - 1])
+        return LoggedTime(time_ms, self.tick_count + 1, reports, clock_lead_ms=tick.clock_lead_ms)
 
     def compute_disputed_lag_s(self) -> int:
         """Return how far logged time lags if the slowest clock of a bare majority is wrong, which a store can tell.
 
-        A single replica's two clocks are its wall clock and its monotonic one.
+        Below a majority, it stands still. A single replica's two clocks are its wall clock and its monotonic one.
         """
         oldest_index = self.tick_count - RUNNING_REPLICA_TICKS
         reports = [report for report in self.reports.values() if report.tick_index >= oldest_index]
-        if not reports or len(reports) != max(report.replica_count for report in reports) // 2 + 1:
+        if not reports or len(reports) > max(report.replica_count for report in reports) // 2 + 1:
             return 0
-        slowest_times_ms = sorted(report.time_ms + report.clock_lead_ms for report in reports)[:2]
-        return max(0, slowest_times_ms[-1] - self.time_ms) // 1000
+        slowest_times_ms = sorted(report.time_ms for report in reports)[:2]
+        return max(0, slowest_times_ms[-1] + self.clock_lead_ms - self.time_ms) // 1000

@@ -50,7 +50,7 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The model that `fedbandit.learning` encoded, or empty."""
     checksum: Checksum = Checksum()
     disputed_lag_s: Count = 0
-    """If only a bare majority of the replicas runs: how far `time_s` is behind their second slowest clock."""
+    """If at most a bare majority of the replicas runs: how far `time_s` is behind their second slowest clock."""
 
 
 class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -11,8 +11,8 @@ import shutil
 import socket
 import ssl
 import time
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
@@ -321,9 +321,10 @@ class LocalMember:
             settings = build_member_settings(
                 self.configuration, self._etcd_version, self.epoch, self._listen_ip, joined_peer_urls
             )
-            self._process = EtcdProcess(
-                self._executable, self.directory.etcd_directory, self.directory.socket_directory, settings
-            )
+            with self._monitor_disk():
+                self._process = EtcdProcess(
+                    self._executable, self.directory.etcd_directory, self.directory.socket_directory, settings
+                )
             timeout_s = self.configuration.request_timeout_s
             self.client = EtcdClient(self._process.socket_path, timeout_s, self.notify_change)
             self.last_progress_s = time.monotonic()
@@ -341,10 +342,15 @@ class LocalMember:
         return self._host_problem
 
     async def _access_disk(self, operation: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> T:
-        """Call it with the lock. A hang or an error shows in the next report, so that no plan repeats the step."""
+        with self._monitor_disk():
+            return await asyncio.to_thread(operation, *arguments, **options)
+
+    @contextmanager
+    def _monitor_disk(self) -> Iterator[None]:
+        """Use it with the lock. A hang or an error shows in the next report, so that no plan repeats the step."""
         self._disk_deadline_s = time.monotonic() + HUNG_DISK_TIMEOUT_FACTOR * self.configuration.request_timeout_s
         try:
-            return await asyncio.to_thread(operation, *arguments, **options)
+            yield
         except OSError as error:
             self._count_failure(f"cannot use data_directory {self.directory.path}: {error}", is_damage=False)
             self._wal_signature = None  # The next inspection reads the log and syncs the directory again.

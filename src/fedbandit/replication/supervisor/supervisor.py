@@ -148,7 +148,8 @@ class Supervisor:
             )
 
     def _get_report(self) -> Report:
-        return self._local.get_report(frozenset(self._peers.reports))
+        names = (name for name, report in self._peers.reports.items() if report.epoch == self._local.epoch)
+        return self._local.get_report(frozenset(names))
 
     def _set_wait_reason(self, reason: str) -> None:
         if reason != self._wait_reason:
