@@ -228,3 +228,16 @@ def test_offer_that_was_never_eligible_has_no_evidence(rng):
     estimate = estimate_models(np.concatenate(draw_rounds(chain, (0, 0, 0), rng, 100)), chain, None)
     assert np.isfinite(summarize_estimate(estimate, chain).evidence_time_s).tolist() == [False, True, True, True]
     assert estimate.models[0].prior.mean_rate[0] > 0.1
+
+
+def test_rows_of_a_segment_without_the_offer_are_not_taken_for_a_stock_out():
+    chain = replace(describe_chain(130, 4, PILOT_S), segment_store_counts=np.array([104, 26]))
+    for rng in map(np.random.default_rng, range(20)):
+        is_seller = rng.permutation(130) < 26
+        is_eligible = is_seller[:, None] | (np.arange(4) > 0)
+        table = draw_evidence(chain, RESTOCKED_RATES * is_eligible, PILOT_S, rng, 100)
+        table["noised_count"] -= 100 * ~is_eligible.ravel()
+        table["segment_index"] = is_seller[table["store_index"]]
+        summary = summarize_estimate(estimate_models(table, chain, None), chain)
+        assert summary.has_evidence[1, 0]
+        assert [summary.lower[1, 0], summary.upper[1, 0]] == pytest.approx([RESTOCKED_RATES[0]] * 2, rel=0.4)

@@ -65,6 +65,15 @@ def fit_eligibility(rows: Rows, trust: FloatArray, availability: Availability, s
     return Eligibility(shares, concentration, availability.peak_shares)
 
 
+def discount_ineligible_segments(rows: Rows, segment_count: int, offer_count: int) -> Rows:
+    """Return `rows` with the trust that they have for `fit_availability`.
+
+    Consecutive rows of a segment that never has the offer would otherwise look like a stock-out of the whole chain.
+    """
+    shares = _fit_segment_shares(rows, rows.trust, segment_count, offer_count)
+    return rows._replace(trust=rows.trust * (shares / shares.max(axis=0))[rows.segments, rows.offers] ** 2)
+
+
 def _find_uncertain_rows(rows: Rows, shares: FloatArray) -> IndexArray:
     """Return the rows whose store may have had no eligible customer."""
     return np.flatnonzero((shares < _MAX_CONCENTRATED_SHARE) & (rows.stores != COHORT_STORE_INDEX))

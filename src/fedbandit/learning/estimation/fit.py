@@ -79,7 +79,10 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     if not len(rows.trust):
         return fit
     epoch_start_s = choose_epoch_starts_s(rows.times_s.min(), chain.now_s)
-    availability, segment_count = fit_availability(rows, len(offers.numbers)), len(chain.segment_store_counts)
+    segment_count, offer_count = len(chain.segment_store_counts), len(offers.numbers)
+    availability = fit_availability(
+        eligibility.discount_ineligible_segments(rows, segment_count, offer_count), offer_count
+    )
     fit = replace(fit, paths=move_to_epochs(fit.paths, epoch_start_s, chain.now_s), availability=availability)
     row_count, epochs = int(rows.trust.sum()), fit.paths.find_epochs(rows.times_s)
     growth = abs(row_count - fit.refit_row_count) / (fit.refit_row_count + 1)
