@@ -88,6 +88,21 @@ def test_forecast_follows_the_renewal_of_most_stores(store_ids, expected):
     assert (budget.exhaustion_s, budget.renewal_s) == pytest.approx(expected, abs=1)
 
 
+@pytest.mark.parametrize("cause", ["holdout", "never-connected", "disconnected"])
+def test_forecast_leaves_out_a_store_that_cannot_spend(cause):
+    coordinator = InMemoryCoordinator()
+    if cause != "never-connected":
+        record_contact(coordinator, "c")
+    if cause == "holdout":
+        coordinator.apply_change(SetHoldout(("c",)))
+    for store_id in "ab":
+        coordinator.exchange(seal_increment(store_id, 1, cost=1000))
+    coordinator.advance_time(8 * DAY_S if cause == "disconnected" else 2 * DAY_S)
+    for store_id in "ab":
+        record_contact(coordinator, store_id)
+    assert summarize_stores(coordinator).budget.exhaustion_s == coordinator.time_s
+
+
 def test_store_with_customer_keys_spends_its_number_of_increments():
     coordinator = InMemoryCoordinator(budget=10**9)
     coordinator.apply_change(SetBudgets(("a", "b", "c"), max_increment_count=10))

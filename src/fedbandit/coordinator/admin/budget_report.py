@@ -1,6 +1,7 @@
 """How much privacy budget the chain has left, and when it runs out.
 
 A store often spends much of its budget on one increment, so only the chain's spending has a rate to extrapolate.
+The forecast leaves out the stores that cannot spend: those of a holdout, and those that are not connected.
 """
 
 import math
@@ -12,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.schema import BudgetSummary
+from fedbandit.coordinator.estimation_job import CONNECTED_MS
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.coordinator.uploads import HOUR_MS, SPENDING_HOUR_COUNT
 from fedbandit.protocol.limits import MAX_TIME_S
@@ -25,7 +27,8 @@ class BudgetTally:
         self._state = state
         self._cost_per_ms = _compute_cost_per_ms(state)
         self._counts = np.zeros(len(_LIMITS), np.int64)
-        self._limit_sum = self._left_sum = 0.0
+        self._limit_sum = self._left_sum = self._spendable_sum = 0.0
+        self._sharing_counts = np.zeros_like(self._counts)
         self._renewal_schedules: Counter[tuple[int, int]] = Counter()
 
     def add_accounts(self, accounts: Sequence[Account]) -> None:
@@ -34,14 +37,17 @@ class BudgetTally:
         self._counts += count_in_ranges(left_fractions, _LIMITS)
         self._limit_sum += float(limits.sum())
         self._left_sum += float(left_fractions @ limits)
+        is_sharing = np.array(list(map(self._is_sharing, accounts)), bool)
+        self._sharing_counts += count_in_ranges(left_fractions[is_sharing], _LIMITS)
+        self._spendable_sum += float(left_fractions @ (limits * is_sharing))
         self._renewal_schedules.update(
             [(each.renewal_ms, each.period_origin_ms) for each in accounts if each.renewal_ms]
         )
 
     def build_summary(self) -> BudgetSummary:
         state, renewal_s = self._state, self._find_renewal_s()
-        duration_ms = self._left_sum / self._cost_per_ms if self._cost_per_ms else math.inf
-        is_exhausted = sum(self._counts) == self._counts[0] > 0
+        duration_ms = self._spendable_sum / self._cost_per_ms if self._cost_per_ms else math.inf
+        is_exhausted = sum(self._sharing_counts) == self._sharing_counts[0] > 0
         exhaustion_s = (state.time_ms + (0 if is_exhausted else duration_ms)) / 1000
         return BudgetSummary(
             left_fraction=self._left_sum / self._limit_sum if self._limit_sum else 1.0,
@@ -49,6 +55,13 @@ class BudgetTally:
             exhaustion_s=exhaustion_s if exhaustion_s < (renewal_s or MAX_TIME_S) else None,
             renewal_s=renewal_s,
         )
+
+    def _is_sharing(self, account: Account) -> bool:
+        """Before the chain's first contact, every store is expected to connect."""
+        state = self._state
+        contact = state.contacts.get(account.store_id)
+        is_connected = not state.contacts if contact is None else contact.time_ms + CONNECTED_MS >= state.time_ms
+        return is_connected and not account.is_holdout
 
     def _find_renewal_s(self) -> float | None:
         """Return the time by which more than half of the stores have renewed."""
