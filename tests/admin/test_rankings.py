@@ -10,7 +10,7 @@ from scipy import stats
 from fedbandit.coordinator.admin.history import build_chart
 from fedbandit.coordinator.admin.offer_reports import list_estimates
 from fedbandit.coordinator.admin.rankings import CHAIN, Rankings
-from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.coordinator.changes import SetStoreToken, UpsertOffers
 from fedbandit.coordinator.commands import PublishEstimates, RecordEstimates
 from fedbandit.coordinator.estimate_history import MAX_POINT_COUNT
 from fedbandit.coordinator.offer_summaries import describe_rows, encode_summaries
@@ -66,6 +66,18 @@ def test_chain_weighs_the_segments_that_serve_an_offer_by_their_stores(coordinat
     assert estimates[1].rate_upper == pytest.approx(compute_chain_mean(0.10 * factor, 0.04 * factor))
     coordinator.apply_change(UpsertOffers((Offer("tea", segments=("rural",)),)))
     assert build_rankings(coordinator)[1][CHAIN].rate[0] == pytest.approx(round_rate(0.04))
+
+
+@pytest.mark.parametrize(
+    ("revoked_ids", "city_share"), [("a", 1 / 2), ("ab", 0), ("c", 1), ("abc", 2 / 3)], ids=str
+)
+def test_revoked_stores_have_no_weight_unless_all_are_revoked(coordinator, revoked_ids, city_share):
+    for store_id in revoked_ids:
+        coordinator.apply_change(SetStoreToken(store_id, None))
+    rankings, by_name = build_rankings(coordinator)
+    weights = [city_share, 1 - city_share]
+    assert by_name[CHAIN].rate == pytest.approx(np.dot(weights, [*RATES.values()]), rel=0.003)
+    assert rankings.estimate_gain(by_name).leading_value == pytest.approx(np.dot(weights, [0.1, 0.16]), rel=0.003)
 
 
 def test_probability_of_being_best(coordinator):

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from collections import Counter
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -56,7 +57,10 @@ class Rankings:
         self.is_active = np.array([offer.is_active(self.time_s) for offer in self.offers], np.bool_)
         self._limited_offers = [(index, offer) for index, offer in enumerate(self.offers) if offer.segments]
         segments = {name: state.segments[name] for name in sorted(state.list_populated_segments())}
-        self._segments = {name: (item.store_count, item.index) for name, item in segments.items()}
+        # A revoked store gets no offers, so it has no weight, unless the whole chain is revoked.
+        valid_counts = Counter([account.segment for account in state.accounts.values() if account.token_hash])
+        store_counts = valid_counts or {name: item.store_count for name, item in segments.items()}
+        self._segments = {name: (store_counts[name], item.index) for name, item in segments.items()}
         self.is_ranked = self.is_active if self.is_active.any() else _find_last_served(self.offers, self.time_s)
         summaries = [state.offer_summaries.get(offer.number, OfferSummary()) for offer in self.offers]
         self._cell_offers, self._cells = decode_cells(summaries)
