@@ -105,8 +105,9 @@ def compute_need(
     if len(shares) > 1:
         by_segment = compute_deficit(loss_rate, paths.segment_variance, dynamics.segment_drift_per_day).sum(axis=0)
         deficit = np.maximum(deficit, np.minimum(by_segment, constants.INFORMATION_GROWTH / paths.offer_variance))
-    # An offer far below the best must jump further to matter.
-    gap = np.maximum(np.log(summary.best_revenue / summary.revenue), 0.0)
+    # An offer far below the best must jump further to matter, but one that has fallen can return.
+    fall = paths.offer.max(axis=0) - paths.offer[-1]
+    gap = np.maximum(np.log(summary.best_revenue / summary.revenue) - fall, 0.0)
     jump_loss_rate = (revenue_rate / (1 + gap**2 / (2 * constants.STORE.jump_variance)) ** 2).sum(axis=0)
     monitoring_rate, suspicion_rate = _compute_check_rates(fit, jump_loss_rate, remaining_s, response_s)
     return Need(

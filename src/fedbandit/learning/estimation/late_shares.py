@@ -18,9 +18,9 @@ _MIN_LIKELIHOOD_RATIO = 0.05
 """The edge of a 95% confidence region for two parameters."""
 _LATE_PROBABILITY = 0.15
 _EARLY_GRID = 2.0 ** -np.append(np.arange(1, 6) / 3, np.arange(2, 8))
-_MEDIAN_GRID = 2.0 ** -np.arange(8)
+_MEDIAN_GRID = 2.0 ** -np.linspace(0, 7, 7 * delay.BINS_PER_OCTAVE + 1)
 """Of the late redemptions' delay, over the longest window of the class."""
-_SHAPE_GRID = np.array([2.0, 8.0])
+_SHAPE_GRID = np.array([2.0, 4.0, 8.0])
 _EARLY_SHARES, _MEDIANS, _SHAPES = (
     np.append(1.0, each) for each in np.meshgrid(_EARLY_GRID, _MEDIAN_GRID, _SHAPE_GRID)
 )
@@ -66,10 +66,13 @@ def fit_late_shares(rows: Rows, columns: FloatArray, window_classes: IntArray) -
     strata, cell_offers, age_bins = (each[members[is_compared]] for each in (strata, row_offers, age_bins))
     totals, deviances = np.maximum(np.bincount(strata, observed), 0.0)[strata], []
     ages, age_cells = number_groups(window_classes[cell_offers], age_bins)
+    longest_ages = ages[np.searchsorted(strata, strata, "right") - 1]  # Cells are sorted by stratum and age.
     for factors in compute_factors(window_classes[cell_offers[age_cells]], age_bins[age_cells]).T:
         means = expected * factors[ages]
         means *= totals / (np.bincount(strata, means)[strata] + 1e-300)
-        deviance = reporting.compute_deviance(observed, means, noise_variance)
+        # The grid does not resolve lower shares, and rows without redemptions would otherwise ask for a lower rate.
+        grid_variance = (_EARLY_GRID[-1] * means * factors[longest_ages] / factors[ages]) ** 2
+        deviance = reporting.compute_deviance(observed, means, noise_variance + grid_variance)
         deviances.append(sum_by_index(cell_offers, deviance, len(window_classes))[offers])
     posterior[offers] = delay.normalize_log_weights(np.log(_PRIOR) - np.transpose(deviances) / 2)
     return posterior

@@ -10,7 +10,14 @@ from fedbandit.learning.view import delay
 from fedbandit.protocol.limits import MAX_TIME_S
 
 AGE_S = delay.BIN_END_S * 2 ** (-0.5 / delay.BINS_PER_OCTAVE)
-_GRID_SHARE = delay.compute_reported_share(AGE_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE)
+_STEP_LOG_AGES, _STEP_INDEXES = np.unique(delay.GRID_LOG_MEDIAN, return_index=True)
+_GRID_SHARE = np.hstack(
+    [
+        delay.compute_reported_share(AGE_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE),
+        np.log(AGE_S[:, None]) > _STEP_LOG_AGES,
+    ]
+)
+"""By bin of age and hypothesis: the grid of `view.delay`, and a step at each median, as a batch of reports gives."""
 _LEVEL_GRID = np.linspace(-4, 3, 29)
 _LOW_LEVEL_GRID = np.linspace(-12, -3, 19)
 _LOW_LEVEL_ODDS = 0.05
@@ -23,7 +30,7 @@ class DelayFit(NamedTuple):
     """Redemptions can be missing because they are late, or because the rates are near 0.
 
     Attributes:
-        posterior: Over the grid of `view.delay`.
+        posterior: Over the hypotheses of `_GRID_SHARE`.
         assumed_posterior: The same, given that the rates are not near 0.
         rate_factor: Turns a rate that was fitted under `assumed_posterior` into the expected rate. It is 1 if rates
             near 0 are ruled out.
@@ -32,6 +39,11 @@ class DelayFit(NamedTuple):
     posterior: FloatArray
     assumed_posterior: FloatArray
     rate_factor: float
+
+
+def _compute_log_prior(window_class: int) -> FloatArray:
+    log_prior = delay.compute_log_prior(window_class)
+    return np.append(log_prior, log_prior[_STEP_INDEXES])
 
 
 def fit_delay(
@@ -52,7 +64,7 @@ def fit_delay(
     observed, expected, noise_variance = (each[bins, None, None] for each in totals)
     means = expected * _GRID_SHARE[bins, :, None] * np.exp(levels)
     deviance = compute_deviance(observed, means, noise_variance).sum(axis=0)
-    log_joint = log_prior - 0.5 * deviance + delay.compute_log_prior(window_class)[:, None]
+    log_joint = log_prior - 0.5 * deviance + _compute_log_prior(window_class)[:, None]
     joint = delay.normalize_log_weights(log_joint.ravel()).reshape(log_joint.shape)
     assumed_posterior = delay.normalize_log_weights(np.logaddexp.reduce(log_joint[:, :count], axis=1))
     reduction = joint[:, count:].sum(axis=0) @ np.maximum(1 - np.exp(_LOW_LEVEL_GRID) / fitted_level, 0.0)
@@ -71,7 +83,7 @@ def get_reported_shares(posterior: FloatArray) -> FloatArray:
 
 PRIOR_SHARES = np.array(
     [
-        get_reported_shares(delay.normalize_log_weights(delay.compute_log_prior(window_class)))
+        get_reported_shares(delay.normalize_log_weights(_compute_log_prior(window_class)))
         for window_class in range(int(MAX_TIME_S).bit_length() + 1)
     ]
 )

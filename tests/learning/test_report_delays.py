@@ -1,0 +1,88 @@
+"""The chain's rates while stores follow its demand, and their reports are late or stop for a while."""
+
+import functools
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from fedbandit.learning.estimator import summarize_estimate
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.learning.closed_loop import RATES, iterate_estimates
+
+
+def record_ratios(estimates, start_s):
+    """Return the ages from `start_s`, and the first offer's lower limit, rate and upper limit over the truth."""
+    summaries = [(age_s, summarize_estimate(*arguments)) for age_s, *arguments in estimates if age_s >= start_s]
+    ratios = np.array([[each.lower[0, 0], each.rate[0, 0], each.upper[0, 0]] for _, each in summaries]) / RATES[0]
+    return np.array([age_s for age_s, _ in summaries]), *ratios.T
+
+
+@functools.cache
+def run_nightly_imports(duration_s=66 * HOUR_S, max_step_s=HOUR_S):
+    """Stores open for 12 hours, and get the day's reports at hour 16. The first axis is the seed."""
+
+    def is_reported(offers, decision_s, seal_s):
+        return seal_s >= decision_s // DAY_S * DAY_S + 16 * HOUR_S
+
+    runs = (
+        iterate_estimates(is_reported, 2 * DAY_S, duration_s, max_step_s, np.random.default_rng(seed), 12 * HOUR_S)
+        for seed in range(6)
+    )
+    return np.array([record_ratios(each, 18 * HOUR_S) for each in runs]).transpose(1, 0, 2)
+
+
+def test_nightly_import_does_not_inflate_the_rate():
+    ages_s, _, rates, _ = run_nightly_imports()
+    assert np.median(rates[(ages_s > DAY_S) & (ages_s < 36 * HOUR_S)]) == pytest.approx(1, abs=0.1)
+
+
+def test_lower_limit_assumes_no_redemptions_beyond_those_of_the_longest_waits():
+    """Short steps also show the estimates from the first few rows after the import."""
+    _, lower, _, _ = run_nightly_imports(28 * HOUR_S, HOUR_S / 3)
+    assert lower.max() < 1.2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the reported share depends on the time of day, not only on the wait")
+def test_rows_that_are_sealed_around_a_nightly_import_are_no_jump():
+    _, lower, _, upper = run_nightly_imports()
+    assert lower.max() < 1.2 and upper.min() > 0.8
+
+
+@pytest.mark.parametrize("median_s", [3 * HOUR_S, 4 * HOUR_S, 5 * HOUR_S])
+def test_slow_offer_among_fast_ones_has_its_rate_after_four_windows(median_s):
+    def get_factor(offers, decision_s, seal_s):
+        return np.where(offers == 0, stats.lognorm(0.4, scale=median_s).cdf(seal_s - decision_s), 1)
+
+    estimates = iterate_estimates(get_factor, DAY_S / 2, 2.2 * DAY_S, HOUR_S, np.random.default_rng(0))
+    _, _, rates, _ = record_ratios(estimates, 2 * DAY_S)
+    assert rates == pytest.approx(1, abs=0.2)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the rate omits redemptions that no row has waited for")
+def test_offer_with_partly_late_redemptions_has_its_rate_after_one_window():
+    def get_factor(offers, decision_s, seal_s):
+        return np.where((offers == 0) & (seal_s - decision_s < 9 * HOUR_S), 0.4, 1)
+
+    estimates = iterate_estimates(get_factor, DAY_S / 2, 0.7 * DAY_S, HOUR_S, np.random.default_rng(0))
+    _, _, rates, _ = record_ratios(estimates, 0.6 * DAY_S)
+    assert rates == pytest.approx(1, abs=0.2)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the survey does not repeat its check for late redemptions")
+def test_delay_that_grows_within_the_same_window_is_no_fall():
+    def get_factor(offers, decision_s, seal_s):
+        return (offers > 0) | (decision_s < 3 * DAY_S) | (seal_s - decision_s > 4 * HOUR_S)
+
+    estimates = iterate_estimates(get_factor, DAY_S / 2, 7 * DAY_S, 2 * HOUR_S, np.random.default_rng(0))
+    _, _, _, upper = record_ratios(estimates, 6.8 * DAY_S)
+    assert upper.min() > 0.8
+
+
+def test_offer_that_had_no_redemptions_for_days_is_measured_again():
+    def get_factor(offers, decision_s, seal_s):
+        return (offers > 0) | (decision_s < 2 * DAY_S) | (decision_s > 6 * DAY_S)
+
+    for rng in map(np.random.default_rng, range(2)):
+        _, _, rates, _ = record_ratios(iterate_estimates(get_factor, 30.0, 16 * DAY_S, 4 * HOUR_S, rng), 15 * DAY_S)
+        assert rates == pytest.approx(1, abs=0.2)
