@@ -32,12 +32,13 @@ def compute_chain_mean(city_rate, rural_rate):
     return (2 * round_rate(city_rate) + round_rate(rural_rate)) / 3
 
 
-def publish_rates(coordinator, evidence_offer_count):
+def publish_rates(coordinator, evidence_offer_count, delay_log_sd=0.0):
     """Only the city has evidence, about the first offers."""
     rates, factor = np.array([*RATES.values()]), math.exp(1.96 * LOG_SD)
     has_evidence = np.outer([True, False], np.arange(3) < evidence_offer_count)
     times_s, log_sd = np.where(has_evidence[0], START_S, -np.inf), np.full(rates.shape, LOG_SD)
-    summary = RateSummary(np.arange(3), times_s, has_evidence, rates, log_sd, rates / factor, rates * factor)
+    columns = rates, log_sd, rates / factor, rates * factor, np.full(3, delay_log_sd)
+    summary = RateSummary(np.arange(3), times_s, has_evidence, *columns)
     summaries = encode_summaries(summary, [0, 1], describe_rows(*np.zeros((2, 0), int), 0))
     coordinator.apply(PublishEstimates(0, coordinator.state.estimation_basis, None, summaries))
 
@@ -84,6 +85,16 @@ def test_probability_of_being_best(coordinator):
     rankings, by_name = build_rankings(coordinator)
     expected = stats.norm.cdf(math.log(0.10 / 0.09) / (LOG_SD * math.sqrt(2)))
     assert rankings.compute_best_probabilities(by_name["city"]) == pytest.approx([expected, 1 - expected, 0], abs=0.03)
+
+
+@pytest.mark.parametrize(("window_s", "log_sd"), [(30.0, LOG_SD), (86_400.0, math.hypot(LOG_SD, 0.5))])
+def test_error_of_a_delay_lowers_the_probability_only_between_window_classes(coordinator, window_s, log_sd):
+    offers = Offer("tea", outcome_window_s=window_s), Offer("coffee", outcome_window_s=30.0)
+    coordinator.apply_change(UpsertOffers(offers))
+    publish_rates(coordinator, 3, delay_log_sd=0.5)
+    rankings, by_name = build_rankings(coordinator)
+    expected = stats.norm.cdf(math.log(0.10 / 0.09) / (log_sd * math.sqrt(2)))
+    assert rankings.compute_best_probabilities(by_name["city"])[0] == pytest.approx(expected, abs=0.03)
 
 
 def test_gain_and_leaders_need_evidence(coordinator):

@@ -176,6 +176,16 @@ def test_rows_from_before_a_longer_window_do_not_rule_out_a_delay(is_retired):
     assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
 
 
+def test_leader_is_not_certain_while_the_delay_of_another_window_is_unknown():
+    coordinator = create_pilot()
+    coordinator.state.evidence.clear()
+    coordinator.apply_change(UpsertOffers((Offer("voucher", outcome_window_s=86_400),)))
+    for index in range(100):
+        append_row(coordinator, index, (30, 10, 10, 1)[index % 4], offer_number=index % 4)
+    tea = estimate_tea(coordinator)
+    assert tea.rank == 1 and tea.best_probability < 0.99
+
+
 def test_new_estimator_processes_share_one_limit_on_publications():
     coordinator = InMemoryCoordinator()
     for _ in range(150):

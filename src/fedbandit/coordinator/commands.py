@@ -143,6 +143,7 @@ class OfferSummary(LoggedCommand, frozen=True):
     cells: bytes = b""
     """`offer_summaries.CELL_DTYPE` for each segment."""
     basis: OfferBasis = OfferBasis()
+    delay_log_sd: float = 0.0
 
 
 class EstimationBasis(LoggedCommand, frozen=True):

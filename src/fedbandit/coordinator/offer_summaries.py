@@ -26,9 +26,11 @@ def encode_summaries(
     with np.errstate(divide="ignore"):
         for name in ("rate", "lower", "upper"):
             cells[f"log_{name}"] = np.log(getattr(summary, name).T)
+    times_ms = [round(1000 * time_s) if time_s > -np.inf else None for time_s in summary.evidence_time_s.tolist()]
+    columns = summary.numbers.tolist(), times_ms, cells, summary.delay_log_sd.tolist()
     return {
-        number: OfferSummary(round(1000 * time_s) if time_s > -np.inf else None, row.tobytes(), bases[number])
-        for number, time_s, row in zip(summary.numbers.tolist(), summary.evidence_time_s.tolist(), cells, strict=True)
+        number: OfferSummary(time_ms, row.tobytes(), bases[number], delay_log_sd)
+        for number, time_ms, row, delay_log_sd in zip(*columns, strict=True)
     }
 
 

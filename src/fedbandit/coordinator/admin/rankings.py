@@ -13,6 +13,7 @@ from fedbandit.coordinator.offer_summaries import decode_cells
 from fedbandit.coordinator.state import CoordinatorState
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.estimation.summary import INTERVAL_SD
+from fedbandit.learning.view.delay import get_window_classes
 from fedbandit.protocol.catalogue import Offer
 
 MAX_CONTENDER_COUNT = 64
@@ -65,6 +66,7 @@ class Rankings:
         summaries = [state.offer_summaries.get(offer.number, OfferSummary()) for offer in self.offers]
         self._cell_offers, self._cells = decode_cells(summaries)
         self._cell_segments = self._cells["segment_index"].copy()
+        self._delay_log_sd = np.array([each.delay_log_sd for each in summaries], float)
         times_ms = [-np.inf if each.evidence_time_ms is None else each.evidence_time_ms for each in summaries]
         self.evidence_age_s: FloatArray = self.time_s - np.array(times_ms, float) / 1000
         """Of the offer's newest trusted row from any segment. Infinite if there is none."""
@@ -127,13 +129,23 @@ class Rankings:
         return indexes[np.argsort(-self.compute_values(ranking)[indexes], kind="stable")]
 
     def compute_best_probabilities(self, ranking: Ranking) -> FloatArray:
-        """Return the probability that each offer is the best. One without evidence competes by its prior."""
+        """Return the probability that each offer is the best. One without evidence competes by its prior.
+
+        The error of a delay is common to the offers of a window class, so it matters only between classes.
+        """
         log_value = np.log(self.compute_values(ranking)) - ranking.log_sd**2 / 2
         indexes = np.flatnonzero(self.is_ranked & np.isfinite(ranking.rate))
-        indexes = indexes[np.argsort(-(log_value + 3 * ranking.log_sd)[indexes])[:MAX_CONTENDER_COUNT]]
+        # Both orders get contenders, or a large class with an unknown delay would displace the leaders.
+        limits = log_value + 3 * ranking.log_sd, log_value + 3 * (ranking.log_sd + self._delay_log_sd)
+        orders = np.column_stack([indexes[np.argsort(-each[indexes])] for each in limits])
+        indexes = np.array(list(dict.fromkeys(orders.ravel().tolist()))[:MAX_CONTENDER_COUNT], np.intp)
         if not len(indexes):
             return np.zeros(len(self.offers))
-        draws = log_value[indexes] + ranking.log_sd[indexes] * _draw_normals()[:, : len(indexes)]
+        windows_s = np.array([self.offers[index].outcome_window_s for index in indexes])
+        classes = np.unique(get_window_classes(windows_s), return_inverse=True)[1]
+        offer_normals, class_normals = _draw_normals()
+        draws = log_value[indexes] + ranking.log_sd[indexes] * offer_normals[:, : len(indexes)]
+        draws += self._delay_log_sd[indexes] * class_normals[:, classes]
         return np.bincount(indexes[draws.argmax(axis=1)], minlength=len(self.offers)) / DRAW_COUNT
 
     def estimate_gain(self, rankings: dict[str, Ranking]) -> Gain | None:
@@ -162,4 +174,4 @@ def _find_last_served(offers: tuple[Offer, ...], time_s: float) -> BoolArray:
 @functools.cache
 def _draw_normals() -> FloatArray:
     """The draws are fixed, so that a probability changes only with the estimates."""
-    return np.random.default_rng(0).standard_normal((DRAW_COUNT, MAX_CONTENDER_COUNT))
+    return np.random.default_rng(0).standard_normal((2, DRAW_COUNT, MAX_CONTENDER_COUNT))

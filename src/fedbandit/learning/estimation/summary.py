@@ -22,10 +22,12 @@ INTERVAL_SD = 1.96
 TAIL_PROBABILITY = 0.025
 MIN_EVIDENCE_TRUST = 0.5
 """An offer or a segment has evidence once the trust of its rows adds up to this."""
+_CONFIRMING_INFORMATION = 100.0
+"""Rows with this many expected redemptions show a rate to 10%."""
 
 
 class RateSummary(NamedTuple):
-    """Arrays are by segment and offer, except the first two."""
+    """Arrays are by segment and offer, except the first two and the last."""
 
     numbers: IntArray
     evidence_time_s: FloatArray
@@ -36,6 +38,8 @@ class RateSummary(NamedTuple):
     """Of the error that the offers do not share."""
     lower: FloatArray
     upper: FloatArray
+    delay_log_sd: FloatArray
+    """By offer, of the error that it shares with the offers of its window class."""
 
 
 def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int) -> RateSummary:
@@ -48,9 +52,8 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     # A row from a stock-out does not make the rate more recent.
     np.maximum.at(times_s, rows.offers, np.where(row_trust > MIN_RESOLVED_SHARE**2 * rows.trust, rows.times_s, -np.inf))
     times_s[trust.sum(axis=0) < MIN_EVIDENCE_TRUST] = -np.inf
-    summary = RateSummary(
-        fit.offers.numbers, times_s, trust >= MIN_EVIDENCE_TRUST, rate, np.sqrt(variance), rate / factor, rate * factor
-    )
+    columns = rate, np.sqrt(variance), rate / factor, rate * factor
+    summary = RateSummary(fit.offers.numbers, times_s, trust >= MIN_EVIDENCE_TRUST, *columns, np.zeros(len(times_s)))
     if not len(cells):
         return summary._replace(upper=np.minimum(summary.upper, 1.0))
 
@@ -66,14 +69,16 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     upper = np.where(own_lower > 1, np.maximum(upper, own_upper), upper)
     share_lower, share_upper = _bound_share_ratio(rows, weighted, rate.shape[1])
     lower, upper = lower / share_upper, upper / share_lower
-    (delay_lower, delay_factor, delay_upper), is_unreported = _compute_delay_factors(rows, weighted, fit)
+    (delay_lower, delay_factor, delay_upper), delay_log_sd, is_unreported = _compute_delay_factors(rows, weighted, fit)
+    lower = np.minimum(lower * delay_lower, _compute_confirmed_ratio(rows, weighted, fit))
     rate = np.minimum(rate * delay_factor, 1.0)
     return summary._replace(
         evidence_time_s=np.where(is_unreported, -np.inf, times_s),
         has_evidence=summary.has_evidence & ~is_unreported,
         rate=rate,
-        lower=np.minimum(summary.rate * lower * delay_lower, np.minimum(rate, summary.rate) / factor),
+        lower=np.minimum(summary.rate * lower, np.minimum(rate, summary.rate) / factor),
         upper=np.minimum(np.maximum(summary.rate * upper * delay_upper, np.maximum(rate, summary.rate) * factor), 1.0),
+        delay_log_sd=delay_log_sd,
     )
 
 
@@ -81,6 +86,21 @@ def _bound_ratio(observed: FloatArray, expected: FloatArray) -> tuple[FloatArray
     """Return the interval of the true rate over the fitted one. The weighted sums behave like Poisson counts."""
     error = INTERVAL_SD * np.sqrt(np.maximum(observed, expected))
     return np.maximum(observed - error, 0.0) / expected, (np.maximum(observed, 0.0) + error) / expected
+
+
+def _compute_confirmed_ratio(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
+    """Return, by offer, the rate that its rows with the longest waits have already shown, over the fitted one.
+
+    The rest is extrapolated by the delay's distribution, which does not hold for reports that arrive in batches.
+    """
+    cells, shape = rows.offers * delay.BIN_COUNT + rows.age_bins, fit.reported_shares.shape
+    observed, expected, complete = (
+        sum_by_index(cells, weighted.weight * each, *shape)[:, ::-1].cumsum(axis=1)
+        for each in (weighted.observed, weighted.expected, weighted.expected / fit.get_row_shares(rows))
+    )
+    is_enough = expected >= np.minimum(expected[:, -1:], _CONFIRMING_INFORMATION)
+    indexes = np.arange(shape[0]), is_enough.argmax(axis=1)
+    return np.asarray((np.maximum(observed[indexes], 0.0) + 1e-12) / (complete[indexes] + 1e-12))
 
 
 def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> tuple[FloatArray, FloatArray]:
@@ -95,16 +115,17 @@ def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> 
     return np.clip((counts - error) / expected, MIN_SHARE, 1.0), np.maximum(upper, 1.0)
 
 
-def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> tuple[FloatArray, BoolArray]:
+def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> tuple[FloatArray, FloatArray, BoolArray]:
     """Return, by offer, the lower limit, the estimate and the upper limit of the delay's factor on the fitted rate.
 
     The fit explains missing redemptions by a long delay. Here they can also be missing for good.
-    Also return a mask of the offers whose rate is the prior's, because their rows were sealed too early to show any.
+    Also return `RateSummary.delay_log_sd`, and a mask of the offers whose rate is the prior's, because their rows were
+    sealed too early to show any.
     """
     shape, window_classes = fit.reported_shares.shape, fit.offers.window_classes
     information = weighted.weight * weighted.expected * (rows.window_classes == window_classes[rows.offers])
     seen = sum_by_index(rows.offers * delay.BIN_COUNT + rows.age_bins, information, *shape)
-    factors, is_unreported = np.ones((3, shape[0])), np.zeros(shape[0], bool)
+    factors, log_sd, is_unreported = np.ones((3, shape[0])), np.zeros(shape[0]), np.zeros(shape[0], bool)
     for window_class, (posterior, _, _) in fit_delays(rows, weighted, fit):
         if len(indexes := np.flatnonzero((window_classes == window_class) & (seen.sum(axis=1) > 0))):
             exposure = seen[indexes] / fit.class_shares[window_class]
@@ -114,9 +135,11 @@ def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> tupl
                 weights @ reporting.get_reported_shares(posterior),
                 reporting.compute_share_quantiles(posterior, weights, TAIL_PROBABILITY),
             ]
+            log_range = np.log(factors[2, indexes] / factors[0, indexes]).mean()
+            log_sd[window_classes == window_class] = log_range / (2 * INTERVAL_SD)
             lower, upper = late_shares.bound_share_ratios(fit.late_posterior[indexes], window_class, seen[indexes])
             factors[::2, indexes] /= [upper, lower]
             is_early = reporting.compute_share_quantiles(posterior, weights, 0.5) < MIN_RESOLVED_SHARE
             total = (weighted.weight * weighted.expected)[np.isin(rows.offers, indexes)].sum()
             is_unreported[indexes] = is_early & (total < INTERVAL_SD**2)
-    return factors, is_unreported
+    return factors, log_sd, is_unreported
