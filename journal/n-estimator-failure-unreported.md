@@ -8,3 +8,4 @@
   gauge that always exists show that, and ten minutes without a run.
 - **Test:** `tests/admin/test_dashboard.py`, which kills the estimator of a real replica, and
   `tests/coordinator/test_estimates.py`.
+- **Cost:** One log record for each new failure, and `status` can exit with 3 while all replicas serve.

@@ -14,3 +14,4 @@
 - **Test:** `tests/learning/test_late_shares.py` and `test_rows_from_before_a_longer_window_do_not_rule_out_a_delay`.
 - **Cost:** About 3% ± 3% more regret with long windows. Their intervals reach 100% until rows have waited for most of the window, and a rate with
   partly late redemptions stays low for two to four windows. The state records past windows.
+- **Open:** That low rate. `test_offer_with_partly_late_redemptions_has_its_rate_after_one_window` is expected to fail.

@@ -9,3 +9,5 @@
 **Fix:** It says that no offer is active.
 
 **Test:** `test_segment_without_an_active_offer_does_not_claim_to_lack_evidence`.
+
+**Cost:** None.

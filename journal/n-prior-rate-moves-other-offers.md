@@ -6,3 +6,4 @@
 - **Cause:** Offers without a prior rate took the mean of the given ones.
 - **Fix:** They take the median over all offers, in which each of them has the default rate.
 - **Test:** `tests/learning/test_estimator.py`.
+- **Cost:** Prior rates on a minority of the offers no longer inform the others.

@@ -5,3 +5,4 @@
 - **Cause:** The token bucket was in the estimator's memory, and a process's first model needed no token.
 - **Fix:** The bucket is logged with each model.
 - **Test:** `tests/coordinator/test_estimates.py`.
+- **Cost:** One more number in each logged model.

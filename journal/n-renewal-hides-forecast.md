@@ -9,3 +9,5 @@
 **Fix:** The chain renews when more than half of its stores have.
 
 **Test:** `test_forecast_follows_the_renewal_of_most_stores`.
+
+**Cost:** The renewal of a minority of the stores is not shown.

@@ -9,3 +9,5 @@
 **Fix:** The rule reads `fedbandit_stores_silent`, the count of that list.
 
 **Test:** `test_alert_rules_fire_and_stay_quiet`.
+
+**Cost:** The alert also fires while many enrolled stores await their rollout.

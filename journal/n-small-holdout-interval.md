@@ -9,3 +9,5 @@
 **Fix:** The degrees of freedom are at most those of the smaller group.
 
 **Test:** `test_interval_of_two_or_four_stores_is_not_too_narrow`.
+
+**Cost:** A small holdout has a wider interval.

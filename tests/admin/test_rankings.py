@@ -69,9 +69,7 @@ def test_chain_weighs_the_segments_that_serve_an_offer_by_their_stores(coordinat
     assert build_rankings(coordinator)[1][CHAIN].rate[0] == pytest.approx(round_rate(0.04))
 
 
-@pytest.mark.parametrize(
-    ("revoked_ids", "city_share"), [("a", 1 / 2), ("ab", 0), ("c", 1), ("abc", 2 / 3)], ids=str
-)
+@pytest.mark.parametrize(("revoked_ids", "city_share"), [("a", 1 / 2), ("ab", 0), ("c", 1), ("abc", 2 / 3)], ids=str)
 def test_revoked_stores_have_no_weight_unless_all_are_revoked(coordinator, revoked_ids, city_share):
     for store_id in revoked_ids:
         coordinator.apply_change(SetStoreToken(store_id, None))

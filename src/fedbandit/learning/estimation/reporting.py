@@ -11,7 +11,7 @@ from fedbandit.protocol.limits import MAX_TIME_S
 
 AGE_S = delay.BIN_END_S * 2 ** (-0.5 / delay.BINS_PER_OCTAVE)
 _STEP_LOG_AGES, _STEP_INDEXES = np.unique(delay.GRID_LOG_MEDIAN, return_index=True)
-_GRID_SHARE = np.hstack(
+_GRID_SHARE: FloatArray = np.hstack(
     [
         delay.compute_reported_share(AGE_S[:, None], delay.GRID_LOG_MEDIAN, delay.GRID_SHAPE),
         np.log(AGE_S[:, None]) > _STEP_LOG_AGES,
