@@ -6,10 +6,14 @@
 
 **Cause:** The genesis holds that machine's time, and logged time never decreases.
 
-**Fix:** A new genesis marks its time as provisional. The first majority sets it back to the latest of their clocks, together with the
-creation time, the enrolment times and the default start of the campaign. Taking their agreed time was rejected: one slow replica
-would then age the campaign. Existing logs lack the mark, and replay as before.
+**Fix:** A new genesis marks its time as provisional, until a majority of the clocks is on one side of it. If they are behind, they set it back,
+together with the creation time, the enrolment times and the default start of the campaign. Existing logs lack the mark, and replay as before.
+The first version let any first majority decide, so a replica on the host of `init` confirmed its own error, as a second tester showed.
 
-**Test:** `test_one_wrong_clock_at_init_or_at_the_first_start_moves_no_time`.
+**Open:** A single replica overrules `init`, also if its own clock is the wrong one. That was kept: logged time follows a slow single
+replica anyway, and a restart with a right clock repairs it, unlike a time that is ahead. The creation time stays early.
 
-**Cost:** None in recovery time, disk or availability. A single replica whose clock is behind at its very first start dates the campaign by that clock.
+**Test:** `test_one_wrong_clock_at_init_or_at_the_first_start_moves_no_time` (that case is expected to fail),
+`test_provisional_time_is_not_served_after_the_grace_period`.
+
+**Cost:** At the very first start, two replicas whose clocks are on different sides of that time wait for the third.

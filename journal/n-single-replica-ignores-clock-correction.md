@@ -1,4 +1,4 @@
-# A single replica ignored the correction of its clock
+# A single replica ignored the correction of its clock (partly open)
 
 **Found by:** an independent tester (a model) of the core.
 
@@ -6,10 +6,13 @@
 
 **Cause:** The monotonic clock bounded every jump after the first reading, which was taken as right.
 
-**Fix:** For 10 minutes, the replica accepts the jump that it would accept at its start. A later or larger one still cannot move logged time,
-because that cannot be undone. The views report it as `disputed_lag_s` ([K27](k27-slow-clock-after-outage.md)), so a store with a right clock keeps its time.
+**Fix:** The views report the jump as `disputed_lag_s` ([K27](k27-slow-clock-after-outage.md)), so a store with a right clock keeps its time.
+Logged time still lags until a restart.
 
-**Test:** `test_single_replica_follows_a_correction_of_its_clock_soon_after_its_start`,
-`test_single_replica_leaves_a_late_or_large_step_of_its_clock_to_the_stores`.
+Tried and undone: accepting a jump of up to 7 days in the first 10 minutes. A second tester moved logged time by 6 days for good, with a
+clock that was wrong for 3 s. A minimum duration would only make that rarer, and a jump cannot be undone.
 
-**Cost:** A clock that wrongly jumps ahead by under 7 days in those 10 minutes now moves logged time, as in [K26](k26-single-replica-clock-ahead.md). One byte in each tick.
+**Test:** `test_single_replica_leaves_a_step_of_its_clock_to_the_stores`, and
+`test_single_replica_follows_a_correction_of_its_clock_soon_after_its_start` (expected to fail).
+
+**Cost:** One byte in each tick.

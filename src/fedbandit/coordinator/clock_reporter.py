@@ -22,9 +22,6 @@ MAX_LAG_S = 3.0
 STALE_TIME_GRACE_S = 10.0
 """How long a bare majority whose clocks disagree waits for another replica's report."""
 MAX_SINGLE_CLOCK_RATE = 1.1
-CLOCK_SETTLING_S = 600.0
-"""For this many real seconds after its start, a single replica accepts the same jump as at the start. NTP often
-corrects the clock only some time after a boot."""
 
 
 def choose_report_s(
@@ -102,20 +99,17 @@ class ClockReporter:
         report_s, reported_at_s = math.inf, clock.get_monotonic_s()
         logged_s, observed_at_s = machine.state.time_ms / 1000, reported_at_s
         grace_end_s, first_tick_index = math.inf, 0
-        started_at_s, max_start_s = reported_at_s, logged_s + self._max_downtime_days * DAY_S / clock.to_real_s(1.0)
         is_provisional = machine.state.logged_time.is_provisional
         while True:
             # A single replica has no other clock to check against, so its monotonic clock bounds forward jumps.
             elapsed_s = clock.get_monotonic_s() - reported_at_s
             reported_at_s += elapsed_s
             clock_s = min(clock.get_time_s(), MAX_TIME_S / 2)
-            is_settling = clock.to_real_s(reported_at_s - started_at_s) < CLOCK_SETTLING_S and clock_s <= max_start_s
-            is_bounded = self._replica_count == 1 and not is_settling
             report_s = choose_report_s(
                 clock_s=clock_s,
                 logged_s=0.0 if is_provisional else logged_s,
                 tick_interval_s=reported_at_s - observed_at_s,
-                ceiling_s=report_s + elapsed_s * MAX_SINGLE_CLOCK_RATE if is_bounded else math.inf,
+                ceiling_s=report_s + elapsed_s * MAX_SINGLE_CLOCK_RATE if self._replica_count == 1 else math.inf,
                 is_lagging=any(
                     item.time_ms / 1000 > logged_s + max_lag_s for item in machine.state.logged_time.reports.values()
                 ),
@@ -158,4 +152,5 @@ class ClockReporter:
             self._is_confirmed |= now_s > grace_end_s or is_time_confirmed(
                 machine.state.logged_time, first_tick_index, replica_count, max_lag_s
             )
+            self._is_confirmed &= not is_provisional
             await asyncio.sleep(self._interval_s if self.is_time_current else MIN_TICK_INTERVAL_S)

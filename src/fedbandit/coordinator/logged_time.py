@@ -2,7 +2,7 @@
 
 Invariant: logged time never decreases, and advances only to a time that a majority of the replicas recently reported
 or exceeded. A minority of wrong clocks therefore cannot advance it. The exception is the time of `init`, which comes
-from one clock: the first majority sets it back if all of their clocks are behind it, before any view is served.
+from one clock: a majority whose clocks are behind it sets it back, before any view is served.
 """
 
 import msgspec
@@ -30,7 +30,7 @@ class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
     tick_count: int = 0
     reports: dict[str, ClockReport] = {}
     is_provisional: bool = False
-    """From `init` until a majority has reported."""
+    """From `init` until a majority of the clocks is on one side of its time."""
     clock_lead_ms: int = 0
     """That of the last `Tick`."""
 
@@ -40,9 +40,11 @@ class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
         reports[tick.replica_name] = ClockReport(tick.time_ms, tick.replica_count, self.tick_count)
         majority = max(report.replica_count for report in reports.values()) // 2 + 1
         times_ms = sorted((report.time_ms for report in reports.values()), reverse=True)
-        if len(times_ms) < majority:
+        if len(times_ms) < majority or (
+            self.is_provisional and times_ms[majority - 1] < self.time_ms <= times_ms[-majority]
+        ):
             return LoggedTime(self.time_ms, self.tick_count + 1, reports, self.is_provisional)
-        min_time_ms = min(self.time_ms, times_ms[0]) if self.is_provisional else self.time_ms
+        min_time_ms = min(self.time_ms, times_ms[-majority]) if self.is_provisional else self.time_ms
         time_ms = max(min_time_ms, times_ms[majority - 1])
         return LoggedTime(time_ms, self.tick_count + 1, reports, clock_lead_ms=tick.clock_lead_ms)
 
