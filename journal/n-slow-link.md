@@ -10,6 +10,8 @@
   configuration and firewall.
 - **Result.** Through a TCP proxy with a 12 s round trip, a store got its first view in 44 s, an acknowledgement in 38 s and a recall in 18 s.
   The proxy does not delay the TCP handshake, and the kernel had no `netem`.
+- **A gap that the next tester found.** granian closes a connection 30 s after the relay has buffered its reply, and a shutdown timeout of 60 s
+  then cut that reply off. The timeout now covers the slowest reply that a store accepts.
 - **Fixed with it.** Held replies counted as instant, so the timeout fell until holds on a link of over 6 s failed.
 - **Tests.** `tests/coordinator/test_ingress.py` runs with both settings, and expects the slow handshake to fail with the default.
   Also `test_tls_relay.py` and `test_held_downloads.py`.

@@ -3,6 +3,7 @@ import random
 import secrets
 import socket
 import ssl
+import time
 
 import pytest
 import uvloop
@@ -36,3 +37,31 @@ def test_relay_passes_every_byte_and_the_end_of_the_connection(tmp_path, is_clie
             other_writer.close()
 
     uvloop.run(asyncio.wait_for(transfer_content(), 120))
+
+
+def test_slow_client_gets_the_whole_reply_after_the_http_server_has_closed(tmp_path):
+    authority, paths = create_authority("test"), (tmp_path / "server.pem", tmp_path / "server.key")
+    issue_server_certificate(authority, "server", ["127.0.0.1"]).save(*paths)
+    context, content = ssl.create_default_context(cadata=authority.certificate_pem.decode()), bytes(60_000)
+
+    async def receive_reply():
+        accepted, loop = asyncio.Queue(), asyncio.get_running_loop()
+        address, listening_socket = f"\0test-{secrets.token_hex()}", socket.create_server(("127.0.0.1", 0))
+        listening_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4_096)
+        listener = Listener(*listening_socket.getsockname(), *map(str, paths))
+        async with (
+            await asyncio.start_unix_server(lambda *streams: accepted.put_nowait(streams), address),
+            await start_relay(listening_socket, listener.create_tls_context(), address),
+        ):
+            with context.wrap_socket(socket.socket(), server_hostname=listener.address) as client:
+                client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4_096)
+                await asyncio.to_thread(client.connect, (listener.address, listener.port))
+                _, writer = await accepted.get()
+                writer.write(content)
+                writer.close()
+                for loop.time in (time.monotonic, lambda: time.monotonic() + 600):
+                    for _ in range(100):
+                        await asyncio.sleep(0)
+                return await asyncio.to_thread(b"".join, iter(client.recv, b""))
+
+    assert len(asyncio.run(receive_reply())) == len(content)

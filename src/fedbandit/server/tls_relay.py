@@ -9,6 +9,8 @@ import ssl
 from fedbandit.server.overload import BACKLOG
 
 HANDSHAKE_TIMEOUT_S = 60.0
+SHUTDOWN_TIMEOUT_S = 4_500.0
+"""Includes sending a buffered reply. A store accepts 8 MiB at 2,000 bytes/s."""
 DESCRIPTORS_PER_CONNECTION = 3
 """The store's socket, and both ends of the connection to the HTTP server."""
 _CHUNK_BYTES = 64 * 1024
@@ -22,7 +24,7 @@ async def start_relay(listening_socket: socket.socket, context: ssl.SSLContext, 
         backlog=BACKLOG,
         ssl=context,
         ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-        ssl_shutdown_timeout=HANDSHAKE_TIMEOUT_S,
+        ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_S,
     )
 
 
