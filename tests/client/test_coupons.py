@@ -189,12 +189,13 @@ def test_import_creates_no_state(import_arguments, tmp_path):
     assert not (tmp_path / "state").exists()
 
 
+@pytest.mark.parametrize("delimiter", ",;\t|")
 @pytest.mark.parametrize("separator", ["", " ", "-"])
-def test_coupon_above_the_header_is_refused_but_a_title_is_not(tmp_path, separator):
+def test_coupon_above_the_header_is_refused_but_a_title_is_not(tmp_path, separator, delimiter):
     path, code = tmp_path / "file.csv", separator.join(create_code("a"))
     path.write_text(f"Settlement 2027-01-09\ncoupon_code,redeemed\n{code},yes\n")
     assert len(read_settlement(path, "utf-8")) == 1
-    path.write_text(f"Settlement\n{code},yes\ncoupon_code,redeemed\n")  # As after `sort`.
+    path.write_text(f"Settlement\n{code}{delimiter}yes\ncoupon_code{delimiter}redeemed\n")  # As after `sort`.
     with pytest.raises(InputError, match=r"line 2: .* above the header"):
         read_settlement(path, "utf-8")
 

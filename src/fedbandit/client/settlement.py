@@ -32,7 +32,7 @@ def read_settlement(path: Path, encoding: str) -> list[SettledCoupon]:
     """Without the column `redeemed`, every row is a redemption."""
     table = read_table(path, _COLUMNS, encoding, MAX_ROW_COUNT, may_be_empty=True)
     for line_number, line in enumerate(table.lines_above_header, 1):
-        words, cells = re.findall(r"[\w-]+", line), re.findall(r"[\w\s-]+", line)
+        words, cells = re.findall(r"[\w-]+", line), re.findall(r"(?:[\w-]|[^\S\t])+", line)
         if code := next(filter(Coupon.parse_reference, map(str.strip, words + cells)), None):
             raise InputError(
                 f"{path}, line {line_number}: coupon {code} is above the header; move the header to the top"
