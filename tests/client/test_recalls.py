@@ -7,10 +7,12 @@ from dataclasses import dataclass
 import pytest
 from msgspec.structs import replace
 
+from fedbandit.client import database_reader
+from fedbandit.client.database import FILE_NAME
 from fedbandit.client.recall_file import RecallFile
 from fedbandit.client.transport import TransportError
 from fedbandit.client.views import LatestCatalogue
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.coordinator.changes import UpdateOffers, UpsertOffers
 from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -168,3 +170,28 @@ def test_recall_file_that_is_damaged_or_of_another_chain_is_ignored(tmp_path):
         for damaged in (content[:index], content[:index] + bytes([byte ^ 1]) + content[index + 1 :]):
             path.write_bytes(damaged)
             assert recall_file.load_catalogue() in (None, latest)
+
+
+def test_recall_survives_a_catalogue_that_outgrows_the_recall_file(store):
+    store.coordinator.apply_change(UpdateOffers(("apple",), is_paused=True))
+    with fail_writes(4_096):
+        store.skip_time(61)
+        offers = tuple(Offer(random.Random(index).randbytes(30).hex()) for index in range(300))
+        store.coordinator.apply_change(UpsertOffers(offers))
+        store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+        store.skip_time(61)
+    store.link.is_down = True
+    store.restart_after_crash()
+    assert [each.offer_id for each in store.client.get_ranking()] == ["cheese"]
+
+
+@pytest.mark.parametrize("is_recall_first", [True, False])
+def test_store_with_a_damaged_state_keeps_a_recall(store, monkeypatch, is_recall_first):
+    monkeypatch.setattr(database_reader, "READ_RETRY_DELAYS_S", ())
+    store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+    store.skip_time(61 * is_recall_first)
+    store.client.close()
+    (store.directory / FILE_NAME).write_bytes(b"damaged" * 1_000)
+    for store.link.is_down in (is_recall_first, True):
+        store.restart_after_crash()
+    assert store.client.select_offer(["bread"]).offer_id is None

@@ -554,3 +554,18 @@ def test_javascript_checkout_does_not_wait_for_a_hung_disk(store, agent, tmp_pat
         finally:
             process.kill()
     assert (decision["offer_id"], tuple(decision["view_version"])) == ("cheese", saved_version)
+
+
+def test_terminal_returns_to_a_restarted_agent_after_an_unsaved_pause_and_resume(store, agent, open_terminal):
+    for is_paused in (True, False):
+        store.coordinator.apply_change(UpdateOffers(("apple",), is_paused=is_paused))
+        with fail_writes(4_096):
+            store.skip_time(61)
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+    store.link.is_down = True
+    store.restart_after_crash()
+    agent.client = store.client
+    with open_terminal() as terminal:
+        wait_until(lambda: terminal.get_status().is_connected or "older" in (terminal.get_status().last_error or ""))
+        assert terminal.get_status().is_connected

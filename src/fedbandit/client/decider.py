@@ -262,6 +262,8 @@ class Decider:
         """Until the next call, serve only what `latest` allows too. No view is newer than `latest`."""
         with self._lock:
             previous, self._latest_catalogue = self._latest_catalogue, latest
+            if previous is None:
+                self.recall_version = latest.version
             is_new = previous is None or latest.catalogue is not previous.catalogue
             if is_new and restrict_catalogue(self._get_catalogue(), latest.catalogue) is not self._restricted_catalogue:
                 self.recall_version = latest.version

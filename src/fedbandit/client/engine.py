@@ -30,6 +30,7 @@ from fedbandit.client.exchanger import Exchanger, Result
 from fedbandit.client.failover import Failover
 from fedbandit.client.file_task import FileTask
 from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENTRY_COUNT, MAX_OPEN_BLOCK_COUNT
+from fedbandit.client.recall_file import RecallFile
 from fedbandit.client.recall_poller import RecallPoller
 from fedbandit.client.records import Records, Section
 from fedbandit.client.releases import ReleaseTable
@@ -75,6 +76,7 @@ class Dependencies:
     clock: Clock
     transport: Transport
     recall_poller: RecallPoller | None
+    recall_file: RecallFile
     create_sampler: Callable[[], Sampler]
     random_source: random.Random
     create_planner: Callable[[bytes | None], StorePlanner]
@@ -94,7 +96,7 @@ class Engine:
     def __init__(
         self, config: StoreConfig, dependencies: Dependencies, saved: Records, database: StateWriter | StorageError
     ) -> None:
-        """`database` is the error if the saved state is unreadable. Nothing is then written or released."""
+        """`database` is the error if the state is unreadable. Then only recalls are saved, and nothing is released."""
         saved_store_id = saved.decode_section(Section.STORE_ID, str)
         if saved_store_id not in (None, config.store_id):
             raise ConfigurationError(
@@ -144,11 +146,11 @@ class Engine:
         if self._is_durable_commit_due:  # The recovered records can hold a seal, which needs a new marker.
             dependencies.copy_detector.expire_marker()
         view = load_view(saved)
-        uncommitted_catalogue = None if self._database is None else self._database.recall_file.load_catalogue()
         dependencies.blocklist.reload_file()
         is_threaded = dependencies.is_threaded
         self._blocklist_task = FileTask("fedbandit-blocklist", self._reload_blocklist, is_threaded=is_threaded)
         self._log_task = FileTask("fedbandit-decision-log", self._write_decision_log, is_threaded=is_threaded)
+        self._recall_task = FileTask("fedbandit-recall-file", self._save_recalls, is_threaded=is_threaded)
         self.decider = Decider(
             store_id=config.store_id,
             catalogue=config.catalogue,
@@ -175,7 +177,7 @@ class Engine:
             ),
             timeline=self._timeline,
             view=view,
-            latest_catalogue=load_latest_catalogue(saved, view, uncommitted_catalogue),
+            latest_catalogue=load_latest_catalogue(saved, view, dependencies.recall_file.load_catalogue()),
             unsaved=self._unsaved,
             discard_evidence=self._discard_evidence,
         )
@@ -230,6 +232,7 @@ class Engine:
             self._commit_state(self._timeline.get_elapsed_s(), is_durable=True)
         finally:
             self._blocklist_task.close()
+            self._recall_task.close()
             log = self._dependencies.decision_log
             if log is not None and not self._log_task.run_last_time(DECISION_LOG_CLOSE_TIMEOUT_S):
                 log.report_blocked_write()
@@ -321,6 +324,11 @@ class Engine:
         if self._dependencies.blocklist.reload_file():
             self.decider.apply_blocklist()
 
+    def _save_recalls(self) -> None:
+        """For a store without a database, whose commits would do it."""
+        if (latest := self.synchronizer.latest_catalogue) is not None:
+            self._dependencies.recall_file.save_catalogue(latest, is_durable=True, served=self._config.catalogue)
+
     def _write_decision_log(self) -> None:
         assert self._dependencies.decision_log is not None
         self._dependencies.decision_log.write_events()
@@ -364,6 +372,7 @@ class Engine:
             return
         if self._database is None:
             self._unsaved.tables.clear()
+            self._recall_task.run_unless_busy()
         else:
             if is_checkpoint_due:  # Before the commit, or an outcome could decide which step syncs the log's header.
                 self._checkpoint_log(self._database)
@@ -375,6 +384,7 @@ class Engine:
                     on_wait,
                     is_durable=self._is_durable_commit_due,
                     latest_catalogue=self.synchronizer.latest_catalogue,
+                    served_catalogue=(self.decider.view or self._config).catalogue,
                     saves_charges=grant_state != self._saved_grant_state,
                 )
             except StorageError as error:

@@ -8,6 +8,8 @@ import zlib
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedbandit.client.database import FILE_NAME
 from fedbandit.client.views import LatestCatalogue
 from fedbandit.protocol.catalogue import Catalogue
@@ -31,14 +33,26 @@ class RecallFile:
             return latest if owner_tag == self._owner_tag else None
         return None
 
-    def save_catalogue(self, latest: LatestCatalogue, *, is_durable: bool) -> None:
-        """Padding to the uncompressed size leaves space for a larger catalogue. The next call repeats a failed one."""
+    def save_catalogue(self, latest: LatestCatalogue, *, is_durable: bool, served: Catalogue | None = None) -> None:
+        """If `latest` does not fit, save only its offers that are in `served`. The next call repeats a failed one."""
         if latest.catalogue is self._saved_catalogue:
             return
+        if self._write_catalogue(latest, is_durable):
+            self._saved_catalogue = latest.catalogue
+        elif served is not None:
+            served_ids = {offer.offer_id for offer in served.offers}
+            offers = tuple(offer for offer in latest.catalogue.offers if offer.offer_id in served_ids)
+            self._write_catalogue(replace(latest, catalogue=replace(latest.catalogue, offers=offers)), is_durable)
+
+    def _write_catalogue(self, latest: LatestCatalogue, is_durable: bool) -> bool:
+        """Extending the file to the uncompressed size leaves space for a larger catalogue."""
         content = encode_message((self._owner_tag, latest))
         with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
-            compressed = zlib.compress(content, level=1)
-            written_count = file.write(compressed.ljust(max(MIN_FILE_BYTES, len(content)), b"\0"))
-            if is_durable:
-                os.fsync(file)
-            self._saved_catalogue = latest.catalogue if written_count >= len(compressed) else None
+            compressed, size = zlib.compress(content, level=1), file.seek(0, os.SEEK_END)
+            with suppress(OSError):
+                size += file.write(bytes(max(0, MIN_FILE_BYTES - size, len(content) - size)))
+            if size >= len(compressed) and os.pwrite(file.fileno(), compressed, 0) == len(compressed):
+                if is_durable:
+                    os.fsync(file)
+                return True
+        return False

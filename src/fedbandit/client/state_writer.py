@@ -20,6 +20,7 @@ from fedbandit.client.overflow_file import OverflowFile
 from fedbandit.client.recall_file import RecallFile
 from fedbandit.client.records import Records, Section, Table
 from fedbandit.client.views import LatestCatalogue
+from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.worker import Worker
@@ -48,7 +49,7 @@ class StateWriter:
         self._database, self._copy_detector = database, copy_detector
         self._overflow = OverflowFile(directory)
         self.charge_backup = ChargeBackup(database, directory)
-        self.recall_file = RecallFile(directory, config)
+        self._recall_file = RecallFile(directory, config)
         self._database_worker = Worker("fedbandit-database", is_threaded=is_threaded)
         self._overflow_worker = Worker("fedbandit-overflow", is_threaded=is_threaded)
         self._committed_number = self._snapshot_number = self._timeout_count = 0
@@ -89,6 +90,7 @@ class StateWriter:
         *,
         is_durable: bool,
         latest_catalogue: LatestCatalogue | None = None,
+        served_catalogue: Catalogue | None = None,
         saves_charges: bool = False,
     ) -> None:
         """Remove the committed rows from `unsaved`, which keeps what `on_wait` has added."""
@@ -101,7 +103,8 @@ class StateWriter:
                 is_committed = True
             finally:
                 if latest_catalogue is not None:
-                    self.recall_file.save_catalogue(latest_catalogue, is_durable=not is_committed)
+                    served = None if is_committed else served_catalogue
+                    self._recall_file.save_catalogue(latest_catalogue, is_durable=not is_committed, served=served)
             self._copy_detector.delete_expired_markers()
             if saves_charges:
                 self.charge_backup.save_charges()

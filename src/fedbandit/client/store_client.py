@@ -23,6 +23,7 @@ from fedbandit.client.decision_log import DecisionLog
 from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
 from fedbandit.client.offline_decisions import OfflineDecision
 from fedbandit.client.process_hooks import ProcessHooks
+from fedbandit.client.recall_file import RecallFile
 from fedbandit.client.recall_poller import RecallPoller
 from fedbandit.client.records import Records
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
@@ -93,6 +94,7 @@ class StoreClient:
             clock=clock,
             transport=transport or HttpsTransport(config),
             recall_poller=RecallPoller(config, HttpsTransport(config)) if can_poll else None,
+            recall_file=RecallFile(state_directory, config),
             create_sampler=lambda: sampler or self.noise_pool_class().add_noise,
             random_source=random_source,
             create_planner=create_planner,
@@ -195,7 +197,7 @@ class StoreClient:
         return self.get_save_progress().instance_id, self._decider.offers_revision
 
     def get_recall_version(self) -> ViewVersion | None:
-        """Return the version of the last reply that changed the withheld offers before its view was saved."""
+        """Return the version of the first catalogue, or of the last one that changed the withheld offers."""
         self._process.check_owner()
         return self._decider.recall_version
 
