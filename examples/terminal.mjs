@@ -40,9 +40,14 @@ export class Terminal {
   constructor({ url = "http://127.0.0.1:8750", statePath, blocklistPath, timeoutMs = DECISION_TIMEOUT_MS } = {}) {
     this.#options = { url, statePath, blocklistPath, timeoutMs };
     if (!statePath || !fs.existsSync(statePath)) return;
-    const { terminalId, ranking, measuredAgeS, unixTimeS, reports } = JSON.parse(fs.readFileSync(statePath, "utf8"));
-    [this.#terminalId, this.#queuedReports, this.#savedVersion] = [terminalId, reports, ranking.view_version];
-    this.#ranking = { ...ranking, requestedS: uptime() - measuredAgeS, restoredUnixTimeS: unixTimeS };
+    try {
+      const { terminalId, ranking, measuredAgeS, unixTimeS, reports } = JSON.parse(fs.readFileSync(statePath, "utf8"));
+      [this.#terminalId, this.#queuedReports, this.#savedVersion] = [terminalId, reports, ranking.view_version];
+      this.#ranking = { ...ranking, requestedS: uptime() - measuredAgeS, restoredUnixTimeS: unixTimeS };
+    } catch (error) {
+      console.error(`cannot read ${statePath}, so nothing is saved; move it away and restart: ${error.message}`);
+      this.#options.statePath = undefined;
+    }
   }
 
   async selectOffer(customerKey) {

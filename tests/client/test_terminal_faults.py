@@ -569,3 +569,14 @@ def test_terminal_returns_to_a_restarted_agent_after_an_unsaved_pause_and_resume
     with open_terminal() as terminal:
         wait_until(lambda: terminal.get_status().is_connected or "older" in (terminal.get_status().last_error or ""))
         assert terminal.get_status().is_connected
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+@pytest.mark.parametrize("content", ["", '{"terminalId": ', "{}"])
+def test_javascript_terminal_with_a_damaged_state_decides_and_keeps_the_file(agent, tmp_path, content):
+    (path := tmp_path / "terminal").write_text(content)
+    with subprocess.Popen(["node", EXAMPLE_PATH, agent.url, path], stdout=subprocess.PIPE) as process:
+        line = process.stdout.readline()
+        process.kill()
+    assert line and json.loads(line)["offer_id"] in OFFER_IDS
+    assert path.read_text() == content
