@@ -323,7 +323,7 @@ def test_health_needs_no_token_and_metrics_do(create_agent):
         families = text_string_to_metric_families(connection.getresponse().read().decode())
     values = {sample.name: sample.value for family in families for sample in family.samples}
     assert (values["fedbandit_store_checkouts_total"], values["fedbandit_store_view_age_seconds"]) == (1, math.inf)
-    wait_until((agent.directory / "state" / "store.sqlite3").exists)
+    wait_until(lambda: agent.call_api("/v2/ranking", **headers)[1]["save_progress"]["written_count"])
     (agent.directory / "state" / "store.sqlite3").unlink()
     wait_until(lambda: agent.call_api("/v2/decisions", b"", **headers) and agent.call_api("/healthz")[0] == 503)
 

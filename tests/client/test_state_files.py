@@ -444,3 +444,12 @@ def test_start_recovers_a_log_that_was_deleted_while_no_write_succeeded(grown_da
     with fail_writes():
         database.close()
     assert load_row_ids(tmp_path) == [1, 2]
+
+
+def test_deleted_file_is_not_created_again(grown_database, tmp_path):
+    database, _ = grown_database
+    (tmp_path / FILE_NAME).unlink()
+    with pytest.raises(StorageError, match="deleted or replaced"):
+        commit_row(database, 3)
+    database.close()
+    assert not (tmp_path / FILE_NAME).exists()

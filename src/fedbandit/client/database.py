@@ -311,8 +311,8 @@ class Database:
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
-            with suppress(StorageError):
-                if self._read_number_once(ReadMode.WITHOUT_LOG) >= self._committed_number:
+            with suppress(*_DISK_ERRORS):  # Reading a missing file would create it.
+                if self._path.exists() and self._read_number_once(ReadMode.WITHOUT_LOG) >= self._committed_number:
                     self._log_link.delete_link()
         for descriptor in (self._file_descriptor, self._log_descriptor):
             if descriptor is not None:
