@@ -103,7 +103,7 @@ def test_replaced_log_is_kept_until_its_copy_is_verified(create_cluster, tmp_pat
 
 
 def test_damaged_leader_is_replaced_instead_of_copied(create_cluster):
-    cluster = create_cluster(3, fence_delay_s=1.0, has_stable_leader=True)
+    cluster = create_cluster(3, fence_delay_s=1.0, election_timeout_s=0.5, has_stable_leader=True)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
     take_raft_snapshot(cluster, "a")
     fence_member(cluster, "c")

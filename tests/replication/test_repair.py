@@ -89,7 +89,7 @@ def test_cold_start_does_not_copy_damage_that_nobody_has_found(create_cluster):
 
 def test_failed_copy_is_repeated_from_another_source(create_cluster):
     """etcd reads the compacted revision only when it opens a database, so the leader cannot find this damage."""
-    cluster = create_cluster(3, fence_delay_s=1.0, has_stable_leader=True)
+    cluster = create_cluster(3, fence_delay_s=1.0, election_timeout_s=0.5, has_stable_leader=True)
     position = max(cluster.acknowledged)
     cluster.save_snapshot("a")
     take_raft_snapshot(cluster, "a")
