@@ -303,6 +303,17 @@ def test_new_window_keeps_the_histogram_of_delays(old_window_s, window_s):
     assert np.allclose(*histograms, atol=1e-4)
 
 
+@pytest.mark.slow
+def test_most_stores_find_a_best_offer_within_ten_days_of_its_late_arrival():
+    shares = []
+    for seed in range(8):
+        store = LoneStore([0.0, 0.03, 0.035, 0.04, 0.045], seed=seed)
+        store.serve_checkouts(8640, interval_s=30.0)
+        store.rates[0] = 0.08
+        shares.append((store.serve_checkouts(28_800, interval_s=30.0)[-1000:] == 0).mean())
+    assert np.mean(shares) > 0.75, shares
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="short tests do not outweigh the decisions without a redemption")
 def test_store_finds_a_best_offer_that_could_not_be_redeemed_at_first():
     store = LoneStore([0.0, 0.03, 0.035, 0.04, 0.045])
@@ -318,6 +329,7 @@ def test_closed_evidence_keeps_the_best_offer_once_the_first_late_reports_have_a
     store.median_delay_s, store.delay_log_sd = 2.2 * DAY_S, 0.4
     store.serve_checkouts(26_000)
     assert (store.serve_checkouts(35_000) == 0).mean() > 0.95
+    assert store.estimated_rates[0] == pytest.approx(0.09, rel=0.25)
 
 
 @pytest.mark.slow

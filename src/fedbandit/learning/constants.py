@@ -53,6 +53,8 @@ class StoreConstants(NamedTuple):
     rise_hazard_per_day: float = 1.6e-5  # That an offer becomes a store's best, unseen by the chain.
     outage_rise_s: float = 2500.0  # A rise's probability in a long outage times its duration. Local events cut links.
     return_hazard_per_day: float = 0.85  # That a leading offer returns after a fall.
+    unavailable_odds: float = 0.01  # That an offer without redemptions could not be redeemed so far.
+    arrival_hazard_per_day: float = 0.03  # That such an offer becomes redeemable.
     rise_ratio: float = 1.7  # A risen offer's revenue over the previous best.
     test_scale: float = 0.08  # The inverse of the expected redemptions that a test of a rise or a fall costs.
     delay_prior_report_count: float = 5.0  # The weight of its window class in an offer's delays.

@@ -115,6 +115,12 @@ def merge_buckets(
     # Late redemptions belong mostly to the newer bucket. At the mean weight, they would not match their exposure.
     old_open = old_unweighted * (1.0 - scratch[layout.SCRATCH_SHARE + old] + _MIN_OPEN_SHARE**2)
     new_open = new_unweighted * (1.0 - scratch[layout.SCRATCH_SHARE + new] + _MIN_OPEN_SHARE) + _TINY
+    # Until the window closes, the redemptions that a bucket lacks may be late, whatever the delays so far.
+    old_redeemed, new_redeemed = table[layout.REDEEMED + old], table[layout.REDEEMED + new]
+    rate = np.maximum(table[layout.PEAK_RATE], (old_redeemed + new_redeemed + _TINY) / (unweighted + 1.0))
+    is_open = table[layout.WINDOW_S] > store[layout.REFRESH_TIME_S] - old_s
+    old_open += is_open * np.maximum(old_unweighted - old_redeemed / rate, 0.0)
+    new_open += is_open * np.maximum(new_unweighted - new_redeemed / rate, 0.0)
     table[layout.LATE_WEIGHT + old] = (
         retention * table[layout.LATE_WEIGHT + old] * old_open + table[layout.LATE_WEIGHT + new] * new_open
     ) / (old_open + new_open)
@@ -124,7 +130,7 @@ def merge_buckets(
     )
     table[layout.OFFSET_S + old] = old_offset_s + (new_offset_s - old_offset_s) * new_exposure / (exposure + _TINY)
     table[layout.WEIGHT + old] = np.maximum((exposure + _TINY) / (unweighted + _TINY), 1e-6)
-    table[layout.REDEEMED + old] = retention * table[layout.REDEEMED + old] + table[layout.REDEEMED + new]
+    table[layout.REDEEMED + old] = retention * old_redeemed + new_redeemed
     table[layout.EXPOSURE + old] = np.minimum(exposure, _MAX_EXPOSURE)
     store[layout.BUCKET_TIME_S + old], store[layout.BUCKET_CHECKOUT_COUNT + old] = time_s, old_count + new_count
     for later in range(new, _LAST):

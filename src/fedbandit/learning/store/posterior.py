@@ -113,7 +113,6 @@ def refresh_posterior(
         redeemed, exposure, prior[layout.PRIOR_RATE], variance, odds, loadings, scratch, constants
     )
     table[layout.RATE] = rate
-    total_redeemed = set_return_hazard(table, prior, scalars, values, lost_rate, elapsed_s, constants)
 
     # What is learned is of use until the offer ends, or until drift has added about as much variance again.
     decay = remaining_s * drift_per_s * precision / constants.drift_horizon_scale
@@ -122,6 +121,8 @@ def refresh_posterior(
     set_rise_rate(table, values, constants)
     tail = compute_tail_probability(np.log(np.maximum(table[layout.RISE_RATE] / predicted, 1.0)), variance)
     table[layout.TAIL_ODDS] = scalars[layout.PRIOR_TAIL_SHARE] * tail
+    arrival_per_day = tail * compute_arrival_hazard(rate / predicted, variance, constants)
+    total_redeemed = set_return_hazard(table, prior, scalars, values, lost_rate, arrival_per_day, elapsed_s, constants)
     test_count = horizon * table[layout.RISE_RATE]
     table[layout.RISE_ODDS] = table[layout.RISE_ODDS] * test_count * constants.test_scale
     table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.test_scale) + compute_zero_odds(
@@ -141,12 +142,14 @@ def set_return_hazard(
     scalars: FloatArray,
     values: FloatArray,
     lost_rate: FloatArray,
+    arrival_per_day: FloatArray,
     elapsed_s: float,
     constants: StoreConstants,
 ) -> FloatArray:
     """A leading offer that has fallen, as when it is out of stock, is likely to return. Return all redemptions.
 
     It has fallen if it is `lost_rate` below its prediction, or far below a rate that one of its buckets has proven.
+    An offer with hardly any redemptions also has the hazard `arrival_per_day`.
     """
     rate, peak_rate = table[layout.RATE], table[layout.PEAK_RATE] * np.exp(-elapsed_s / constants.peak_memory_s)
     total_redeemed: FloatArray = 0.0 * rate
@@ -168,9 +171,22 @@ def set_return_hazard(
     lost_rate = np.maximum(lost_rate, np.minimum(3.0 * peak_rate - 4.0 * rate, peak_rate))
     standing = np.minimum(lost_rate * values / (rate * values).max(), 1.0)
     # An offer that was ever redeemed here is not one of the zeros.
-    zero_odds = prior[layout.PRIOR_ZERO_PROBABILITY] / constants.misfit_odds * np.exp(-total_redeemed)
-    table[layout.RETURN_HAZARD_PER_DAY] = constants.return_hazard_per_day * standing**2 / (1.0 + zero_odds)
+    zero_weight = np.exp(-np.minimum(total_redeemed, 60.0))
+    zero_odds = prior[layout.PRIOR_ZERO_PROBABILITY] / constants.misfit_odds * zero_weight
+    hazard_per_day = constants.return_hazard_per_day * standing**2 + arrival_per_day * zero_weight
+    table[layout.RETURN_HAZARD_PER_DAY] = hazard_per_day / (1.0 + zero_odds)
     return total_redeemed
+
+
+def compute_arrival_hazard(rate_ratio: FloatArray, variance: FloatArray, constants: StoreConstants) -> FloatArray:
+    """Return the daily hazard that an offer without redemptions was unavailable so far, and becomes available.
+
+    `rate_ratio` is the posterior mean over that of a Gamma prior with the relative `variance`.
+    """
+    no_redemption_probability = np.exp(np.maximum(np.log(np.minimum(rate_ratio, 1.0)) / (variance + 1e-9), -30.0))
+    probability = constants.unavailable_odds / (constants.unavailable_odds + no_redemption_probability)
+    hazard_per_day: FloatArray = constants.arrival_hazard_per_day * probability
+    return hazard_per_day
 
 
 def compute_zero_odds(
