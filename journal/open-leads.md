@@ -8,4 +8,3 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Learning
 
-- After `offers retire` and a new import, a valuable offer that is never redeemed led one store's ranking again for 15 checkouts.

@@ -22,5 +22,8 @@
 - A recovered offer did not reach 17% for a true 12%. In 18 simulated chains with dips of one to four days, no interval lay above the truth, and the highest rate was 14%.
 - A valuable offer that is never redeemed, with a 30-day window, does take almost all checkouts for three days. Until then it shows
   the same evidence as a best offer with a delay of three days, which gets as many. Its share then falls to a third, and to 0 on day 6.
+- `offers retire` and a new import erase no evidence in a store. In a trace, an unredeemed offer kept its 328 decisions, and had a rate of 0.70% after 0.68%.
+  The model lacks a returned offer at first, so its prior differs slightly, and its index can pass the leader's. That happened in 23 of 60 stores,
+  mostly for under 25 checkouts, whereas a new offer took up to 276 of 300. A pause changed the leader in 10 of 60.
 - With a fixed delay of 7 days, none of 40 simulated stores earned under 98% on any day from the 15th on. With half of the reports in one batch
   after 20 days, 1 of 1,000 store-days was under 80%. Rates were constant in both.
