@@ -3,7 +3,7 @@
 import argparse
 import contextlib
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, get_args
 
@@ -13,6 +13,7 @@ from fedbandit.coordinator.changes import Change
 from fedbandit.protocol.catalogue import Offer
 
 _HAS_ROTATIONS = any(each.__name__ == "RotateStoreTokens" for each in get_args(Change))
+_UNSUPPORTED_LIMITS = {"segments", "max_view_age_s"}.difference(Offer.__struct_fields__)
 _SPLIT_FIELD_NAMES = {
     "update_offers": "offer_ids",
     "retire_offers": "offer_ids",
@@ -36,10 +37,20 @@ def convert_offer(offer: dict[str, Any]) -> dict[str, Any]:
     """Omit the fields that the installed release lacks. If one of them limits the offer, it is paused instead."""
     converted = {name: value for name, value in offer.items() if name in Offer.__struct_fields__}
     for name in sorted(offer.keys() - converted.keys()):
-        is_limit = name != "prior_rate"
+        is_limit = name in _UNSUPPORTED_LIMITS
         converted |= {"is_paused": True} if is_limit else {}
         print(f"Omitted {name} of offer {offer['offer_id']!r}{', and paused the offer' if is_limit else ''}")
     return converted
+
+
+def omit_resumes(changes: Iterable[dict[str, Any]]) -> None:
+    """Remove the offers that `convert_offer` pauses from the later resumes in `changes`."""
+    is_limited: dict[str, bool] = {}
+    for change in changes:
+        for offer in change.get("offers", ()):
+            is_limited[offer["offer_id"]] = bool(offer.keys() & _UNSUPPORTED_LIMITS)
+        if change.get("is_paused") is False:
+            change["offer_ids"] = [offer_id for offer_id in change["offer_ids"] if not is_limited.get(offer_id)]
 
 
 def split_change(change: dict[str, Any]) -> Iterator[dict[str, Any]]:
@@ -75,6 +86,7 @@ def list_repeatable_rows(path: Path) -> list[tuple[int, int, bytes]]:
         for index, record in enumerate(records)
         if record.get("is_confirmed", True)
     }
+    omit_resumes(changes.values())
     finish_index = max((index for index in changes if changes[index]["type"] == "revoke_previous_tokens"), default=-1)
     rows = []
     for index, record in enumerate(records):

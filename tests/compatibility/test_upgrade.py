@@ -22,6 +22,7 @@ from fedbandit.coordinator.changes import (
     RotateStoreTokens,
     SetBudgets,
     SetStoreToken,
+    UpdateOffers,
     UpsertOffers,
     UpsertStores,
 )
@@ -198,3 +199,14 @@ def test_converted_backup_keeps_the_period_index_after_changes_of_the_renewal_pe
         account = state.accounts[store_id]
         released_index = account.period_offset + coordinator.state.count_renewals(account.renewal_ms)
         assert released_index == coordinator.state.get_period_index(expected)
+
+
+def test_offer_that_was_paused_for_its_limit_is_not_resumed(tmp_path, monkeypatch):
+    records = ChangeRecords(tmp_path / "changes.sqlite")
+    limited = UpsertOffers((Offer("tea", segments=("city",)), Offer("wine", segments=("city",))))
+    for number, change in enumerate([limited, UpsertOffers((Offer("tea"),)), UpdateOffers(("tea", "wine"), False)], 1):
+        records.add_change(str(number), ChangePosition(1, number), change)
+        records.confirm_change(str(number), ChangeReceipt(1, number, 0))
+    monkeypatch.setattr("fedbandit.protocol.catalogue.Offer", msgspec.defstruct("Offer", ["offer_id", "is_paused"]))
+    rows = runpy.run_path(str(CONVERTER_PATH))["list_repeatable_rows"](records.path)
+    assert [msgspec.json.decode(encoded)["offer_ids"] for _, _, encoded in rows[2:]] == [["tea"]]

@@ -470,3 +470,16 @@ def test_late_copies_fill_the_gaps_between_repeated_changes(tmp_path, seed):
     for settings in source.sample(copies, len(copies)):
         history.restored.apply(ReportSettings("replica-3", 3, settings))
     assert describe_state(history.restored.state) == describe_state(history.reference.state)
+
+
+@pytest.mark.parametrize("offer_ids", [("soap",), ("tea", "soap")])
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_recorded_recall_applies_to_an_offer_from_a_late_copy(tmp_path, offer_ids, is_retired):
+    history = History(tmp_path, 0)
+    history.submit_change("unrecorded", changes.UpsertOffers((Offer("soap", value=3),)))
+    settings = capture_settings(history.restored.state)
+    history.start_command(changes.RetireOffers(offer_ids) if is_retired else changes.UpdateOffers(offer_ids, True))
+    history.finish_command()
+    history.restore_backup()
+    history.restored.apply(ReportSettings("replica-3", 3, settings))
+    assert describe_state(history.restored.state) == describe_state(history.reference.state)

@@ -34,6 +34,7 @@ class InMemoryGroupCommit:
 @pytest.fixture
 def config(tmp_path, monkeypatch):
     monkeypatch.setattr(settings_mirror, "RETRY_DELAY_S", 0.01)
+    monkeypatch.setattr(settings_mirror, "LEDGER_INTERVAL_S", float("inf"))
     (tmp_path / "disk").mkdir()
     replication = SimpleNamespace(cluster_id="chain", members=["replica"])
     return SimpleNamespace(name="replica", settings_path=tmp_path / "disk" / "settings.backup", replication=replication)
@@ -92,3 +93,21 @@ def test_write_that_hangs_is_an_error_until_it_ends(config, monkeypatch):
     monkeypatch.setattr(settings_mirror, "WRITE_TIMEOUT_S", 0.01)
     monkeypatch.setattr(settings_mirror, "write_atomically", lambda *_: has_recovered.wait())
     asyncio.run(run_mirror())
+
+
+def test_copy_that_appears_after_the_first_write_is_reported_before_it_is_replaced(config):
+    async def run_mirror():
+        task = asyncio.create_task(SettingsMirror(InMemoryGroupCommit(coordinator), config).run())
+        await asyncio.to_thread(wait_until, config.settings_path.exists)
+        write_settings_file(config, late_settings)
+        coordinator.apply_change(SetStoreToken("b", None))
+        await asyncio.to_thread(wait_until, lambda: read_settings_file(config).version.epoch > 1)
+        task.cancel()
+
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    coordinator.apply_change(SetStoreToken("a", None))
+    late_settings = capture_settings(coordinator.state)
+    coordinator.restore_backup(backup)
+    asyncio.run(run_mirror())
+    assert coordinator.state.accounts["a"].token_hash is coordinator.state.accounts["b"].token_hash is None

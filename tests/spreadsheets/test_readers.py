@@ -409,3 +409,9 @@ def test_name_can_start_with_a_number_sign(read_text, name):
 def test_lines_that_end_with_another_delimiter_are_refused(read_text, delimiter, suffix):
     with pytest.raises(InputError, match=r"line 1: .* ends with"):
         read_text(f"store_id{delimiter}segment{suffix}\r\n1{delimiter}city{suffix}\r\n", read_stores)
+
+
+@pytest.mark.parametrize("row", ["bread,Bread,1,", "bread-2,Bread,$3,2030-06-01"])
+def test_row_above_the_header_is_refused_although_it_differs_from_the_others(read_text, row):
+    with pytest.raises(InputError, match="above the header"):
+        read_text(f"{row}\noffer_id,name,value,end\ntea,Tea,1,2030-06-01\n")

@@ -108,7 +108,9 @@ def _merge_offers(copies: _Copies) -> Iterator[Offer]:
             listing, other = copies if offer_id in offers[0] else copies[::-1]
             retirement = max(_get_position(other, offer_id, "listing"), _get_position(other, _CHAIN_ID, "other_offers"))
             if _get_position(listing, offer_id, "listing") > retirement:
-                yield offer
+                pause = _get_position(other, offer_id, "is_paused")
+                is_recalled = pause > _get_position(listing, offer_id, "is_paused", "listing")
+                yield replace(offer, is_paused=offer.is_paused or is_recalled)
 
 
 def _merge_accounts(copies: _Copies) -> Iterator[Account]:

@@ -92,6 +92,8 @@ def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRe
         recovery.contiguous_counts = {epoch: recovery.change_counts.get(epoch, 0)} | recovery.contiguous_counts
     is_replaced_token = isinstance(change, SetAdminToken) and epoch < recovery.admin_token_epoch
     state.logged_time = LoggedTime(state.time_ms if record.time_ms is None else record.time_ms)
+    if isinstance(change, changes.UpdateOffers | changes.RetireOffers) and changes.is_recall(change):
+        record_writes(state, change, state.catalogue, record.position)  # A late copy can add the unknown offers.
     try:
         if not (is_replaced_token or isinstance(change, ConfirmNewStores)):  # That was true only of an earlier restore.
             previous_catalogue, known_change = state.catalogue, _omit_unknown_ids(state, change)

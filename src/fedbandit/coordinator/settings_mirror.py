@@ -15,6 +15,7 @@ from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.settings import Settings, decode_settings, encode_settings
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.server.config import ReplicaConfig
@@ -45,7 +46,7 @@ class SettingsMirror:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._config = config
-        self._reported_epoch: int | None = None
+        self._reported_version: ViewVersion | None = None
         self.error: str | None = None
         """Why the last read or write failed, or that a write hangs."""
 
@@ -64,9 +65,9 @@ class SettingsMirror:
             state, start_s = self._machine.state, time.monotonic()
             key = (state.version.epoch, state.settings_revision, len(state.contacts), start_s // LEDGER_INTERVAL_S)
             try:
-                if written_key is None or self.error is not None:  # The disk may have returned with an unread copy.
-                    await self._commit_settings(await self._read_settings())
-                if key != written_key:
+                if key != written_key:  # A disk may have been mounted since the last write, with an unread copy.
+                    if (settings := await self._read_settings()) and settings.version.epoch != key[0]:
+                        await self._commit_settings(settings)
                     await self._write_settings()
                 written_key, self.error = key, None
             except OSError as error:
@@ -88,10 +89,10 @@ class SettingsMirror:
             with contextlib.suppress(LogUnavailableError):
                 await self._group_commit.confirm_state()
                 epoch = self._machine.state.version.epoch
-                if settings is not None and settings.version.epoch not in (self._reported_epoch, epoch):
+                if settings and settings.version.epoch != epoch and settings.version != self._reported_version:
                     replica_count = len(self._config.replication.members)
                     await self._group_commit.commit(ReportSettings(self._config.name, replica_count, settings))
-                    self._reported_epoch = settings.version.epoch
+                    self._reported_version = settings.version
                 return
             await asyncio.sleep(POLL_INTERVAL_S)
 

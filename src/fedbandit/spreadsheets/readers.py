@@ -1,6 +1,7 @@
 """Reads the stores and the offers of a chain."""
 
 import logging
+import re
 import unicodedata
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -51,6 +52,7 @@ _OFFER_COLUMNS = (
     Column("segments", ("segment",), is_required=False),
     Column("prior_rate", is_required=False, is_numeric=True),
 )
+_AMOUNT = re.compile(r"\W{0,2}\d[\d.,' ]*\W?")
 _RANKING_TITLES = frozenset(("rank", "rate", "expected_value"))
 _UPDATE_COLUMNS = (_OFFER_COLUMNS[0], *(replace(column, is_required=False) for column in _OFFER_COLUMNS[1:]))
 
@@ -201,7 +203,7 @@ def _parse_segments(text: str) -> tuple[str, ...]:
 
 def read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int) -> Table:
     table = read_table(path, columns, options.encoding, max_row_count)
-    _check_titles(table, columns[0].name)
+    _check_titles(table, [column for column in columns[:3] if column.name in table.titles])
     if table.ignored_columns:
         known_names = ", ".join(column.name for column in columns)
         logger.warning("%s: ignoring the columns %s; the known ones are %s", path, table.ignored_columns, known_names)
@@ -211,19 +213,19 @@ def read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max
     return table
 
 
-def _check_titles(table: Table, key_name: str) -> None:
-    """Refuse a line above the header that fills the columns that all rows fill, with a key in the format of theirs."""
+def _check_titles(table: Table, columns: Sequence[Column]) -> None:
+    """Refuse a line above the header that fills `columns`, with a number or with a key in the format of a row's."""
 
     def get_key_categories(row: Row) -> frozenset[str]:
         return frozenset(map(unicodedata.category, row.cells[key_name]))
 
     if not table.rows_above_header:
         return
-    rows = [row for row in table.rows if row.cells[key_name] and not is_total_label(row.cells[key_name])]
-    filled_names = [name for name in table.titles if all(row.cells[name] for row in rows)]
-    key_formats = set(map(get_key_categories, rows))
+    key_name = columns[0].name
+    key_formats = {get_key_categories(row) for row in table.rows if not is_total_label(row.cells[key_name])}
     for row in table.rows_above_header:
-        if all(row.cells[name] for name in filled_names) and get_key_categories(row) in key_formats:
+        has_number = any(column.is_numeric and _AMOUNT.fullmatch(row.cells[column.name]) for column in columns)
+        if all(row.cells[column.name] for column in columns) and (has_number or get_key_categories(row) in key_formats):
             raise InputError(
                 f"{table.path}, line {row.line_number}: {key_name} {row.cells[key_name]!r} is above the header; "
                 "move the header to the top, or delete the line if it is a title"
