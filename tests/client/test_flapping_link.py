@@ -1,7 +1,7 @@
 """A real transport and replica, on a link that ends every connection after a fixed number of bytes."""
 
+import multiprocessing.connection
 import random
-import select
 import socket
 import socketserver
 import threading
@@ -33,7 +33,7 @@ def run_proxy(replica_url):
             remaining_count = BYTES_PER_CONNECTION
             with socket.create_connection(("127.0.0.1", urlsplit(replica_url).port)) as upstream:
                 while remaining_count:
-                    source = select.select([self.request, upstream], [], [])[0][0]
+                    source = multiprocessing.connection.wait([self.request, upstream])[0]
                     if not (chunk := source.recv(remaining_count)):
                         return
                     (upstream if source is self.request else self.request).sendall(chunk)

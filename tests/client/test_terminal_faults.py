@@ -1,9 +1,9 @@
 """A real terminal and agent, whose store saves and synchronizes only when the test runs its steps."""
 
 import json
+import multiprocessing.connection
 import os
 import resource
-import select
 import shutil
 import subprocess
 import threading
@@ -549,7 +549,7 @@ def test_javascript_checkout_does_not_wait_for_a_hung_disk(store, agent, tmp_pat
     os.mkfifo(tmp_path / "terminal.tmp")  # Opening it blocks.
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
-            assert select.select([process.stdout], [], [], 60)[0]
+            assert multiprocessing.connection.wait([process.stdout], 60)
             decision = json.loads(process.stdout.readline())
         finally:
             process.kill()
