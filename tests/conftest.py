@@ -1,4 +1,6 @@
 import os
+import resource
+from unittest import mock
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -6,6 +8,10 @@ from hypothesis import HealthCheck, settings
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # xdist already runs one worker per core.
 settings.register_profile("seeded", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("seeded")
+# Hypothesis also draws literals from the imported modules, so its examples would depend on a worker's earlier tests.
+mock.patch("hypothesis.internal.conjecture.providers.is_local_module_file", lambda path: False).start()
+# A worker holds a lock for each port that its tests have used, which can exceed the usual limit of 1,024 files.
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 
 def pytest_xdist_auto_num_workers():

@@ -212,3 +212,12 @@ TestUnreliableLink.settings = TestCopiedStore.settings = SETTINGS
 # Each restore repeats all earlier increments, so the steps are longer.
 TestRestoredCoordinator.settings = settings(SETTINGS, max_examples=15, stateful_step_count=15)
 TestCopiedStoreAndRestoredCoordinator.settings = settings(SETTINGS, max_examples=15, stateful_step_count=20)
+
+
+def test_clone_of_an_upgraded_store_with_an_ungranted_increment_keeps_its_budget():
+    machine = CopiedStoreMachine()
+    machine.upgrade_store(index=0)
+    machine.copy_store_during_exchange(index=0, deliveries=[Delivery.NORMAL] * 6, is_clone=True, is_snapshot=False)
+    is_exhausted = machine.stores[-1].run_steps([Delivery.NORMAL] * 3).is_budget_exhausted
+    machine.teardown()
+    assert not is_exhausted

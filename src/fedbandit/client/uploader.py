@@ -66,9 +66,6 @@ class Uploader:
         self._releases = releases
         self._unsaved = unsaved
         self._progress = saved.decode_section(Section.UPLOADER, _Progress) or _Progress()
-        if self._progress.explained_cost < 0:
-            self._progress.explained_cost = accountant.lifetime_cost
-            self._progress.explained_sequence = self._progress.last_sequence
         self.pending: Release | None = None
         self.acknowledgement_count = 0
         """Of the releases that any epoch acknowledged."""
@@ -79,6 +76,12 @@ class Uploader:
                 self._highest_acknowledgement = release.acknowledgement
             elif release.state is not ReleaseState.REFUSED:
                 self.pending = release
+        if self._progress.explained_cost < 0:
+            self._progress.explained_cost = accountant.lifetime_cost
+            self._progress.explained_sequence = self._progress.last_sequence
+            if self.pending is not None and self.pending.state is ReleaseState.SEALED:  # No ledger has shown it yet.
+                self._progress.explained_cost -= self.pending.cost
+                self._progress.explained_sequence = self.pending.sequence - 1
         self.resends = self._read_resends(self._progress.settled_sequence, self.epoch)
         """The first of the acknowledged releases that the current epoch may lack. Empty only if there is none."""
         self._granted: Release | None = None
