@@ -66,6 +66,21 @@ def test_leader_with_a_slow_disk_transfers_the_leadership(create_cluster):
     cluster.assert_acknowledged_records()
 
 
+@needs_strace
+def test_leader_with_a_slow_disk_is_replaced_at_the_default_election_timeout(create_cluster):
+    """A transfer or an election may come first."""
+    cluster = create_cluster(3)
+    leader = cluster.wait_for_leader()
+
+    def is_replaced():
+        cluster.append(leader)
+        return cluster.wait_for_leader() != leader
+
+    with delay_fsync(cluster, [leader], 400):
+        wait_until(is_replaced, cluster.describe)
+    cluster.assert_acknowledged_records()
+
+
 def test_leadership_is_never_transferred_to_a_damaged_voter():
     async def collect_replies(*_):
         return [Report(name="b", epoch=1, member_names=frozenset("abc"), voter_id=2, is_damaged=True)]
