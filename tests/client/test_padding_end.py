@@ -1,5 +1,6 @@
 """The background thread wakes at a public time, whenever its work ended and whatever the coordinator sent."""
 
+import gc
 import sys
 import time
 from collections import Counter
@@ -95,6 +96,7 @@ def test_padding_is_twice_the_work_of_a_step_that_refreshes_the_learner(tmp_path
         store.coordinator.publish_demand()
     store.serve_customers(3_000, is_private=True)
     store.clock.advance_time(61 if has_recall else 40)
+    gc.collect()  # The finalizers of earlier tests would count as lines of the step.
     previous_trace = sys.gettrace()
     sys.settrace(count_event)
     try:
