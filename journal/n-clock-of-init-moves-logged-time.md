@@ -10,8 +10,8 @@
 together with the creation time, the enrolment times and the default start of the campaign. Existing logs lack the mark, and replay as before.
 The first version let any first majority decide, so a replica on the host of `init` confirmed its own error, as a second tester showed.
 
-**Open:** A single replica overrules `init`, also if its own clock is the wrong one. That was kept: logged time follows a slow single
-replica anyway, and a restart with a right clock repairs it, unlike a time that is ahead. The creation time stays early.
+**Open:** A single replica keeps the time of `init`. Letting it overrule that was tried and undone: that tester's replica, 12 hours behind,
+then set back a right time. With one clock against another, neither choice is safe.
 
 **Test:** `test_one_wrong_clock_at_init_or_at_the_first_start_moves_no_time` (that case is expected to fail),
 `test_provisional_time_is_not_served_after_the_grace_period`.

@@ -152,14 +152,14 @@ def test_single_replica_leaves_a_step_of_its_clock_to_the_stores(uptime_s, step_
 @pytest.mark.parametrize(
     ("init_error_s", "clock_errors_s"),
     [
-        (10 * DAY_S, [0]),
+        (0, [-DAY_S]),
         (10 * DAY_S, [0] * 3),
         (10 * DAY_S, [0] * 5),
         (0, [-DAY_S, 0, 0]),
         (0, [DAY_S, 0, 0]),
         (DAY_S, [DAY_S + 600, 0, 0]),
         (DAY_S, [DAY_S + 600, 0, 0, 0, 0]),
-        pytest.param(0, [-DAY_S], marks=pytest.mark.xfail(raises=AssertionError, reason="one clock against another")),
+        pytest.param(DAY_S, [0], marks=pytest.mark.xfail(raises=AssertionError, reason="one clock against another")),
     ],
 )
 def test_one_wrong_clock_at_init_or_at_the_first_start_moves_no_time(tmp_path, init_error_s, clock_errors_s):
@@ -169,7 +169,8 @@ def test_one_wrong_clock_at_init_or_at_the_first_start_moves_no_time(tmp_path, i
             self.has_committed.set()
 
     now_s, group_commit = time.time(), MachineGroupCommit(0)
-    (path,) = create_test_deployment(tmp_path, clock=Clock(1 + init_error_s / now_s)).replica_config_paths
+    deployment = create_test_deployment(tmp_path, len(clock_errors_s), clock=Clock(1 + init_error_s / now_s))
+    path = deployment.replica_config_paths[0]
     (snapshot,) = asyncio.run(read_log_offline(load_replica_config(path).replication))
     state = group_commit.state = decode_state(snapshot.state)
     (clock := ManualClock()).true_s = time.time()

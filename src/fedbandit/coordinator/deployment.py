@@ -78,7 +78,8 @@ def create_deployment(
         ),
         enrolments=decode_message(encode_message(UpsertStores(enrolments)), UpsertStores).stores,
     )
-    state.logged_time = LoggedTime(state.time_ms, is_provisional=True)
+    # A single replica's clock is no better evidence than this machine's.
+    state.logged_time = LoggedTime(state.time_ms, is_provisional=options.replica_count > 1)
     with create_directory(directory):
         replica_config_paths = create_replicas(directory, options, encode_state(state))
         if options.aggregator is not None:
