@@ -188,6 +188,14 @@ def test_store_sides_with_the_right_clock_of_a_bare_majority(tmp_path, replica_c
     assert decision.offer_id is None
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a disputed clock never moves a store's time forward")
+def test_store_that_adopted_a_slow_clock_follows_its_correction():
+    timeline = Timeline(ManualClock(), Records())
+    for disputed_lag_s in (0, DAY_S):
+        timeline.set_coordinator_time(START_S - DAY_S, *[timeline.get_elapsed_s()] * 2, disputed_lag_s)
+    assert timeline.get_campaign_s() == pytest.approx(START_S, abs=LOGGED_TIME_LAG_REAL_S)
+
+
 def test_store_sides_with_the_only_replica_that_reports_its_clock(tmp_path):
     coordinator = ReplicatedCoordinator(ManualClock(), 3)
     coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + HOUR_S),)))
