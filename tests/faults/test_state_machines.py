@@ -4,6 +4,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
+import pytest
 from hypothesis import HealthCheck, Phase, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, precondition, rule
@@ -221,3 +222,15 @@ def test_clone_of_an_upgraded_store_with_an_ungranted_increment_keeps_its_budget
     is_exhausted = machine.stores[-1].run_steps([Delivery.NORMAL] * 3).is_budget_exhausted
     machine.teardown()
     assert not is_exhausted
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a ledger names only its highest grant, so the copy pays twice")
+def test_copy_delivers_its_granted_increment_after_later_grants_to_a_clone():
+    machine = CopiedStoreMachine()
+    deliveries = [Delivery.NORMAL] * 3 + [Delivery.LOST_REPLY]
+    machine.copy_store_during_exchange(index=3, deliveries=deliveries, is_clone=True, is_snapshot=False)
+    original, clone = machine.stores[3], machine.stores[-1]
+    machine.start_copy(original.enrolment, original.copy_state(), is_clone=False, is_snapshot=False)
+    clone.run_steps([Delivery.NORMAL] * 7)
+    machine.stores[-1].run_steps([Delivery.NORMAL] * 4)
+    machine.teardown()
