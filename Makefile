@@ -23,7 +23,7 @@ test: install
 	$(PYTEST) -m 'not slow'
 
 test-slow: install
-	$(PYTEST) -m slow
+	$(PYTEST) --maxprocesses 12 -m slow
 
 # The client's tests on conda-forge's newest Python.
 test-newest-python: .venv/newest/installed

@@ -43,6 +43,7 @@ def test_poor_offer_with_a_long_window_among_short_ones_is_rarely_served(rate, h
 
 
 @pytest.mark.parametrize("keyed_share", [0.0, 0.7])
+@pytest.mark.slow
 def test_chain_learns_the_rates_although_redemptions_come_after_the_default_window(keyed_share):
     workload = create_workload(100, 6, 20_000, 2 * HOUR_S, rate_scale=2)
     _, chain = run_chain(workload, Settings(keyed_share=keyed_share), draw_delay_s=lambda offer, random_source: 45.0)
@@ -52,6 +53,7 @@ def test_chain_learns_the_rates_although_redemptions_come_after_the_default_wind
     assert all(status.late_redemption_count > 0 for status in statuses)
 
 
+@pytest.mark.slow
 def test_quiet_chain_with_a_window_of_days_uploads_and_learns_its_rates():
     workload = create_workload(100, 6, 600, 28 * DAY_S, rate_scale=2)
     result, chain = run_chain(

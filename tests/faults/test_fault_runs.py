@@ -31,6 +31,7 @@ def test_promises_hold_under_faults(tmp_path, arguments):
     assert report["request_count"] > report["acknowledged_count"] > 0
 
 
+@pytest.mark.slow
 def test_terminals_keep_their_promises_under_each_of_their_faults(tmp_path):
     options = [f"--fault={fault.name}" for fault in (*TERMINAL_FAULTS, *RECALL_FAULTS)]
     exit_code, report = run_harness(tmp_path, *options, "--replicas", "1", "--duration", "40")
@@ -39,6 +40,7 @@ def test_terminals_keep_their_promises_under_each_of_their_faults(tmp_path):
 
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)
+@pytest.mark.slow
 def test_checker_catches_planted_bug(tmp_path, name):
     """Some bugs show only in certain interleavings, so the search continues with longer schedules."""
     bug = PLANTED_BUGS[name]
@@ -60,6 +62,7 @@ def test_simultaneous_uploads_are_all_acknowledged(tmp_path):
     ] * 3
 
 
+@pytest.mark.slow
 def test_promises_hold_when_stores_and_the_ledger_lose_state_together(tmp_path):
     names = ("restore_old_backup", "wipe_store", "restore_store", "clone_store", "change_budget")
     options = [f"--fault={name}" for name in names]

@@ -122,6 +122,7 @@ def test_appending_rows_equals_preparing_the_whole_table(honest_table):
     assert np.sort(estimate.fit.prepared.rows.trust) == pytest.approx(np.sort(expected.trust))
 
 
+@pytest.mark.slow
 def test_flood_of_zeros_does_not_raise_the_regret():
     run = Run("launch-day", 2000, 0, 1, Fault("zero", "all", "zero", decisions="longest-run"))
     assert measure_regret(run) == pytest.approx(measure_regret(run._replace(fault=Fault("zero", decisions="maximum"))))

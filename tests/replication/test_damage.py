@@ -102,6 +102,7 @@ def test_replaced_log_is_kept_until_its_copy_is_verified(create_cluster, tmp_pat
     assert not (tmp_path / "c/etcd.replaced").exists()
 
 
+@pytest.mark.slow
 def test_damaged_leader_is_replaced_instead_of_copied(create_cluster):
     cluster = create_cluster(3, fence_delay_s=1.0, election_timeout_s=0.5, has_stable_leader=True)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
@@ -316,6 +317,7 @@ def test_damage_after_the_leaders_last_scrub_is_not_copied(create_cluster, monke
     assert_intact_copy(cluster, "c", record.upper())
 
 
+@pytest.mark.slow
 def test_damaged_key_name_is_not_copied(create_cluster, monkeypatch):
     monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
     cluster = create_cluster(3)
@@ -331,6 +333,7 @@ def test_damaged_key_name_is_not_copied(create_cluster, monkeypatch):
     assert_intact_copy(cluster, "c", key.upper())
 
 
+@pytest.mark.slow
 def test_lagging_member_joins_although_the_only_follower_is_damaged(create_cluster):
     cluster = create_cluster(3)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()

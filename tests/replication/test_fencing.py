@@ -40,6 +40,7 @@ def test_remaining_two_restart_without_the_third_which_later_returns(cluster):
     cluster.append("c")
 
 
+@pytest.mark.slow
 def test_old_disk_from_after_the_fence_cannot_join_the_running_fenced_member(cluster):
     paused = [cluster.processes["c"], *cluster.get_etcd_processes("c")]
     for process in paused:

@@ -58,6 +58,7 @@ def test_copy_of_damage_that_no_scrub_has_found_is_repaired_without_the_third_re
     cluster.assert_acknowledged_records()
 
 
+@pytest.mark.slow
 def test_last_intact_database_is_copied_although_its_log_ends_before_the_others_snapshots(create_cluster):
     cluster = create_cluster(3)
     record = cluster.acknowledged[max(cluster.acknowledged)].encode()
@@ -87,6 +88,7 @@ def test_cold_start_does_not_copy_damage_that_nobody_has_found(create_cluster):
     assert [name for name in "abde" if f" {name}: the disk is damaged" in cluster.read_output(name)] == [damaged]
 
 
+@pytest.mark.slow
 def test_failed_copy_is_repeated_from_another_source(create_cluster):
     """etcd reads the compacted revision only when it opens a database, so the leader cannot find this damage."""
     cluster = create_cluster(3, fence_delay_s=1.0, election_timeout_s=0.5, has_stable_leader=True)
@@ -111,6 +113,7 @@ def test_failed_copy_is_repeated_from_another_source(create_cluster):
     assert cluster.read_output("c").count("joining as a new member") > 1, cluster.describe()
 
 
+@pytest.mark.slow
 def test_damaged_leader_of_a_fenced_pair_does_not_outvote_its_intact_follower(create_cluster, monkeypatch):
     monkeypatch.setenv("TEST_SCRUB_INTERVAL_S", "1")
     cluster = create_cluster(3, fence_delay_s=1.0)

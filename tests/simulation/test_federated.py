@@ -50,6 +50,7 @@ def test_most_stores_upload_nothing_before_redemptions_can_arrive(keyed_share, d
     assert np.mean([result.statistics["uploads_per_store"] for result in results]) < 0.33
 
 
+@pytest.mark.slow
 def test_keyless_stores_keep_their_budget_until_redemptions_can_arrive():
     early = simulate(outcome_delay_s=10 * 3600.0, keyed_share=0.0, end_s=3600.0).statistics
     assert early["keyless_budget_left_percent"] > 80
