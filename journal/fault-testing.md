@@ -339,6 +339,18 @@ On `1b5d2d5`: 14 runs on one machine (966 faults, 195,203 increments), 4 on sepa
 upgrade. With a 40 ms round trip, the gaps were 4.4 and 4.7 s after a power loss of all replicas, 6.9 and 8.0 s for a restore, and 9.4 and
 9.3 s for a forced start, for local and distributed privacy.
 
+## Runs for release 0.3.0
+
+docs/promises.md has their sums: seeds 91001 to 91017, 92001 to 92012 and 94001 to 94003, each on the newest commit at its start.
+Most shared three cores with other tests.
+
+Seed 91003 (`--stores 22 --replicas 5 --restores`, on `358dda1`) failed `check_recovery`. A killed replica listened about 10 s after the
+limit. Its log shows about 85 s until the process first wrote a line, 8 s until the log was available, and 43 s for the worker's start.
+Those cores also ran the model check, three test suites and two more clusters. The same options and seed passed with more cores on
+`61fb350` (81 faults), which is not in the sums. Nothing was changed for it.
+
+The runs of 0.2.0, on `9c1ed29`, had 546 faults and 109,073 increments on one machine, and 129 and 11,282 on separate machines.
+
 ## Runs published with release 0.1.0
 
 AMD EPYC virtual machines with Python 3.11 and etcd 3.4.23. No completed run had a violation. The runs on one machine have
