@@ -184,7 +184,9 @@ class EtcdClient:
 
     async def _send_request(self, method: UnaryUnaryMethod[Any, Any], request: Any) -> Any:
         try:
-            return await method(request, timeout=self.timeout_s)
+            # After a failed connection, the garbage collector would cancel grpclib's own timer on any thread.
+            async with asyncio.timeout(self.timeout_s):
+                return await method(request)
         except NoAvailableStreamIDError:
             self._channel.close()  # An HTTP/2 connection carries 2**30 requests. The next call opens another.
             raise
