@@ -5,6 +5,25 @@ Independent testers and developers (all models) read these in the code, or saw t
 ## Replication
 
 - Never run: etcd 3.5 to 3.7, which neither Debian 12 nor conda-forge provided, and arm64.
+- Repeated leader changes may starve the estimates and accumulate snapshot chunks.
+- No follower takes over from a leader whose estimator fails, or that closes no cohort.
+- While only the leader is cut off from the aggregator, masked uploads stalled for up to 45 s at a time.
+- A lagging follower's `DropIncrements` names no aggregator key during `aggregator connect --replace`.
 
-## Learning
+## Clients
 
+- An agent that restarted about every 25 s never sealed an increment.
+- One unserved decision was never withdrawn, probably after a terminal was killed.
+- With too few cores, saves were up to 1.1 s apart.
+- Moving `store.sqlite3*` away, as the recovery from a damaged state does, also removes the saved recalls.
+- A start with a deleted write-ahead log on a read-only disk may later discard its hard link.
+
+## Estimates and reports
+
+- Warm and cold fits differed under long delays. That was not measured again with the finer delay grids.
+- A holdout's 95% interval covered 93% of simulated chains with very skewed stores.
+
+## CSV
+
+- Refused although valid: needless quotes in `segments`, and a one-word title above the header `offer_id,end`.
+- Accepted: the error cell `#ÜBERLAUF!` as a name, and a header that ends in `;,`.

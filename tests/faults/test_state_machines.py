@@ -234,3 +234,13 @@ def test_copy_delivers_its_granted_increment_after_later_grants_to_a_clone():
     clone.run_steps([Delivery.NORMAL] * 7)
     machine.stores[-1].run_steps([Delivery.NORMAL] * 4)
     machine.teardown()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="charges.backup lacks the increment, so its grant looks foreign")
+def test_store_without_its_database_pays_once_for_its_pending_increment():
+    machine = CopiedStoreMachine()
+    machine.lower_budget_during_exchange(
+        index=1, deliveries=[Delivery.NORMAL, Delivery.CRASH_BEFORE_REQUEST], epsilon=0.1
+    )
+    machine.lose_database(index=1, deliveries=[Delivery.CRASH_BEFORE_REPLY], is_backup_outdated=False)
+    machine.teardown()
