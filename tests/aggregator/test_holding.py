@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 from fedbandit.coordinator.aggregation.holding import MAX_HELD_COUNT, HeldUploads
 from fedbandit.protocol.increment import compute_digest
@@ -65,7 +66,7 @@ def test_worker_does_not_count_held_requests_as_queued():
         core = Channel(tuple[int, bytes], lambda message: request_ids.put_nowait(message[0]))
         for channel, connection in zip((ingress.channel, core), socket.socketpair(), strict=True):
             await channel.connect(connection)
-        protocol = SimpleNamespace(write_bytes=lambda status, headers, body: statuses.put_nowait(status))
+        protocol = Mock(["write_bytes"], write_bytes=lambda status, headers, body: statuses.put_nowait(status))
 
         def send_request(index):
             scope = SimpleNamespace(path="/", method="POST", headers={"authorization": f"Bearer {index}"})
