@@ -103,6 +103,15 @@ def test_forecast_leaves_out_a_store_that_cannot_spend(cause):
     assert summarize_stores(coordinator).budget.exhaustion_s == coordinator.time_s
 
 
+def test_budget_lasts_while_no_store_can_spend():
+    coordinator = InMemoryCoordinator()
+    coordinator.exchange(seal_increment("a", 1, cost=100))
+    coordinator.advance_time(3_600)
+    record_contact(coordinator, "a")
+    coordinator.apply_change(SetHoldout(("a",)))
+    assert summarize_stores(coordinator).budget.exhaustion_s is None
+
+
 def test_store_with_customer_keys_spends_its_number_of_increments():
     coordinator = InMemoryCoordinator(budget=10**9)
     coordinator.apply_change(SetBudgets(("a", "b", "c"), max_increment_count=10))

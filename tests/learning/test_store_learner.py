@@ -344,6 +344,18 @@ def test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window():
     assert min(shares) > 0.95, shares
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a fall within the outcome window is taken for late reports")
+def test_stores_drop_a_fallen_offer_once_its_reports_have_arrived():
+    shares = []
+    for seed in range(3):
+        store = LoneStore([0.09, 0.06, 0.04, 0.03], 1.5 * DAY_S, seed, outcome_window_s=7 * DAY_S)
+        store.delay_log_sd = 0.3
+        store.serve_checkouts(6 * 1_080, interval_s=80.0)
+        store.rates[0] = 0.02
+        shares.append((store.serve_checkouts(6 * 1_080, interval_s=80.0)[4 * 1_080 :] == 0).mean())
+    assert np.mean(shares) < 0.3, shares
+
+
 def test_stores_find_a_best_offer_whose_prior_rate_is_far_too_low():
     shares = []
     for seed in range(8):

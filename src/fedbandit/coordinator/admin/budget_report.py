@@ -46,7 +46,8 @@ class BudgetTally:
 
     def build_summary(self) -> BudgetSummary:
         state, renewal_s = self._state, self._find_renewal_s()
-        duration_ms = self._spendable_sum / self._cost_per_ms if self._cost_per_ms else math.inf
+        is_spending = self._cost_per_ms > 0 and self._sharing_counts.any()
+        duration_ms = self._spendable_sum / self._cost_per_ms if is_spending else math.inf
         is_exhausted = sum(self._sharing_counts) == self._sharing_counts[0] > 0
         exhaustion_s = (state.time_ms + (0 if is_exhausted else duration_ms)) / 1000
         return BudgetSummary(
