@@ -328,6 +328,32 @@ def test_health_needs_no_token_and_metrics_do(create_agent):
     wait_until(lambda: agent.call_api("/v2/decisions", b"", **headers) and agent.call_api("/healthz")[0] == 503)
 
 
+@pytest.mark.parametrize("signal_name", ["SIGTERM", "SIGINT"])
+def test_signal_during_the_start_of_a_request_stops_the_agent(create_agent, signal_name):
+    """`Thread.start` can turn a `KeyboardInterrupt` into a `RuntimeError`, which the server only logs."""
+    script = f"""
+import signal
+from fedbandit.cli.main import main
+from fedbandit.client.agent.server import AgentServer
+
+def process_request(*arguments):
+    try:
+        signal.raise_signal(signal.{signal_name})
+    finally:
+        raise RuntimeError("release unlocked lock")
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+AgentServer.process_request = process_request
+main()
+"""
+    agent = create_agent()
+    command = [sys.executable, "-c", script, "agent", f"--port={agent.port}"]
+    agent.process = subprocess.Popen(command, cwd=agent.directory, stdout=subprocess.PIPE)
+    agent.process.stdout.readline()
+    with socket.create_connection(("127.0.0.1", agent.port)):
+        assert agent.process.wait(PROCESS_TIMEOUT_S) == 0
+
+
 def test_token_outlives_the_state_directory_and_can_be_replaced(create_agent):
     def restart_agent(deleted_path):
         assert agent.stop_process(signal.SIGTERM) == 0

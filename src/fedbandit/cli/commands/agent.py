@@ -79,6 +79,9 @@ def command(
             click.echo(f"The agent of store {config.store_id} listens on {server.url}")
             if token_path is not None:
                 click.echo(f"Terminals need the token in {token_path}")
+            for signal_number in (signal.SIGTERM, signal.SIGINT):
+                if signal.getsignal(signal_number) is not signal.SIG_IGN:
+                    stack.callback(signal.signal, signal_number, signal.signal(signal_number, server.handle_signal))
             server.serve_forever()
 
 

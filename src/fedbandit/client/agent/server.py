@@ -187,7 +187,7 @@ class AgentServer(socketserver.ThreadingTCPServer):
             raise ConfigurationError(f"host {host!r} is not a loopback address, so the agent needs a token")
         self.client, self.token, self._tls_context = client, token, tls_context
         self.connections, self.terminals = ConnectionTable(), terminals
-        self._has_error = False
+        self._has_error = self._is_interrupted = False
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
             super().__init__((host, port), _Handler)
@@ -200,8 +200,14 @@ class AgentServer(socketserver.ThreadingTCPServer):
         scheme = "http" if self._tls_context is None else "https"
         return f"{scheme}://{f'[{host}]' if ':' in host else host}:{port}"
 
+    def handle_signal(self, *_: object) -> None:
+        """Raise `KeyboardInterrupt` between two requests. Within one, it could become an error that is only logged."""
+        self._is_interrupted = True
+
     def service_actions(self) -> None:
-        """Log when the store's errors begin and end."""
+        """Stop after a signal, and log when the store's errors begin and end."""
+        if self._is_interrupted:
+            raise KeyboardInterrupt
         error = self.client.get_status().last_error
         if error is not None and not self._has_error:
             logger.warning("%s", error)
