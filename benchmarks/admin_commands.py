@@ -16,11 +16,11 @@ from pathlib import Path
 import click
 
 from fedbandit.admin.client import AdminClient
+from fedbandit.admin.deployment import DeploymentOptions, create_deployment
 from fedbandit.cli.admin_options import CONFIG_VARIABLE
 from fedbandit.cli.output import print_table
-from fedbandit.client.transport import HttpsTransport
+from fedbandit.client.http.transport import HttpsTransport
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
 from fedbandit.protocol.store_config import StoreConfig

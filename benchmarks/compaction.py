@@ -21,8 +21,8 @@ import uvloop
 from benchmarks.storm.connection import Connection
 from benchmarks.storm.exchanges import build_exchange
 from fedbandit.admin.client import AdminClient
+from fedbandit.admin.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.cli.output import json_option, write_json
-from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig

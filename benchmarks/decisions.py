@@ -22,8 +22,8 @@ from river.bandit import UCB
 from vowpalwabbit import Workspace
 
 from fedbandit import StoreClient, TerminalClient
+from fedbandit.admin.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.cli.output import json_option, print_table, write_json
-from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.learning.store.planner import Seal, SharingStatus, StorePlanner
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import StorageError

@@ -12,16 +12,16 @@ import click
 import numpy as np
 
 from fedbandit.cli.output import print_table
-from fedbandit.coordinator import evidence
 from fedbandit.coordinator.admin import dashboard, history
 from fedbandit.coordinator.admin.rankings import Rankings
-from fedbandit.coordinator.changes import Enrolment
-from fedbandit.coordinator.commands import Merge, Reserve, Tick
-from fedbandit.coordinator.estimate_history import MAX_POINT_COUNT
-from fedbandit.coordinator.estimation_job import JobBuilder
-from fedbandit.coordinator.estimator_process import JobRunner
-from fedbandit.coordinator.genesis import create_state, encode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.estimates.estimate_history import MAX_POINT_COUNT
+from fedbandit.coordinator.estimates.estimation_job import JobBuilder
+from fedbandit.coordinator.estimates.estimator_process import JobRunner
+from fedbandit.coordinator.operator_changes.changes import Enrolment
+from fedbandit.coordinator.state import evidence
+from fedbandit.coordinator.state.commands import Merge, Reserve, Tick
+from fedbandit.coordinator.state.genesis import create_state, encode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.increment import pack_values
 

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from benchmarks.storm import targets
 from benchmarks.storm.__main__ import main as run_storm
 from fedbandit.coordinator.replica import create_coordinator
-from fedbandit.coordinator.store_api import PARSERS, StoreRequest
+from fedbandit.coordinator.serving.store_api import PARSERS, StoreRequest
 from fedbandit.replication import group_commit
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.etcd import store

@@ -17,10 +17,10 @@ import msgspec
 from msgspec.structs import replace
 
 from fedbandit.coordinator.admin.backup_file import decode_backup, encode_backup
-from fedbandit.coordinator.changes import Change, SetBudgets
-from fedbandit.coordinator.genesis import decode_state, encode_state
-from fedbandit.coordinator.operator_commands import apply_change
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.operator_changes.changes import Change, SetBudgets
+from fedbandit.coordinator.operator_changes.operator_commands import apply_change
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.protocol.errors import FedbanditError, InputError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.protocol.view import ViewVersion

@@ -10,7 +10,7 @@ from typing import Any, get_args
 
 import msgspec
 
-from fedbandit.coordinator.changes import Change, SetAdminToken
+from fedbandit.coordinator.operator_changes.changes import Change, SetAdminToken
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.server.http import hash_token
 

@@ -8,9 +8,9 @@ from unittest import mock
 from msgspec.structs import replace
 
 from fedbandit import StoreClient
-from fedbandit.client.database import Database
-from fedbandit.client.uploader import Uploader
-from fedbandit.client.wakeup import Wakeup
+from fedbandit.client.background.wakeup import Wakeup
+from fedbandit.client.storage.database import Database
+from fedbandit.client.sync.uploader import Uploader
 from fedbandit.learning.store import posterior
 from fedbandit.learning.store.state import SUCCESSES, TRIALS
 from fedbandit.protocol.increment import pack_values

@@ -14,8 +14,8 @@ import numpy as np
 from benchmarks.privacy_audit.bounds import Features
 from benchmarks.privacy_audit.planted_clients import UnsyncedDatabase
 from fedbandit import StoreClient
-from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.client.decisions.open_decisions import BLOCK_ENTRY_COUNT
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.privacy.noise import Draws, NoisePool, Sampler, draw_unit_noise
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import RESERVE_PATH

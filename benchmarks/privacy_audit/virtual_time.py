@@ -21,8 +21,8 @@ import pytest
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
 from fedbandit.coordinator.aggregation.batches import ClosedBatch
-from fedbandit.coordinator.commands import CloseCohorts, Cohort
-from fedbandit.coordinator.genesis import decode_state
+from fedbandit.coordinator.state.commands import CloseCohorts, Cohort
+from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.catalogue import Catalogue, Offer

@@ -16,7 +16,7 @@ from benchmarks.storm.generator import Load, run_load
 from benchmarks.storm.monitor import ServerMonitor
 from benchmarks.storm.scenario import divide_cpus
 from fedbandit.cli.output import json_option, write_json
-from fedbandit.coordinator.publication_policy import MAX_PUBLICATIONS_PER_DAY
+from fedbandit.coordinator.estimates.publication_policy import MAX_PUBLICATIONS_PER_DAY
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.server.https import raise_file_limit
 from fedbandit.server.local_cluster import LocalCluster

@@ -10,7 +10,7 @@ import numpy as np
 from benchmarks.propagation.stores import WatchResult
 from benchmarks.storm.chain import Chain
 from fedbandit.admin.client import AdminClient
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 
 Change = tuple[float, float]
 """The Unix times of its submission and its acknowledgement."""

@@ -13,10 +13,10 @@ from benchmarks.storm.chain import Chain
 from benchmarks.storm.connection import encode_request
 from benchmarks.storm.generator import Summable
 from benchmarks.storm.link import Link
-from fedbandit.client.download_schedule import DownloadSchedule
-from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S
-from fedbandit.client.exchanger import HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
-from fedbandit.client.failover import Failover
+from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
+from fedbandit.client.sync.download_schedule import DownloadSchedule
+from fedbandit.client.sync.exchanger import HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
+from fedbandit.client.sync.failover import Failover
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message

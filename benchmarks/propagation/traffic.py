@@ -9,9 +9,9 @@ import time
 from typing import NamedTuple
 
 from benchmarks.propagation.stores import draw_interval_s
-from fedbandit.client.download_schedule import EXCHANGE_OVERHEAD_BYTES, DownloadSchedule
-from fedbandit.client.https_connection import KEEP_ALIVE_IDLE_S
-from fedbandit.client.transport import HttpsTransport
+from fedbandit.client.http.https_connection import KEEP_ALIVE_IDLE_S
+from fedbandit.client.http.transport import HttpsTransport
+from fedbandit.client.sync.download_schedule import EXCHANGE_OVERHEAD_BYTES, DownloadSchedule
 from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.limits import MAX_HOLD_S

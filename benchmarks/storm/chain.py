@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.storm.exchanges import Exchange, build_exchange
-from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
-from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.admin.deployment import DeploymentOptions, create_deployment
+from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.store_config import StoreConfig

@@ -8,7 +8,7 @@ import socket
 from collections.abc import Callable
 
 from benchmarks.storm.tls import ClientHello, TlsSession
-from fedbandit.client.transport import create_tls_context
+from fedbandit.client.http.transport import create_tls_context
 
 _IP_BIND_ADDRESS_NO_PORT = 24
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)

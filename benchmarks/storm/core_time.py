@@ -14,12 +14,12 @@ import click
 import msgspec
 
 from benchmarks.storm.exchanges import build_exchange
-from fedbandit.coordinator import genesis
-from fedbandit.coordinator.changes import Enrolment
-from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
-from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.admin.deployment import DeploymentOptions, create_deployment
+from fedbandit.coordinator.operator_changes.changes import Enrolment
 from fedbandit.coordinator.service import Coordinator
-from fedbandit.coordinator.store_api import StoreRequest, parse_reserve_request, parse_upload_request
+from fedbandit.coordinator.serving.store_api import StoreRequest, parse_reserve_request, parse_upload_request
+from fedbandit.coordinator.state import genesis
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import encode_message

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from benchmarks.storm.connection import encode_request
-from fedbandit.client.sealing import load_mask
+from fedbandit.client.budget.sealing import load_mask
 from fedbandit.learning.store.sharing import SharingPolicy, split_cost
 from fedbandit.learning.view.demand import Demand, compute_store_key
 from fedbandit.privacy.budget import STORE_NOISE_SHARE

@@ -18,7 +18,7 @@ import uvloop
 
 from benchmarks.storm.exchanges import Exchange
 from benchmarks.storm.link import Link
-from fedbandit.client.failover import Failover
+from fedbandit.client.sync.failover import Failover
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import PENDING_HOLD_S, UploadReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError

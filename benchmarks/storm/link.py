@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from benchmarks.storm.connection import Connection
-from fedbandit.client.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
+from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
 
 
 @functools.cache

@@ -8,7 +8,7 @@ from collections.abc import Collection
 
 import psutil
 
-from fedbandit.coordinator.publisher import ESTIMATOR_NAME
+from fedbandit.coordinator.estimates.publisher import ESTIMATOR_NAME
 from fedbandit.server.overload import find_cpu_clock
 
 

@@ -14,9 +14,9 @@ import click
 from benchmarks.storm.chain import Chain, create_chain
 from benchmarks.storm.exchanges import Exchange
 from benchmarks.storm.generator import Load, run_load
-from fedbandit.client.failover import MIN_TIMEOUT_S
-from fedbandit.client.transport import HttpsTransport
-from fedbandit.coordinator.enrolment import build_store_config
+from fedbandit.admin.enrolment import build_store_config
+from fedbandit.client.http.transport import HttpsTransport
+from fedbandit.client.sync.failover import MIN_TIMEOUT_S
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
 from fedbandit.server.local_cluster import LocalCluster
 

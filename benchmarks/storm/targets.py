@@ -21,7 +21,7 @@ from benchmarks.storm.chain import Chain
 from benchmarks.storm.exchanges import OfferTotals, sum_increments
 from benchmarks.storm.replies import build_estimates, encode_grant, encode_upload_reply
 from fedbandit.admin.client import AdminClient
-from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import CONTENT_TYPE, decode_message

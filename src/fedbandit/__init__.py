@@ -4,9 +4,9 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from fedbandit.client.agent.terminal import TerminalClient
     from fedbandit.client.results import Decision, OutcomeResult, StoreStatus
     from fedbandit.client.store_client import StoreClient
+    from fedbandit.client.terminal.terminal_client import TerminalClient
 
 __all__ = ["Decision", "OutcomeResult", "StoreClient", "StoreStatus", "TerminalClient"]
 
@@ -15,7 +15,7 @@ _MODULE_NAMES = {
     "OutcomeResult": "results",
     "StoreClient": "store_client",
     "StoreStatus": "results",
-    "TerminalClient": "agent.terminal",
+    "TerminalClient": "terminal.terminal_client",
 }
 
 

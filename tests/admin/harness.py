@@ -9,10 +9,10 @@ from click.testing import CliRunner
 
 from fedbandit import StoreClient, TerminalClient
 from fedbandit.admin.client import AdminClient
+from fedbandit.admin.deployment import DeploymentOptions, create_deployment
+from fedbandit.admin.enrolment import ADMIN_FILE_NAME, get_store_config_path
 from fedbandit.cli.main import main
 from fedbandit.client.agent.server import AgentServer
-from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
-from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME, get_store_config_path
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.config import load_replica_config

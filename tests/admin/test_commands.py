@@ -13,7 +13,7 @@ from fedbandit import StoreClient
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
-from fedbandit.coordinator.changes import SetAdminToken
+from fedbandit.coordinator.operator_changes.changes import SetAdminToken
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.refusals import RefusedError
 from fedbandit.protocol.store_config import StoreConfig

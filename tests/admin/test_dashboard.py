@@ -16,7 +16,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
 from fedbandit.coordinator.admin.schema import METRICS_PATH
-from fedbandit.coordinator.publisher import ESTIMATOR_NAME
+from fedbandit.coordinator.estimates.publisher import ESTIMATOR_NAME
 from fedbandit.protocol.catalogue import Offer
 from tests.admin.harness import OFFERS, run_chain, upload_evidence
 from tests.coordinator.live import ReplicaClient

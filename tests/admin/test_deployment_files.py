@@ -13,9 +13,9 @@ from msgspec.structs import replace
 
 from fedbandit.admin import stores
 from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.enrolment import get_store_config_path
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
-from fedbandit.coordinator.enrolment import get_store_config_path
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.store_config import StoreConfig

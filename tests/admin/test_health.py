@@ -4,8 +4,8 @@ import msgspec
 import pytest
 
 from fedbandit.admin.client import AdminClient, UnavailableError
+from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.admin.health import probe_replicas
-from fedbandit.coordinator.enrolment import AdminConfig
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus

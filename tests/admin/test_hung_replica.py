@@ -7,7 +7,7 @@ import threading
 import pytest
 
 from fedbandit.admin import client, watchdog
-from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.replication import certificates
 from fedbandit.server.routes import HEALTH_PATH

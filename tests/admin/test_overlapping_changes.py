@@ -6,10 +6,10 @@ import json
 import pytest
 
 from fedbandit.admin.client import AdminClient, UnavailableError
+from fedbandit.admin.operator_records import CHANGES_FILE_NAME, ChangeRecords
 from fedbandit.coordinator.admin.schema import CHANGES_PATH
-from fedbandit.coordinator.changes import SetBudgets, SetHoldout, UpdateOffers
-from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, ChangeRecords
-from fedbandit.coordinator.settings import SETTINGS_PATH, decode_settings
+from fedbandit.coordinator.operator_changes.changes import SetBudgets, SetHoldout, UpdateOffers
+from fedbandit.coordinator.restore.settings import SETTINGS_PATH, decode_settings
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from tests.admin.harness import run_chain
 

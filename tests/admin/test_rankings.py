@@ -10,10 +10,10 @@ from scipy import stats
 from fedbandit.coordinator.admin.history import build_chart
 from fedbandit.coordinator.admin.offer_reports import list_estimates
 from fedbandit.coordinator.admin.rankings import CHAIN, Rankings
-from fedbandit.coordinator.changes import SetStoreToken, UpsertOffers
-from fedbandit.coordinator.commands import PublishEstimates, RecordEstimates
-from fedbandit.coordinator.estimate_history import MAX_POINT_COUNT
-from fedbandit.coordinator.offer_summaries import describe_rows, encode_summaries
+from fedbandit.coordinator.estimates.estimate_history import MAX_POINT_COUNT
+from fedbandit.coordinator.estimates.offer_summaries import describe_rows, encode_summaries
+from fedbandit.coordinator.operator_changes.changes import SetStoreToken, UpsertOffers
+from fedbandit.coordinator.state.commands import PublishEstimates, RecordEstimates
 from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.learning.estimation.summary import RateSummary
 from fedbandit.protocol.catalogue import Offer

@@ -10,7 +10,7 @@ from unittest import mock
 import pytest
 
 from fedbandit.admin import recovery
-from fedbandit.coordinator.changes import SetStoreToken, UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import SetStoreToken, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from tests.admin.harness import (
     Chain,

@@ -5,7 +5,7 @@ import pytest
 from fedbandit.coordinator.admin.formatting import describe_store
 from fedbandit.coordinator.admin.schema import StoresQuery
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
-from fedbandit.coordinator.changes import (
+from fedbandit.coordinator.operator_changes.changes import (
     Enrolment,
     RotateStoreTokens,
     SetBudgets,
@@ -15,7 +15,7 @@ from fedbandit.coordinator.changes import (
     UpsertOffers,
     UpsertStores,
 )
-from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.state.commands import Tick
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.version import VERSION
 from tests.admin.harness import STORES, run_chain

@@ -9,11 +9,11 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.aggregator.machine import FORMAT_VERSION, AggregatorMachine, Credentials
 from fedbandit.aggregator.service import Aggregator
-from fedbandit.client.failover import Failover
+from fedbandit.client.sync.failover import Failover
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.aggregation.driver import CohortDriver
-from fedbandit.coordinator.commands import CloseCohorts
+from fedbandit.coordinator.state.commands import CloseCohorts
 from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol.aggregation import RANGE_PATH, BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message

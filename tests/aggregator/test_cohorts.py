@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
-from fedbandit.coordinator.changes import SetExcluded
-from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
-from fedbandit.coordinator.evidence_copy import EvidenceCopy, EvidenceSender
+from fedbandit.coordinator.estimates.evidence_copy import EvidenceCopy, EvidenceSender
+from fedbandit.coordinator.operator_changes.changes import SetExcluded
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE
 from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.privacy.masking import create_mask
 from fedbandit.privacy.noise import NoisePool

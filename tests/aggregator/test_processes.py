@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedbandit.admin.client import AdminClient
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
-from fedbandit.client.transport import HttpsTransport
+from fedbandit.client.http.transport import HttpsTransport
 from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorLink, BatchRequest

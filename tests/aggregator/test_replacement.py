@@ -5,10 +5,10 @@ from unittest.mock import AsyncMock
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from fedbandit.coordinator.change_api import check_new_change
-from fedbandit.coordinator.changes import SetAggregator
-from fedbandit.coordinator.commands import ReportSettings
-from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.operator_changes.change_api import check_new_change
+from fedbandit.coordinator.operator_changes.changes import SetAggregator
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.state.commands import ReportSettings
 from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol.errors import InputError, ProtocolError
 from fedbandit.protocol.refusals import RefusalCode

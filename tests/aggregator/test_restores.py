@@ -9,9 +9,9 @@ from hypothesis import strategies as st
 
 from fedbandit.aggregator import service
 from fedbandit.aggregator.machine import AggregatorMachine
-from fedbandit.coordinator import evidence
 from fedbandit.coordinator.aggregation import batches
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_reply
+from fedbandit.coordinator.state import evidence
 from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment

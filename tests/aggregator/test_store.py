@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedbandit.client.failover import MAX_BACKOFF_S
+from fedbandit.client.sync.failover import MAX_BACKOFF_S
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.messages import UPLOAD_PATH
 from fedbandit.protocol.store_config import PrivacyConfig

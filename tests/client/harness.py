@@ -10,16 +10,16 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from fedbandit import StoreClient
-from fedbandit.client.copy_detector import CopyDetector
-from fedbandit.client.database import Database
-from fedbandit.client.records import Records, Section, Table
-from fedbandit.client.transport import TransportError
-from fedbandit.coordinator import genesis
-from fedbandit.coordinator.changes import Enrolment
-from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates, Tick
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.operator_commands import apply_change
-from fedbandit.coordinator.store_api import PARSERS, answer_request
+from fedbandit.client.http.transport import TransportError
+from fedbandit.client.storage.copy_detector import CopyDetector
+from fedbandit.client.storage.database import Database
+from fedbandit.client.storage.records import Records, Section, Table
+from fedbandit.coordinator.operator_changes.changes import Enrolment
+from fedbandit.coordinator.operator_changes.operator_commands import apply_change
+from fedbandit.coordinator.serving.store_api import PARSERS, answer_request
+from fedbandit.coordinator.state import genesis
+from fedbandit.coordinator.state.commands import PublishEstimates, SegmentEstimates, Tick
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.learning.store.planner import Discard, Seal, StorePlanner
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S
 from fedbandit.learning.view.demand import Demand

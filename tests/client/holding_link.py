@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from fedbandit.client.transport import TransportError
-from fedbandit.coordinator.store_api import PARSERS, get_hold_duration_s
+from fedbandit.client.http.transport import TransportError
+from fedbandit.coordinator.serving.store_api import PARSERS, get_hold_duration_s
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import ViewReply
 from fedbandit.server.http import hash_token

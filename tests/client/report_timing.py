@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
+from fedbandit.coordinator.state.commands import PublishEstimates, SegmentEstimates
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, SegmentModel, encode_model
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.catalogue import Catalogue, Offer

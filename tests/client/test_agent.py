@@ -24,8 +24,8 @@ from fedbandit import TerminalClient
 from fedbandit.cli.main import main
 from fedbandit.client.agent.connection_table import MAX_CONNECTION_COUNT
 from fedbandit.client.agent.server import AgentServer
-from fedbandit.client.coupon_codes import Coupon, compute_store_tag
-from fedbandit.client.kept_outcomes import read_kept_outcomes
+from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.coupons.kept_outcomes import read_kept_outcomes
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.server.deployment import find_free_ports
 from tests.client.harness import OFFER_IDS, create_config

@@ -12,15 +12,18 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult, StoreClient
-from fedbandit.client import blocklist, engine, state_writer, store_client
-from fedbandit.client.audit import read_releases
-from fedbandit.client.copy_detector import CopyDetector
-from fedbandit.client.coupon_codes import Coupon, compute_store_tag
-from fedbandit.client.database import FILE_NAME, Database
-from fedbandit.client.kept_outcomes import read_kept_outcomes
-from fedbandit.client.records import Records, Section, Table
-from fedbandit.client.state_writer import StateWriter
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.client import store_client
+from fedbandit.client.background import engine
+from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.coupons.kept_outcomes import read_kept_outcomes
+from fedbandit.client.offers import blocklist
+from fedbandit.client.storage import state_writer
+from fedbandit.client.storage.copy_detector import CopyDetector
+from fedbandit.client.storage.database import FILE_NAME, Database
+from fedbandit.client.storage.records import Records, Section, Table
+from fedbandit.client.storage.state_writer import StateWriter
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.protocol.errors import StorageError
 from tests.client.harness import Coordinator, FakeLink, FixedPlanner, ManualClock, Store, create_config
 from tests.client.holding_link import HoldingLink

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.client.traffic import RECENT_CHECKOUT_COUNT, Traffic
-from fedbandit.coordinator.changes import SetBudgets, SetHoldout
+from fedbandit.client.decisions.traffic import RECENT_CHECKOUT_COUNT, Traffic
+from fedbandit.coordinator.operator_changes.changes import SetBudgets, SetHoldout
 from fedbandit.learning.store.planner import Seal, StorePlanner
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import decode_message, encode_message

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from fedbandit.client import charge_backup
-from fedbandit.client.database import FILE_NAME
+from fedbandit.client.storage import charge_backup
+from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import Coordinator, ManualClock, create_config
 from tests.client.test_customer_filter import RENEWAL_MS, RENEWING_CONFIG, list_sums, open_store, release_round

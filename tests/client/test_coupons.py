@@ -13,11 +13,11 @@ from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult, StoreClient
 from fedbandit.cli.main import main
-from fedbandit.client.coupon_codes import CODE_LENGTH, MAX_BLOCK_ENTRY_COUNT, Coupon, compute_store_tag
-from fedbandit.client.kept_outcomes import MAX_KEPT_COUNT, KeptOutcomes, read_kept_outcomes
-from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
-from fedbandit.client.records import Records
-from fedbandit.client.settlement import read_settlement
+from fedbandit.client.coupons.coupon_codes import CODE_LENGTH, MAX_BLOCK_ENTRY_COUNT, Coupon, compute_store_tag
+from fedbandit.client.coupons.kept_outcomes import MAX_KEPT_COUNT, KeptOutcomes, read_kept_outcomes
+from fedbandit.client.coupons.settlement import read_settlement
+from fedbandit.client.decisions.offline_decisions import OfflineDecision, generate_id_stems
+from fedbandit.client.storage.records import Records
 from fedbandit.protocol.errors import InputError
 from tests.client.harness import STORE_ID, Coordinator, ManualClock, Store, create_config
 

@@ -12,14 +12,14 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fedbandit import TerminalClient
-from fedbandit.client import key_charges
 from fedbandit.client.agent.server import AgentServer
-from fedbandit.client.audit import read_releases
-from fedbandit.client.database import FILE_NAME
-from fedbandit.client.key_charges import KeyCharges
-from fedbandit.client.records import Records, Section, Table
-from fedbandit.client.traffic import Traffic
-from fedbandit.coordinator.changes import SetBudgets
+from fedbandit.client.budget import key_charges
+from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.budget.key_charges import KeyCharges
+from fedbandit.client.decisions.traffic import Traffic
+from fedbandit.client.storage.database import FILE_NAME
+from fedbandit.client.storage.records import Records, Section, Table
+from fedbandit.coordinator.operator_changes.changes import SetBudgets
 from fedbandit.learning.store.planner import Seal
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError

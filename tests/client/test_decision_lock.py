@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fedbandit import StoreClient
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.learning.store.planner import StorePlanner
 from tests.client.harness import Coordinator, ManualClock, Store
 

@@ -9,15 +9,15 @@ import pytest
 
 from fedbandit import Decision, OutcomeResult, StoreClient
 from fedbandit.client.arguments import ClosedError
-from fedbandit.client.coupon_codes import Coupon, draw_block_tags
-from fedbandit.client.database import FILE_NAME
-from fedbandit.client.database_reader import read_records
-from fedbandit.client.decider import LEARNER_SAVE_INTERVAL_REAL_S
-from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
-from fedbandit.client.open_decisions import MAX_ENTRY_COUNT, RETENTION_S
-from fedbandit.client.records import Section, Table
-from fedbandit.coordinator.changes import RetireOffers, UpdateOffers, UpsertOffers
-from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
+from fedbandit.client.coupons.coupon_codes import Coupon, draw_block_tags
+from fedbandit.client.decisions.decider import LEARNER_SAVE_INTERVAL_REAL_S
+from fedbandit.client.decisions.offline_decisions import OfflineDecision, generate_id_stems
+from fedbandit.client.decisions.open_decisions import MAX_ENTRY_COUNT, RETENTION_S
+from fedbandit.client.storage.database import FILE_NAME
+from fedbandit.client.storage.database_reader import read_records
+from fedbandit.client.storage.records import Section, Table
+from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpdateOffers, UpsertOffers
+from fedbandit.coordinator.state.commands import PublishEstimates, SegmentEstimates
 from fedbandit.learning.store import state as layout
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -88,7 +88,7 @@ def test_unknown_decision_id(store, monkeypatch, suffix, is_prefix_a_code):
         prefixes = iter(lambda: draw_block_tags(store_tag), None)
         return next(prefix for prefix in prefixes if (Coupon.parse_reference(prefix) is not None) == is_prefix_a_code)
 
-    monkeypatch.setattr("fedbandit.client.open_decisions.draw_block_tags", draw_prefix)
+    monkeypatch.setattr("fedbandit.client.decisions.open_decisions.draw_block_tags", draw_prefix)
     prefix = store.client.select_offer().decision_id.partition("-")[0]
     expected = OutcomeResult.FOREIGN if is_prefix_a_code and suffix in ("", "-") else OutcomeResult.UNKNOWN
     assert store.client.record_outcome(prefix + suffix, True) is expected

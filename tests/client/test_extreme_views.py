@@ -7,7 +7,7 @@ import numpy as np
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
-from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.learning.store.sharing import MAX_SHARED_FRACTION, SHARED_DECISION_BURST
 from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_SLOT_EXPONENT, MAX_WAIT_S
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_FACTOR_COUNT

@@ -3,7 +3,7 @@ import random
 import numpy as np
 import pytest
 
-from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT, MAX_TIMEOUT_S, Failover
+from fedbandit.client.sync.failover import MAX_SUBSTITUTE_REQUEST_COUNT, MAX_TIMEOUT_S, Failover
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import REPLICA_URLS
 

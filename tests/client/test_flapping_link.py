@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest

@@ -2,7 +2,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from fedbandit.client.hedging import HedgedRequest, LinkTimes, Stage
+from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage
 
 
 @dataclass(eq=False)

@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit import StoreClient
-from fedbandit.client import download_schedule
-from fedbandit.client.database import Database
-from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S
-from fedbandit.client.exchanger import HOLD_GRACE_REAL_S
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
+from fedbandit.client.storage.database import Database
+from fedbandit.client.sync import download_schedule
+from fedbandit.client.sync.exchanger import HOLD_GRACE_REAL_S
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.learning.store.downloads import DOWNLOAD_BURST, MAX_DOWNLOADS_PER_DAY
 from fedbandit.learning.store.planner import StorePlanner
 from fedbandit.protocol.clock import DAY_S, HOUR_S

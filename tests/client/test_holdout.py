@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from fedbandit.coordinator.changes import SetHoldout, UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import SetHoldout, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, Store
 

@@ -17,8 +17,8 @@ from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from fedbandit import StoreClient
-from fedbandit.client.key_charges import KeyCharges
-from fedbandit.coordinator.changes import SetHoldout, UpdateOffers
+from fedbandit.client.budget.key_charges import KeyCharges
+from fedbandit.coordinator.operator_changes.changes import SetHoldout, UpdateOffers
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_config import PrivacyConfig
 from tests.client.harness import (

@@ -6,10 +6,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult
-from fedbandit.client.offer_codes import MAX_CODE, NO_OFFER_CODE, OfferCodes
-from fedbandit.client.offline_decisions import DECISIONS_PER_PREFIX, OfflineDecision
-from fedbandit.client.open_decisions import RETENTION_S, OpenDecisions
-from fedbandit.client.records import Records, Section
+from fedbandit.client.decisions.offer_codes import MAX_CODE, NO_OFFER_CODE, OfferCodes
+from fedbandit.client.decisions.offline_decisions import DECISIONS_PER_PREFIX, OfflineDecision
+from fedbandit.client.decisions.open_decisions import RETENTION_S, OpenDecisions
+from fedbandit.client.storage.records import Records, Section
 from fedbandit.learning.view.delay import get_delay_bins
 from fedbandit.protocol.clock import DAY_S
 

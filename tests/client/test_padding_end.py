@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from fedbandit import StoreClient
 from fedbandit.client.arguments import ClosedError
-from fedbandit.client.wakeup import Wakeup
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.client.background.wakeup import Wakeup
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.learning.view.model import SegmentModel, encode_model
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.catalogue import Catalogue, Offer

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.client import database_reader
-from fedbandit.client.database import FILE_NAME
-from fedbandit.client.recall_file import RecallFile
-from fedbandit.client.transport import TransportError
-from fedbandit.client.views import LatestCatalogue
-from fedbandit.coordinator.changes import UpdateOffers, UpsertOffers
-from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
+from fedbandit.client.http.transport import TransportError
+from fedbandit.client.offers.views import LatestCatalogue
+from fedbandit.client.storage import database_reader
+from fedbandit.client.storage.database import FILE_NAME
+from fedbandit.client.storage.recall_file import RecallFile
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
+from fedbandit.coordinator.state.commands import PublishEstimates, SegmentEstimates
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, ViewReply

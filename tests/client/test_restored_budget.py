@@ -9,9 +9,9 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.coordinator.changes import ConfirmNewStores, Enrolment, SetBudgets, UpsertStores
-from fedbandit.coordinator.commands import ReportSettings, Tick
-from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.operator_changes.changes import ConfirmNewStores, Enrolment, SetBudgets, UpsertStores
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.state.commands import ReportSettings, Tick
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH, ReserveRequest

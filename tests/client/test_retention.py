@@ -4,11 +4,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedbandit.client.coupon_codes import Coupon, compute_store_tag
-from fedbandit.client.offline_decisions import OfflineDecision, generate_id_stems
-from fedbandit.client.records import Records
-from fedbandit.client.window_history import WindowHistory
-from fedbandit.coordinator.changes import RetireOffers, UpsertOffers
+from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.decisions.offline_decisions import OfflineDecision, generate_id_stems
+from fedbandit.client.decisions.window_history import WindowHistory
+from fedbandit.client.storage.records import Records
+from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import STORE_ID

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedbandit.coordinator.changes import RetireOffers, UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpsertOffers
 from fedbandit.learning.store import learner as store_learner
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from tests.client.harness import OFFER_IDS, FixedPlanner, Store

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from fedbandit.coordinator.store_api import parse_resend_request
+from fedbandit.coordinator.serving.store_api import parse_resend_request
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import ResendRequest, ResentIncrement
 from fedbandit.protocol.view import KnownSections

@@ -14,11 +14,11 @@ import numpy as np
 import pytest
 
 from fedbandit import StoreClient
-from fedbandit.client.database import FILE_NAME, Database
-from fedbandit.client.engine import STEP_PADDING_REAL_S, VIEW_PADDING_REAL_S
-from fedbandit.client.exchanger import KEEP_ALIVE_REAL_S
-from fedbandit.client.offline_decisions import OfflineDecision
-from fedbandit.client.open_decisions import BLOCK_ENTRY_COUNT
+from fedbandit.client.background.engine import STEP_PADDING_REAL_S, VIEW_PADDING_REAL_S
+from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.client.decisions.open_decisions import BLOCK_ENTRY_COUNT
+from fedbandit.client.storage.database import FILE_NAME, Database
+from fedbandit.client.sync.exchanger import KEEP_ALIVE_REAL_S
 from fedbandit.learning.store.downloads import MAX_START_LAG_SHARE, SLOW_INTERVAL_S
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.planner import StorePlanner

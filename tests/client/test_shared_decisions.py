@@ -1,5 +1,5 @@
 from fedbandit import OutcomeResult
-from fedbandit.client.shared_decisions import SharedDecision, sum_evidence
+from fedbandit.client.decisions.shared_decisions import SharedDecision, sum_evidence
 
 
 def release_values(store):

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from fedbandit import StoreClient
-from fedbandit.client.database import Database
-from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S
-from fedbandit.client.transport import TransportError
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
+from fedbandit.client.http.transport import TransportError
+from fedbandit.client.storage.database import Database
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from tests.client.harness import START_S, Coordinator, ManualClock, Store

@@ -16,11 +16,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult
-from fedbandit.client import database_reader
-from fedbandit.client.audit import read_releases
-from fedbandit.client.database import FILE_NAME, Database
-from fedbandit.client.engine import CHECKPOINT_INTERVAL_REAL_S
-from fedbandit.client.records import Records, Section, Table
+from fedbandit.client.background.engine import CHECKPOINT_INTERVAL_REAL_S
+from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.storage import database_reader
+from fedbandit.client.storage.database import FILE_NAME, Database
+from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.protocol.errors import StorageError
 from tests.client.harness import Coordinator, ManualClock, Store, fail_writes
 
@@ -28,8 +28,8 @@ LOG_NAME, INDEX_NAME = f"{FILE_NAME}-wal", f"{FILE_NAME}-shm"
 LINK_NAME = f"{FILE_NAME}.link"
 CRASH_SCRIPT = """
 import os, pathlib, sys
-from fedbandit.client.database import Database
-from fedbandit.client.records import Records, Section, Table
+from fedbandit.client.storage.database import Database
+from fedbandit.client.storage.records import Records, Section, Table
 database, number = Database(pathlib.Path(sys.argv[1])), 0
 for step in sys.argv[2]:
     if step == "k":
@@ -43,7 +43,7 @@ os._exit(0)
 """
 AUDIT_SCRIPT = """
 import pathlib, sys
-from fedbandit.client.audit import read_releases
+from fedbandit.client.budget.audit import read_releases
 print(len(read_releases(pathlib.Path(sys.argv[1]))))
 """
 SQLITE_SCRIPT = "import sqlite3, sys; c = sqlite3.connect(sys.argv[1]); c.execute('PRAGMA quick_check'); c.close()"

@@ -9,8 +9,8 @@ from contextlib import closing, suppress
 import pytest
 
 from fedbandit import OutcomeResult
-from fedbandit.client.database import FILE_NAME, Database
-from fedbandit.client.decision_log import DecisionLog
+from fedbandit.client.decisions.decision_log import DecisionLog
+from fedbandit.client.storage.database import FILE_NAME, Database
 from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.protocol.messages import UPLOAD_PATH, VIEW_PATH
 from tests.client.harness import INCREMENT_COST, SYNC_DURATION_S, Store, create_config, fail_writes

@@ -22,9 +22,9 @@ from fedbandit import StoreClient, TerminalClient
 from fedbandit.cli.main import main
 from fedbandit.client.agent import api
 from fedbandit.client.agent.server import AgentServer
-from fedbandit.client.agent.terminal_state import TerminalStateFile
-from fedbandit.client.coupon_codes import format_coupon_code
-from fedbandit.coordinator.changes import SetExcluded, SetHoldout, UpdateOffers, UpsertOffers
+from fedbandit.client.coupons.coupon_codes import format_coupon_code
+from fedbandit.client.terminal.terminal_state import TerminalStateFile
+from fedbandit.coordinator.operator_changes.changes import SetExcluded, SetHoldout, UpdateOffers, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.limits import MAX_ID_LENGTH, MAX_OFFER_COUNT
@@ -274,7 +274,7 @@ def test_backlog_drains_and_recalls_arrive_on_a_slow_link(store, agent, open_ter
 
 
 def test_close_raises_if_the_agent_has_not_saved_the_only_copy(store, agent, monkeypatch):
-    monkeypatch.setattr("fedbandit.client.agent.terminal.FLUSH_TIMEOUT_S", 0.3)
+    monkeypatch.setattr("fedbandit.client.terminal.terminal_client.FLUSH_TIMEOUT_S", 0.3)
     terminal = TerminalClient(agent.url)
     terminal.record_outcome(store.client.select_offer().decision_id, True)
     wait_for_delivery(terminal)
@@ -318,13 +318,15 @@ def test_reports_are_delivered_while_every_reply_closes_the_connection(store, ag
 
 
 def test_hung_blocklist_withholds_every_offer(agent, open_terminal, monkeypatch):
-    monkeypatch.setattr("fedbandit.client.agent.terminal.DISK_STALL_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("fedbandit.client.terminal.terminal_client.DISK_STALL_TIMEOUT_S", 0.1)
     may_return = threading.Event()
     with open_terminal() as terminal:
         wait_for_delivery(terminal)
         agent.is_down = True
         try:
-            monkeypatch.setattr("fedbandit.client.agent.terminal.Blocklist.reload_file", lambda _: may_return.wait())
+            monkeypatch.setattr(
+                "fedbandit.client.terminal.terminal_client.Blocklist.reload_file", lambda _: may_return.wait()
+            )
             wait_until(lambda: terminal.select_offer().offer_id is None)
         finally:
             may_return.set()
@@ -623,8 +625,8 @@ def test_terminal_starts_although_its_blocklist_hangs(agent, open_terminal, monk
     with open_terminal() as terminal:
         wait_for_delivery(terminal)
     agent.is_down, may_return, test_thread = True, threading.Event(), threading.current_thread()
-    monkeypatch.setattr("fedbandit.client.agent.terminal.DISK_STALL_TIMEOUT_S", 0.1)
-    monkeypatch.setattr("fedbandit.client.agent.terminal.Blocklist.reload_file", reload_slowly)
+    monkeypatch.setattr("fedbandit.client.terminal.terminal_client.DISK_STALL_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("fedbandit.client.terminal.terminal_client.Blocklist.reload_file", reload_slowly)
     with open_terminal() as terminal:
         offer_id = terminal.select_offer().offer_id
         may_return.set()
@@ -718,7 +720,7 @@ def test_requests_of_a_receipt_do_not_depend_on_eligibility(
     store, agent, open_terminal, monkeypatch, agent_view, eligible_offer_ids
 ):
     monkeypatch.setattr(TerminalClient, "_synchronize_agent", lambda terminal: 60.0)
-    monkeypatch.setattr("fedbandit.client.agent.terminal.FIRST_ATTEMPT_TIMEOUT_S", 60.0)
+    monkeypatch.setattr("fedbandit.client.terminal.terminal_client.FIRST_ATTEMPT_TIMEOUT_S", 60.0)
     paths, revision = [], store.client.get_offers_revision()
     with open_terminal() as terminal:
         if agent_view == "newer":
@@ -734,7 +736,7 @@ def test_requests_of_a_receipt_do_not_depend_on_eligibility(
 
 
 def test_terminal_obeys_a_recall_in_the_largest_catalogue(store, agent, run_terminal, monkeypatch):
-    monkeypatch.setattr("fedbandit.client.agent.terminal.FIRST_ATTEMPT_TIMEOUT_S", 60.0)
+    monkeypatch.setattr("fedbandit.client.terminal.terminal_client.FIRST_ATTEMPT_TIMEOUT_S", 60.0)
     prefix = "\N{GRAPES}" * (MAX_ID_LENGTH - 4)
     offers = (Offer(f"{prefix}{index:04}", 0) for index in range(MAX_OFFER_COUNT - len(OFFER_IDS)))
     store.coordinator.apply_change(UpsertOffers(tuple(offers)))

@@ -17,10 +17,10 @@ from hypothesis import strategies as st
 
 from fedbandit import TerminalClient
 from fedbandit.client.agent import api
-from fedbandit.client.agent.report_queue import MAX_DELIVERY_COUNT, ReportQueue
-from fedbandit.client.agent.terminal_state import EMPTY_RANKING, SavedRanking, TerminalStateFile
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.results import RankedOffer, SaveProgress
+from fedbandit.client.terminal.report_queue import MAX_DELIVERY_COUNT, ReportQueue
+from fedbandit.client.terminal.terminal_state import EMPTY_RANKING, SavedRanking, TerminalStateFile
 from fedbandit.protocol.errors import StorageError
 from tests.client.harness import fail_writes
 from tests.waiting import wait_until
@@ -174,7 +174,7 @@ def test_file_that_was_opened_read_only_is_saved_later(tmp_path, monkeypatch):
 
 
 def test_status_shows_a_failed_or_hung_save_and_the_thread_survives(tmp_path, closed_url, monkeypatch):
-    monkeypatch.setattr("fedbandit.client.agent.terminal.DISK_STALL_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("fedbandit.client.terminal.terminal_client.DISK_STALL_TIMEOUT_S", 0.1)
     may_return, path = threading.Event(), tmp_path / "state"
     with TerminalClient(closed_url, state_path=path) as terminal:
         try:

@@ -9,12 +9,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult, StoreClient
-from fedbandit.client.database import Database
-from fedbandit.client.offline_decisions import OfflineDecision
-from fedbandit.client.records import Records, Section, Table
+from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.client.storage.database import Database
+from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.client.timeline import LOGGED_TIME_LAG_REAL_S, Timeline
-from fedbandit.coordinator.changes import UpsertOffers
-from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.operator_changes.changes import UpsertOffers
+from fedbandit.coordinator.state.commands import Tick
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
 from tests.client.harness import START_S, SYNC_DURATION_S, Coordinator, ManualClock, Store, create_config, fail_writes

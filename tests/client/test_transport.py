@@ -16,11 +16,11 @@ import msgspec
 import pytest
 
 from fedbandit import StoreClient
-from fedbandit.client.database import FILE_NAME
-from fedbandit.client.database_reader import read_records
-from fedbandit.client.failover import MAX_SUBSTITUTE_REQUEST_COUNT
-from fedbandit.client.records import Table
-from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.client.http.transport import HttpsTransport, TransportError
+from fedbandit.client.storage.database import FILE_NAME
+from fedbandit.client.storage.database_reader import read_records
+from fedbandit.client.storage.records import Table
+from fedbandit.client.sync.failover import MAX_SUBSTITUTE_REQUEST_COUNT
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
@@ -352,7 +352,7 @@ def test_request_sync_does_not_wait_for_an_attempt_from_before_the_link_returned
         else:
             send_reply(handler, *coordinator.answer_request(handler.path, handler.body))
 
-    monkeypatch.setattr("fedbandit.client.failover.Failover.timeout_s", 1e6)
+    monkeypatch.setattr("fedbandit.client.sync.failover.Failover.timeout_s", 1e6)
     coordinator, ignored_paths = Coordinator(ManualClock()), []
     url = f"https://127.0.0.1:{start_server(answer_later_requests)}"
     with StoreClient(

@@ -13,10 +13,10 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fedbandit import StoreClient
-from fedbandit.client.audit import read_releases
-from fedbandit.client.releases import Release, ReleaseState
-from fedbandit.coordinator.changes import SetStoreToken
-from fedbandit.coordinator.commands import Reserve
+from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.budget.releases import Release, ReleaseState
+from fedbandit.coordinator.operator_changes.changes import SetStoreToken
+from fedbandit.coordinator.state.commands import Reserve
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, Grant, UploadReply, ViewReply

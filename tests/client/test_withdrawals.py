@@ -6,9 +6,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedbandit.client.last_checkouts import MAX_STREAM_COUNT, LastCheckouts
-from fedbandit.client.records import Records, Table
+from fedbandit.client.decisions.last_checkouts import MAX_STREAM_COUNT, LastCheckouts
 from fedbandit.client.results import Decision
+from fedbandit.client.storage.records import Records, Table
 from fedbandit.learning.store import state as layout
 from fedbandit.protocol.errors import InputError
 from tests.client.harness import Coordinator, FixedPlanner, ManualClock, Store

@@ -7,8 +7,8 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
-from fedbandit.client.blocklist import FILE_NAME, MAX_FILE_BYTES, Blocklist
-from fedbandit.coordinator.changes import RetireOffers, UpdateOffers
+from fedbandit.client.offers.blocklist import FILE_NAME, MAX_FILE_BYTES, Blocklist
+from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpdateOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.client.harness import OFFER_IDS, SYNC_DURATION_S, Coordinator, ManualClock, Store, create_config, fail_writes

@@ -22,17 +22,17 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
+from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
+from fedbandit.coordinator.genesis import decode_state
 
 from fedbandit import StoreClient, TerminalClient
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.client import timeline
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.client.store_client import load_store_config
-from fedbandit.client.transport import HttpsTransport, TransportError
 from fedbandit.coordinator.admin.backup_file import decode_backup
-from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
-from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
-from fedbandit.coordinator.genesis import decode_state
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH

@@ -11,11 +11,11 @@ import sys
 from pathlib import Path
 
 import msgspec
-
-from fedbandit.coordinator import changes
 from fedbandit.coordinator.commands import Tick
 from fedbandit.coordinator.evidence import view_rows
 from fedbandit.coordinator.store_api import PARSERS, answer_request
+
+from fedbandit.coordinator import changes
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.server.http import hash_token

@@ -7,7 +7,8 @@ import sqlite3
 import msgspec
 import pytest
 
-from fedbandit.coordinator.changes import (
+from fedbandit.admin.operator_records import ChangeRecords
+from fedbandit.coordinator.operator_changes.changes import (
     ChangePosition,
     Enrolment,
     RotateStoreTokens,
@@ -16,11 +17,10 @@ from fedbandit.coordinator.changes import (
     SetStoreToken,
     UpsertStores,
 )
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.genesis import decode_state
-from fedbandit.coordinator.operator_records import ChangeRecords
-from fedbandit.coordinator.restoration import RestoreSources, restore_state
-from fedbandit.coordinator.settings import encode_settings
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
+from fedbandit.coordinator.restore.settings import encode_settings
+from fedbandit.coordinator.state.genesis import decode_state
 from tests.compatibility.test_upgrade import CONVERTER_PATH, record_changes
 from tests.coordinator.harness import InMemoryCoordinator
 

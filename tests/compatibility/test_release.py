@@ -10,8 +10,8 @@ import pytest
 from fedbandit import TerminalClient
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.coordinator.admin.backup_file import decode_backup
-from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
-from fedbandit.coordinator.genesis import decode_state
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE
+from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.server.deployment import find_free_ports
 from tests.admin.harness import wait_for_sync
 from tests.waiting import wait_until

@@ -6,8 +6,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from fedbandit.coordinator.genesis import decode_state, encode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.state.genesis import decode_state, encode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from tests.compatibility.build_replay_fixture import describe_state
 
 EPOCHS = msgspec.msgpack.decode(lzma.decompress(Path(__file__).with_name("logs-0.2.0.msgpack.xz").read_bytes()))

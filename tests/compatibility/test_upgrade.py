@@ -12,9 +12,10 @@ from urllib.parse import urlsplit
 import msgspec
 import pytest
 
-from fedbandit.client.transport import create_tls_context
+from fedbandit.admin.operator_records import ChangeRecords
+from fedbandit.client.http.transport import create_tls_context
 from fedbandit.coordinator.admin.backup_file import decode_backup, encode_backup
-from fedbandit.coordinator.changes import (
+from fedbandit.coordinator.operator_changes.changes import (
     ChangePosition,
     ChangeReceipt,
     Enrolment,
@@ -28,12 +29,11 @@ from fedbandit.coordinator.changes import (
     UpsertOffers,
     UpsertStores,
 )
-from fedbandit.coordinator.commands import ApplyChange
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.genesis import decode_state
-from fedbandit.coordinator.operator_records import ChangeRecords
-from fedbandit.coordinator.settings import encode_settings
-from fedbandit.coordinator.store_api import UPGRADE_REQUIRED
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.settings import encode_settings
+from fedbandit.coordinator.serving.store_api import UPGRADE_REQUIRED
+from fedbandit.coordinator.state.commands import ApplyChange
+from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message, load_toml
 from fedbandit.protocol.messages import ViewRequest
@@ -163,7 +163,7 @@ def test_finished_rotation_is_converted_for_a_release_without_rotations(tmp_path
     for number, change in enumerate([*recorded, RotateStoreTokens({"001": b"1" * 32})], 1):
         records.add_change(str(number), ChangePosition(1, number), change)
         records.confirm_change(str(number), ChangeReceipt(1, number, 0))
-    monkeypatch.setattr("fedbandit.coordinator.changes.Change", SetStoreToken)
+    monkeypatch.setattr("fedbandit.coordinator.operator_changes.changes.Change", SetStoreToken)
     rows = runpy.run_path(str(CONVERTER_PATH))["list_repeatable_rows"](records.path)
     converted = [msgspec.json.decode(encoded, type=SetStoreToken) for _, _, encoded in rows]
     assert {change.store_id: change.token_hash for change in converted} == {"001": bytes(32), "002": None}

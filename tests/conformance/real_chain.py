@@ -14,12 +14,12 @@ from pathlib import Path
 import numpy as np
 
 from fedbandit import StoreClient
-from fedbandit.client.copy_detector import CopyDetector
-from fedbandit.client.records import Records
-from fedbandit.coordinator.commands import Tick
-from fedbandit.coordinator.estimation_job import JobBuilder
-from fedbandit.coordinator.estimator_process import JobRunner
-from fedbandit.coordinator.publisher import is_estimation_due
+from fedbandit.client.storage.copy_detector import CopyDetector
+from fedbandit.client.storage.records import Records
+from fedbandit.coordinator.estimates.estimation_job import JobBuilder
+from fedbandit.coordinator.estimates.estimator_process import JobRunner
+from fedbandit.coordinator.estimates.publisher import is_estimation_due
+from fedbandit.coordinator.state.commands import Tick
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S

@@ -3,11 +3,11 @@
 import os
 from dataclasses import dataclass
 
-from fedbandit.coordinator.changes import Enrolment
-from fedbandit.coordinator.commands import ApplyChange, Tick
-from fedbandit.coordinator.genesis import create_state, decode_state, encode_state, start_epoch
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.store_api import PARSERS, answer_request
+from fedbandit.coordinator.operator_changes.changes import Enrolment
+from fedbandit.coordinator.serving.store_api import PARSERS, answer_request
+from fedbandit.coordinator.state.commands import ApplyChange, Tick
+from fedbandit.coordinator.state.genesis import create_state, decode_state, encode_state, start_epoch
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.learning.demand.cohorts import CohortRule
 from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Catalogue, Offer

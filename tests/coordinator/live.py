@@ -5,7 +5,7 @@ import http.client
 import ssl
 from urllib.parse import urlsplit
 
-from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
+from fedbandit.admin.deployment import DeploymentOptions, create_deployment
 from tests.coordinator.harness import CATALOGUE, StoreApi
 from tests.waiting import wait_until
 

@@ -5,12 +5,12 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.coordinator import changes
-from fedbandit.coordinator.change_api import build_change_reply
-from fedbandit.coordinator.commands import ApplyChange, ReportSettings
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.genesis import decode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.operator_changes.change_api import build_change_reply
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.state.commands import ApplyChange, ReportSettings
+from fedbandit.coordinator.state.genesis import decode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.refusals import RefusedError
 from tests.coordinator.harness import ADMIN_HASH, InMemoryCoordinator

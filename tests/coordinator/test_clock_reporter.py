@@ -6,11 +6,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedbandit.coordinator.clock_reporter import MAX_LAG_S, ClockReporter, is_time_confirmed
-from fedbandit.coordinator.commands import Tick
-from fedbandit.coordinator.genesis import decode_state
-from fedbandit.coordinator.logged_time import LoggedTime
-from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.serving.clock_reporter import MAX_LAG_S, ClockReporter, is_time_confirmed
+from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.genesis import decode_state
+from fedbandit.coordinator.state.logged_time import LoggedTime
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
 from fedbandit.replication.lifecycle import read_log_offline
 from fedbandit.server.config import load_replica_config
@@ -193,7 +193,7 @@ def test_provisional_time_is_not_served_after_the_grace_period(monkeypatch):
         task.cancel()
         return reporter.is_time_current
 
-    monkeypatch.setattr("fedbandit.coordinator.clock_reporter.STALE_TIME_GRACE_S", -1)
+    monkeypatch.setattr("fedbandit.coordinator.serving.clock_reporter.STALE_TIME_GRACE_S", -1)
     assert not asyncio.run(run_first_tick())
 
 

@@ -3,8 +3,8 @@ import stat
 import pytest
 from click.testing import CliRunner
 
+from fedbandit.admin.deployment import DeploymentOptions, create_deployment
 from fedbandit.cli.main import main
-from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.config import load_replica_config

@@ -10,7 +10,10 @@ from fedbandit.coordinator.admin.dashboard import describe_campaign
 from fedbandit.coordinator.admin.offer_reports import rank_offers
 from fedbandit.coordinator.admin.rankings import CHAIN, Rankings
 from fedbandit.coordinator.admin.store_reports import MAX_ESTIMATOR_LAG_S, build_chain_status
-from fedbandit.coordinator.changes import (
+from fedbandit.coordinator.estimates.estimation_job import JobBuilder
+from fedbandit.coordinator.estimates.estimator_process import JobRunner
+from fedbandit.coordinator.estimates.publication_policy import PUBLICATION_BURST
+from fedbandit.coordinator.operator_changes.changes import (
     Enrolment,
     RetireOffers,
     SetBudgets,
@@ -20,11 +23,8 @@ from fedbandit.coordinator.changes import (
     UpsertOffers,
     UpsertStores,
 )
-from fedbandit.coordinator.commands import ReportEstimatorFailure, Tick
-from fedbandit.coordinator.estimation_job import JobBuilder
-from fedbandit.coordinator.estimator_process import JobRunner
-from fedbandit.coordinator.evidence import EVIDENCE_ROW, evict_rows
-from fedbandit.coordinator.publication_policy import PUBLICATION_BURST
+from fedbandit.coordinator.state.commands import ReportEstimatorFailure, Tick
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW, evict_rows
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import START_S, InMemoryCoordinator

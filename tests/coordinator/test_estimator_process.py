@@ -1,10 +1,10 @@
 import pytest
 
-from fedbandit.coordinator.changes import Enrolment, UpdateOffers, UpsertStores
-from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates, Tick
-from fedbandit.coordinator.estimation_job import JobBuilder
-from fedbandit.coordinator.estimator_process import JobRunner
-from fedbandit.coordinator.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.estimates.estimation_job import JobBuilder
+from fedbandit.coordinator.estimates.estimator_process import JobRunner
+from fedbandit.coordinator.operator_changes.changes import Enrolment, UpdateOffers, UpsertStores
+from fedbandit.coordinator.state.commands import PublishEstimates, SegmentEstimates, Tick
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW
 from fedbandit.learning.view.model import decode_model
 from fedbandit.protocol.codec import encode_message
 from tests.client.harness import BUDGET, OFFER_IDS, START_S, Coordinator, ManualClock

@@ -9,12 +9,12 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from fedbandit.coordinator import changes
 from fedbandit.coordinator.admin import dashboard
 from fedbandit.coordinator.admin.offer_reports import rank_offers
 from fedbandit.coordinator.admin.rankings import CHAIN
-from fedbandit.coordinator.estimation_job import JobBuilder
-from fedbandit.coordinator.estimator_process import JobRunner
+from fedbandit.coordinator.estimates.estimation_job import JobBuilder
+from fedbandit.coordinator.estimates.estimator_process import JobRunner
+from fedbandit.coordinator.operator_changes import changes
 from fedbandit.learning.view.model import decode_model
 from fedbandit.protocol import limits
 from fedbandit.protocol.catalogue import Offer

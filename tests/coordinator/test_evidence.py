@@ -8,14 +8,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedbandit.coordinator import evidence, state
-from fedbandit.coordinator.changes import Enrolment, SetExcluded, UpsertOffers, UpsertStores
-from fedbandit.coordinator.commands import Merge
-from fedbandit.coordinator.estimation_job import JobBuilder
-from fedbandit.coordinator.evidence import EQUAL_ROW_COUNT, EVIDENCE_ROW_DTYPE, evict_rows, view_rows
-from fedbandit.coordinator.evidence_copy import EvidenceCopy, EvidenceSender
-from fedbandit.coordinator.genesis import decode_state, encode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.estimates.estimation_job import JobBuilder
+from fedbandit.coordinator.estimates.evidence_copy import EvidenceCopy, EvidenceSender
+from fedbandit.coordinator.operator_changes.changes import Enrolment, SetExcluded, UpsertOffers, UpsertStores
+from fedbandit.coordinator.state import coordinator_state as state
+from fedbandit.coordinator.state import evidence
+from fedbandit.coordinator.state.commands import Merge
+from fedbandit.coordinator.state.evidence import EQUAL_ROW_COUNT, EVIDENCE_ROW_DTYPE, evict_rows, view_rows
+from fedbandit.coordinator.state.genesis import decode_state, encode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.view import compute_checksum

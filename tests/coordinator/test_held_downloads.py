@@ -6,7 +6,7 @@ import pytest
 
 from fedbandit import StoreClient
 from fedbandit.admin.client import AdminClient
-from fedbandit.coordinator.changes import UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.limits import MAX_HOLD_S
 from fedbandit.protocol.messages import VIEW_PATH, Hold, UploadReply, ViewReply, ViewRequest

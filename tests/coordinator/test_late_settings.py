@@ -5,12 +5,12 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.coordinator import changes
-from fedbandit.coordinator.commands import ReportSettings, Tick
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.genesis import decode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.restoration import RestoreSources, restore_state
+from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
+from fedbandit.coordinator.state.commands import ReportSettings, Tick
+from fedbandit.coordinator.state.genesis import decode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment

@@ -3,9 +3,9 @@ import math
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedbandit.coordinator.clock_reporter import choose_report_s
-from fedbandit.coordinator.commands import Tick
-from fedbandit.coordinator.logged_time import REPORT_LIFETIME_TICKS, LoggedTime, to_milliseconds
+from fedbandit.coordinator.serving.clock_reporter import choose_report_s
+from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.logged_time import REPORT_LIFETIME_TICKS, LoggedTime, to_milliseconds
 
 
 @given(st.sampled_from([3, 5]), st.lists(st.tuples(st.integers(0, 4), st.integers(0, 10**14))))

@@ -7,11 +7,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, precondition, rule
 
-from fedbandit.coordinator.changes import SetExcluded, UpdateOffers
-from fedbandit.coordinator.commands import PublishEstimates, SegmentEstimates
-from fedbandit.coordinator.genesis import decode_state, encode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.store_api import PARSERS
+from fedbandit.coordinator.operator_changes.changes import SetExcluded, UpdateOffers
+from fedbandit.coordinator.serving.store_api import PARSERS
+from fedbandit.coordinator.state.commands import PublishEstimates, SegmentEstimates
+from fedbandit.coordinator.state.genesis import decode_state, encode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.messages import Grant, UploadReply, UploadRequest

@@ -1,7 +1,7 @@
 import pytest
 
-from fedbandit.coordinator import changes
-from fedbandit.coordinator.changes import (
+from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.operator_changes.changes import (
     ChangeSummary,
     Enrolment,
     RotateStoreTokens,
@@ -9,8 +9,8 @@ from fedbandit.coordinator.changes import (
     UpsertOffers,
     UpsertStores,
 )
-from fedbandit.coordinator.commands import Tick
-from fedbandit.coordinator.uploads import authenticate_store
+from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.uploads import authenticate_store
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.limits import MAX_SEGMENT_COUNT
 from fedbandit.server.http import hash_token

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from fedbandit.coordinator import publication_policy
-from fedbandit.coordinator.publication_policy import PublicationPolicy
+from fedbandit.coordinator.estimates import publication_policy
+from fedbandit.coordinator.estimates.publication_policy import PublicationPolicy
 from fedbandit.learning.view.demand import Demand
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior

@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedbandit.coordinator import publisher
-from fedbandit.coordinator.commands import Tick
-from fedbandit.coordinator.logged_time import LoggedTime
+from fedbandit.coordinator.estimates import publisher
+from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.replication.log import LogUnavailableError
 from tests.coordinator.harness import InMemoryCoordinator
 

@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from fedbandit.coordinator.changes import Enrolment, SetBudgets, UpsertStores
-from fedbandit.coordinator.commands import ApplyChange
+from fedbandit.coordinator.operator_changes.changes import Enrolment, SetBudgets, UpsertStores
+from fedbandit.coordinator.state.commands import ApplyChange
 from tests.coordinator.harness import ADMIN_HASH, BUDGET, InMemoryCoordinator, seal_increment
 
 DAY_S = 86_400

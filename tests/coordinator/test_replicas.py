@@ -14,7 +14,7 @@ import pytest
 from fedbandit.admin.client import AdminClient
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
-from fedbandit.coordinator.genesis import decode_state
+from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.learning.view.model import decode_model
 from fedbandit.server.local_cluster import ClusterError, LocalCluster
 from tests.coordinator.harness import seal_increment

@@ -5,15 +5,16 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.coordinator import evidence, resend_times
-from fedbandit.coordinator.commands import Merge, ReportSettings, Tick
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.estimation_job import JobBuilder
-from fedbandit.coordinator.estimator_process import JobRunner
-from fedbandit.coordinator.evidence_copy import EvidenceCopy, EvidenceSender
-from fedbandit.coordinator.genesis import decode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.store_api import parse_resend_request
+from fedbandit.coordinator.estimates.estimation_job import JobBuilder
+from fedbandit.coordinator.estimates.estimator_process import JobRunner
+from fedbandit.coordinator.estimates.evidence_copy import EvidenceCopy, EvidenceSender
+from fedbandit.coordinator.restore import resend_times
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.serving.store_api import parse_resend_request
+from fedbandit.coordinator.state import evidence
+from fedbandit.coordinator.state.commands import Merge, ReportSettings, Tick
+from fedbandit.coordinator.state.genesis import decode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.limits import MAX_TIME_S
 from fedbandit.protocol.messages import ResendRequest, ResentIncrement

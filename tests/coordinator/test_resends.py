@@ -2,9 +2,9 @@
 
 import pytest
 
-from fedbandit.coordinator.changes import SetBudgets
-from fedbandit.coordinator.commands import ReportSettings
-from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.operator_changes.changes import SetBudgets
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.state.commands import ReportSettings
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.refusals import RefusalCode

@@ -9,16 +9,16 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
-from fedbandit.coordinator import changes
-from fedbandit.coordinator.commands import ApplyChange, ReportSettings, Tick
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE, view_rows
-from fedbandit.coordinator.genesis import decode_state, encode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.operator_records import ChangeRecords
-from fedbandit.coordinator.restoration import RestoreSources, restore_state
-from fedbandit.coordinator.settings import encode_settings
-from fedbandit.coordinator.state import add_to_totals
+from fedbandit.admin.operator_records import ChangeRecords
+from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
+from fedbandit.coordinator.restore.settings import encode_settings
+from fedbandit.coordinator.state.commands import ApplyChange, ReportSettings, Tick
+from fedbandit.coordinator.state.coordinator_state import add_to_totals
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE, view_rows
+from fedbandit.coordinator.state.genesis import decode_state, encode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Offer

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
-from fedbandit.coordinator.commands import ReportSettings
-from fedbandit.coordinator.epochs import capture_settings
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.state.commands import ReportSettings
 from fedbandit.protocol.refusals import Refusal
 from tests.aggregator.harness import InMemoryDriver
 from tests.aggregator.test_cohorts import upload_masked

@@ -10,10 +10,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from fedbandit.coordinator import settings_mirror
-from fedbandit.coordinator.changes import SetStoreToken
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.settings_mirror import SettingsMirror, read_settings_file, write_settings_file
+from fedbandit.coordinator.operator_changes.changes import SetStoreToken
+from fedbandit.coordinator.restore import settings_mirror
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.settings_mirror import SettingsMirror, read_settings_file, write_settings_file
 from fedbandit.protocol.errors import StorageError
 from tests.coordinator.harness import InMemoryCoordinator
 from tests.waiting import wait_until

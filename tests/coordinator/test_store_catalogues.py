@@ -5,9 +5,16 @@ import random
 import msgspec
 import pytest
 
-from fedbandit.coordinator.change_api import check_new_change
-from fedbandit.coordinator.changes import Enrolment, RetireOffers, SetCampaign, SetHoldout, UpsertOffers, UpsertStores
-from fedbandit.coordinator.commands import Tick
+from fedbandit.coordinator.operator_changes.change_api import check_new_change
+from fedbandit.coordinator.operator_changes.changes import (
+    Enrolment,
+    RetireOffers,
+    SetCampaign,
+    SetHoldout,
+    UpsertOffers,
+    UpsertStores,
+)
+from fedbandit.coordinator.state.commands import Tick
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import InputError

@@ -1,9 +1,16 @@
 import pytest
 
-from fedbandit.coordinator import evidence, uploads
-from fedbandit.coordinator.changes import Enrolment, RetireOffers, SetBudgets, SetStoreToken, UpsertOffers, UpsertStores
-from fedbandit.coordinator.state import Section
-from fedbandit.coordinator.store_api import parse_upload_request
+from fedbandit.coordinator.operator_changes.changes import (
+    Enrolment,
+    RetireOffers,
+    SetBudgets,
+    SetStoreToken,
+    UpsertOffers,
+    UpsertStores,
+)
+from fedbandit.coordinator.serving.store_api import parse_upload_request
+from fedbandit.coordinator.state import evidence, uploads
+from fedbandit.coordinator.state.coordinator_state import Section
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError

@@ -7,8 +7,8 @@ import time
 import numpy as np
 import pytest
 
+from fedbandit.client.http.transport import TransportError
 from fedbandit.client.store_client import StoreClient
-from fedbandit.client.transport import TransportError
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig

@@ -6,7 +6,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.client.transport import TransportError
+from fedbandit.client.http.transport import TransportError
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.messages import VIEW_PATH
 from fedbandit.simulation.fleet.checkouts import CheckoutCursor, StoreClock

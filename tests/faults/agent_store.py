@@ -11,8 +11,8 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.client.agent import api
-from fedbandit.client.agent.connection import AgentEndpoint
-from fedbandit.coordinator.changes import Enrolment, RetireOffers, UpsertOffers, UpsertStores
+from fedbandit.client.terminal.connection import AgentEndpoint
+from fedbandit.coordinator.operator_changes.changes import Enrolment, RetireOffers, UpsertOffers, UpsertStores
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.files import write_private_file

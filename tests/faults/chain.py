@@ -7,16 +7,16 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedbandit.admin.client import AdminClient
-from fedbandit.aggregator.deployment import AggregatorDeployment
-from fedbandit.coordinator.changes import Enrolment, SetBudgets, UpsertStores
-from fedbandit.coordinator.deployment import (
+from fedbandit.admin.deployment import (
     ADMIN_FILE_NAME,
     STORES_DIRECTORY_NAME,
     Deployment,
     DeploymentOptions,
     create_deployment,
 )
-from fedbandit.coordinator.enrolment import convert_to_renewal_ms, get_store_config_path
+from fedbandit.admin.enrolment import convert_to_renewal_ms, get_store_config_path
+from fedbandit.aggregator.deployment import AggregatorDeployment
+from fedbandit.coordinator.operator_changes.changes import Enrolment, SetBudgets, UpsertStores
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, Clock

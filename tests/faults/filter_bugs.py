@@ -2,12 +2,12 @@
 
 import math
 
-from fedbandit.client import shared_decisions
-from fedbandit.client.accountant import Accountant
-from fedbandit.client.copy_detector import CopyDetector
-from fedbandit.client.key_charges import KeyCharges
-from fedbandit.client.records import Table
-from fedbandit.client.uploader import Uploader
+from fedbandit.client.budget.accountant import Accountant
+from fedbandit.client.budget.key_charges import KeyCharges
+from fedbandit.client.decisions import shared_decisions
+from fedbandit.client.storage.copy_detector import CopyDetector
+from fedbandit.client.storage.records import Table
+from fedbandit.client.sync.uploader import Uploader
 
 
 def skip_key_charges(monkeypatch):

@@ -7,15 +7,16 @@ import shutil
 from pathlib import Path
 
 from fedbandit import StoreClient
-from fedbandit.client.copy_detector import CopyDetector
-from fedbandit.client.database import Database
-from fedbandit.client.transport import TransportError
-from fedbandit.coordinator import genesis, store_api
-from fedbandit.coordinator.changes import SetBudgets
-from fedbandit.coordinator.commands import ApplyChange, Tick
-from fedbandit.coordinator.enrolment import create_enrolment
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.operator_commands import apply_change
+from fedbandit.admin.enrolment import create_enrolment
+from fedbandit.client.http.transport import TransportError
+from fedbandit.client.storage.copy_detector import CopyDetector
+from fedbandit.client.storage.database import Database
+from fedbandit.coordinator.operator_changes.changes import SetBudgets
+from fedbandit.coordinator.operator_changes.operator_commands import apply_change
+from fedbandit.coordinator.serving import store_api
+from fedbandit.coordinator.state import genesis
+from fedbandit.coordinator.state.commands import ApplyChange, Tick
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.errors import StorageError

@@ -12,7 +12,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, ViewReply
 from fedbandit.protocol.store_config import StoreConfig

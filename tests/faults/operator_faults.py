@@ -11,12 +11,12 @@ from pathlib import Path
 
 from fedbandit.admin import recovery
 from fedbandit.admin.client import AdminClient, UnavailableError
+from fedbandit.admin.deployment import ADMIN_FILE_NAME
 from fedbandit.admin.session import AdminSession
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
-from fedbandit.coordinator.changes import Change, RetireOffers, SetBudgets, UpsertOffers
-from fedbandit.coordinator.deployment import ADMIN_FILE_NAME
-from fedbandit.coordinator.genesis import decode_state
+from fedbandit.coordinator.operator_changes.changes import Change, RetireOffers, SetBudgets, UpsertOffers
+from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import StorageError

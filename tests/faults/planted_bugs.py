@@ -13,12 +13,12 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from fedbandit.client import engine
-from fedbandit.client.engine import Engine
-from fedbandit.client.key_charges import KeyCharges
-from fedbandit.client.open_decisions import OpenDecisions
+from fedbandit.client.background import engine
+from fedbandit.client.background.engine import Engine
+from fedbandit.client.budget.key_charges import KeyCharges
+from fedbandit.client.decisions.open_decisions import OpenDecisions
 from fedbandit.client.store_client import StoreClient
-from fedbandit.client.uploader import Uploader
+from fedbandit.client.sync.uploader import Uploader
 from fedbandit.privacy.masking import CohortLayout
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.aggregation import BatchReply
@@ -51,7 +51,7 @@ class RedrawingUploader(Uploader):
 
 def _skip_deduplication() -> None:
     """A merge that is in the log twice is applied twice."""
-    from fedbandit.coordinator import machine
+    from fedbandit.coordinator.state import machine
 
     apply_merge = machine.apply_merge
 
@@ -66,7 +66,7 @@ def _skip_deduplication() -> None:
 
 def _write_rows_twice() -> None:
     """The totals and the checksum stay right."""
-    from fedbandit.coordinator.state import CoordinatorState
+    from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 
     flush_rows = CoordinatorState.flush_rows
 
@@ -81,10 +81,11 @@ def _write_rows_twice() -> None:
 
 def _acknowledge_before_commit() -> None:
     """A replica answers an upload from a speculative copy of its state, and proposes the merge afterwards."""
-    from fedbandit.coordinator import genesis, store_api
-    from fedbandit.coordinator.commands import Merge
-    from fedbandit.coordinator.machine import CoordinatorMachine
     from fedbandit.coordinator.service import Coordinator
+    from fedbandit.coordinator.serving import store_api
+    from fedbandit.coordinator.state import genesis
+    from fedbandit.coordinator.state.commands import Merge
+    from fedbandit.coordinator.state.machine import CoordinatorMachine
 
     handle_request = Coordinator.handle_request
 
@@ -102,8 +103,8 @@ def _acknowledge_before_commit() -> None:
 
 def _serve_stale_views() -> None:
     """A replica answers downloads from its own state, without a quorum read."""
-    from fedbandit.coordinator import store_api
     from fedbandit.coordinator.service import Coordinator
+    from fedbandit.coordinator.serving import store_api
 
     handle_request = Coordinator.handle_request
 
@@ -118,7 +119,7 @@ def _serve_stale_views() -> None:
 
 def _charge_budget_late() -> None:
     """The coordinator charges an increment when it is merged, not when it is granted."""
-    from fedbandit.coordinator import machine
+    from fedbandit.coordinator.state import machine
 
     def move_charge(apply_command: Callable, get_cost_change: Callable) -> Callable:
         def apply_with_moved_charge(state, command) -> None:

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorLink, BatchReply, BatchRequest
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest

@@ -10,7 +10,7 @@ import signal
 import time
 from pathlib import Path
 
-from fedbandit.client.transport import create_tls_context
+from fedbandit.client.http.transport import create_tls_context
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
 from fedbandit.protocol.view import KnownSections

@@ -2,11 +2,11 @@
 
 import math
 
-from fedbandit.client.agent.decision_channel import DecisionChannel
-from fedbandit.client.agent.report_queue import ReportQueue
-from fedbandit.client.agent.terminal import TerminalClient
-from fedbandit.client.agent.terminal_state import EMPTY_RANKING, TerminalStateFile
-from fedbandit.client.engine import Engine
+from fedbandit.client.background.engine import Engine
+from fedbandit.client.terminal.decision_channel import DecisionChannel
+from fedbandit.client.terminal.report_queue import ReportQueue
+from fedbandit.client.terminal.terminal_client import TerminalClient
+from fedbandit.client.terminal.terminal_state import EMPTY_RANKING, TerminalStateFile
 
 
 def save_only_first_ranking() -> None:

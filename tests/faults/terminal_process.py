@@ -13,9 +13,9 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.cli.main import main
-from fedbandit.client.agent.terminal import TerminalClient
-from fedbandit.client.agent.terminal_state import TerminalStateFile
 from fedbandit.client.results import Decision
+from fedbandit.client.terminal.terminal_client import TerminalClient
+from fedbandit.client.terminal.terminal_state import TerminalStateFile
 from fedbandit.protocol.files import write_private_file
 from tests.faults import events
 from tests.faults.planted_bugs import PLANTED_BUGS

@@ -6,9 +6,9 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.coordinator.evidence import EVIDENCE_ROW, view_rows
-from fedbandit.coordinator.genesis import decode_state, encode_state
-from fedbandit.coordinator.state import Segment
+from fedbandit.coordinator.state.coordinator_state import Segment
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW, view_rows
+from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import pack_values

@@ -2,8 +2,8 @@
 
 import pytest
 
-from fedbandit.client.accountant import Accountant
-from fedbandit.client.uploader import Uploader
+from fedbandit.client.budget.accountant import Accountant
+from fedbandit.client.sync.uploader import Uploader
 from fedbandit.protocol.messages import UPLOAD_PATH
 from tests.faults import chain, events
 from tests.faults.checkers import find_violations

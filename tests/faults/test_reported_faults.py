@@ -10,9 +10,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedbandit.client.open_decisions import OutcomeResult
-from fedbandit.coordinator.changes import RetireOffers, UpsertOffers
-from fedbandit.coordinator.operator_commands import apply_change
+from fedbandit.client.decisions.open_decisions import OutcomeResult
+from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpsertOffers
+from fedbandit.coordinator.operator_changes.operator_commands import apply_change
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import decode_message, encode_message

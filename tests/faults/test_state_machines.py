@@ -9,8 +9,8 @@ from hypothesis import HealthCheck, Phase, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, precondition, rule
 
-from fedbandit.client.accountant import Accountant
-from fedbandit.coordinator import uploads
+from fedbandit.client.budget.accountant import Accountant
+from fedbandit.coordinator.state import uploads
 from fedbandit.protocol.messages import RESERVE_PATH
 from tests.faults import chain, events
 from tests.faults.checkers import find_violations

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 from aetcd import rpc
 
-from fedbandit.coordinator import publisher
+from fedbandit.coordinator.estimates import publisher
 from fedbandit.replication.etcd import integrity
 from fedbandit.server.local_cluster import LocalCluster
 from fedbandit.simulation.fleet.launcher import STORE_ENVIRONMENT

@@ -11,12 +11,12 @@ from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
+from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.admin.watchdog import watch_connection
 from fedbandit.aggregator.status import SUMMARY_PATH, BatchSummary
-from fedbandit.client.transport import create_tls_context
+from fedbandit.client.http.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.changes import Change, ChangePosition, ChangeReply, ChangeSummary
-from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import load_toml

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.files import write_atomically

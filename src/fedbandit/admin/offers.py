@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from fedbandit.admin.respelling import check_respelled_ids
-from fedbandit.coordinator.changes import UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.spreadsheets.text_cells import format_identifiers
 from fedbandit.spreadsheets.time_cells import format_time

@@ -12,16 +12,16 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.aggregator.machine import AggregatorMachine
 from fedbandit.coordinator.admin.backup_file import decode_backup
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.genesis import decode_state, encode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.operator_records import ChangeRecords
-from fedbandit.coordinator.restoration import RestoreReport, RestoreSources, restore_state
-from fedbandit.coordinator.settings import Settings
-from fedbandit.coordinator.settings_mirror import read_settings_file, write_settings_file
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.restoration import RestoreReport, RestoreSources, restore_state
+from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.coordinator.restore.settings_mirror import read_settings_file, write_settings_file
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.genesis import decode_state, encode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.errors import FedbanditError, InputError, ProtocolError
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.data_directory import DataDirectory

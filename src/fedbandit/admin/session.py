@@ -7,11 +7,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fedbandit.admin.client import AdminClient
+from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME
+from fedbandit.admin.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.coordinator.admin.schema import ChainStatus
-from fedbandit.coordinator.changes import Change, ChangePosition, ChangeSummary
-from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME
-from fedbandit.coordinator.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
-from fedbandit.coordinator.settings import SETTINGS_PATH
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeSummary
+from fedbandit.coordinator.restore.settings import SETTINGS_PATH
 from fedbandit.protocol.errors import FedbanditError, InputError
 from fedbandit.protocol.refusals import RefusalCode, RefusedError
 

@@ -14,22 +14,22 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedbandit.admin.deployment_directory import lock_directory
+from fedbandit.admin.enrolment import (
+    build_store_config,
+    create_enrolment,
+    get_store_config_path,
+    write_store_files,
+)
 from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_settings import keep_own_settings
 from fedbandit.coordinator.admin.schema import ChainStatus, StoreRecord
-from fedbandit.coordinator.changes import (
+from fedbandit.coordinator.operator_changes.changes import (
     Enrolment,
     RevokePreviousTokens,
     RotateStoreTokens,
     SetStoreToken,
     UpsertStores,
-)
-from fedbandit.coordinator.enrolment import (
-    build_store_config,
-    create_enrolment,
-    get_store_config_path,
-    write_store_files,
 )
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.messages import FIRST_CLIENT_VERSION

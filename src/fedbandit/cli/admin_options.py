@@ -5,8 +5,8 @@ from pathlib import Path
 
 import click
 
+from fedbandit.admin.enrolment import ADMIN_FILE_NAME
 from fedbandit.admin.session import AdminSession
-from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME
 from fedbandit.protocol.limits import MAX_ID_LENGTH
 
 CONFIG_VARIABLE = "FEDBANDIT_ADMIN_CONFIG"

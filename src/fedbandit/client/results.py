@@ -4,7 +4,7 @@ import enum
 
 import msgspec
 
-from fedbandit.client.coupon_codes import format_coupon_code
+from fedbandit.client.coupons.coupon_codes import format_coupon_code
 from fedbandit.protocol.view import ViewVersion
 
 

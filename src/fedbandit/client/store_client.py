@@ -13,24 +13,24 @@ from typing import Any, Self
 
 import numpy as np
 
-from fedbandit.client import blocklist
 from fedbandit.client.arguments import ClosedError, check_checkout, check_offer_count, check_outcome
-from fedbandit.client.copy_detector import CopyDetector
-from fedbandit.client.database import FILE_NAME, Database
-from fedbandit.client.database_reader import retry_read
-from fedbandit.client.decider import Decider
-from fedbandit.client.decision_log import DecisionLog
-from fedbandit.client.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
-from fedbandit.client.offline_decisions import OfflineDecision
+from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
+from fedbandit.client.background.wakeup import Wakeup
+from fedbandit.client.decisions.decider import Decider
+from fedbandit.client.decisions.decision_log import DecisionLog
+from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.client.http.transport import HttpsTransport, Transport, TransportError
+from fedbandit.client.offers import blocklist
 from fedbandit.client.process_hooks import ProcessHooks
-from fedbandit.client.recall_file import RecallFile
-from fedbandit.client.recall_poller import RecallPoller
-from fedbandit.client.records import Records
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
-from fedbandit.client.state_writer import StateWriter
-from fedbandit.client.transport import HttpsTransport, Transport, TransportError
-from fedbandit.client.uploader import Uploader
-from fedbandit.client.wakeup import Wakeup
+from fedbandit.client.storage.copy_detector import CopyDetector
+from fedbandit.client.storage.database import FILE_NAME, Database
+from fedbandit.client.storage.database_reader import retry_read
+from fedbandit.client.storage.recall_file import RecallFile
+from fedbandit.client.storage.records import Records
+from fedbandit.client.storage.state_writer import StateWriter
+from fedbandit.client.sync.recall_poller import RecallPoller
+from fedbandit.client.sync.uploader import Uploader
 from fedbandit.learning.store.planner import StorePlanner
 from fedbandit.privacy.noise import NoisePool, Sampler
 from fedbandit.privacy.padding import find_next_slot_s

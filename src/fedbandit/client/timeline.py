@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedbandit.client.records import Records, Section
+from fedbandit.client.storage.records import Records, Section
 from fedbandit.protocol.clock import DAY_S, Clock
 
 WALL_CLOCK_TOLERANCE_S = 60.0

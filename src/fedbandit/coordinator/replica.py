@@ -1,8 +1,8 @@
 """Assembles one replica of the coordinator."""
 
 from fedbandit.coordinator.admin.routes import ROUTES
-from fedbandit.coordinator.machine import CoordinatorMachine
 from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.replication.log import Log
 from fedbandit.server.config import ReplicaConfig
 

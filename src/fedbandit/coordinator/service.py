@@ -11,28 +11,28 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from fedbandit.coordinator import store_api
-from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.history import record_history
 from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.aggregation.holding import HeldUploads
-from fedbandit.coordinator.change_api import build_change_reply, check_new_command
-from fedbandit.coordinator.changes import ChangeReply
-from fedbandit.coordinator.clock_reporter import ClockReporter
-from fedbandit.coordinator.commands import ApplyChange, Merge
-from fedbandit.coordinator.held_downloads import HeldDownloads
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.publisher import publish_estimates
-from fedbandit.coordinator.settings_mirror import SettingsMirror
-from fedbandit.coordinator.state import CoordinatorState
-from fedbandit.coordinator.store_api import (
+from fedbandit.coordinator.estimates.publisher import publish_estimates
+from fedbandit.coordinator.operator_changes.change_api import build_change_reply, check_new_command
+from fedbandit.coordinator.operator_changes.changes import ChangeReply
+from fedbandit.coordinator.restore.settings_mirror import SettingsMirror
+from fedbandit.coordinator.serving import store_api
+from fedbandit.coordinator.serving.clock_reporter import ClockReporter
+from fedbandit.coordinator.serving.held_downloads import HeldDownloads
+from fedbandit.coordinator.serving.store_api import (
     UPGRADE_RESPONSE,
     StoreRequest,
     answer_request,
     check_request,
     select_catalogue,
 )
-from fedbandit.coordinator.uploads import authenticate_store
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.commands import ApplyChange, Merge
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.machine import CoordinatorMachine
+from fedbandit.coordinator.state.uploads import authenticate_store
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import PENDING_HOLD_S

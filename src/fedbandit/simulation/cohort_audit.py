@@ -10,9 +10,9 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
-from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, interpret_reply
-from fedbandit.coordinator.commands import Cohort, MergeCohorts
+from fedbandit.coordinator.state.commands import Cohort, MergeCohorts
 from fedbandit.privacy.budget import COHORT_NOISE_DRAW_COUNT, compute_noise_bound, compute_noise_variance
 from fedbandit.privacy.masking import expand_mask, open_envelope, subtract_values
 from fedbandit.protocol.aggregation import BATCH_PATH, AggregatorConnection, BatchReply, BatchRequest, MaskTerms

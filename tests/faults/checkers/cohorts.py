@@ -8,7 +8,7 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, interpret_reply
-from fedbandit.coordinator.commands import Cohort
+from fedbandit.coordinator.state.commands import Cohort
 from fedbandit.privacy.budget import COHORT_NOISE_DRAW_COUNT, compute_noise_variance
 from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message

@@ -3,9 +3,9 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from fedbandit.coordinator.evidence import view_rows
-from fedbandit.coordinator.genesis import decode_state
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.evidence import view_rows
+from fedbandit.coordinator.state.genesis import decode_state
 from tests.faults import events
 from tests.faults.history import History
 

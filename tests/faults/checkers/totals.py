@@ -8,7 +8,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 
-from fedbandit.coordinator.genesis import decode_state
+from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import Grant, UploadReply
 from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, ViewVersion, compute_checksum

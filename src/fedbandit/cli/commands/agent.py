@@ -8,10 +8,10 @@ import click
 
 from fedbandit.cli.signals import retry_discarded_interrupts
 from fedbandit.client.agent import api
-from fedbandit.client.agent.background_task import BackgroundTask
 from fedbandit.client.agent.server import AgentServer, load_token
 from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.store_client import StoreClient, load_store_config
+from fedbandit.client.terminal.background_task import BackgroundTask
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.protocol.log_handler import NonBlockingHandler

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedbandit.admin.client import AggregatorClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
+from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.admin.health import wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import LINK_FILE_NAME, create_aggregator_deployment
@@ -16,8 +17,7 @@ from fedbandit.cli.output import json_option, write_json
 from fedbandit.cli.replica_health import exit_if_degraded, print_replicas, wait_option
 from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
 from fedbandit.coordinator.aggregation.connection import write_connection
-from fedbandit.coordinator.changes import SetAggregator
-from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.coordinator.operator_changes.changes import SetAggregator
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 from fedbandit.server.core import run_replica

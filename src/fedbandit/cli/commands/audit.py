@@ -3,7 +3,7 @@ from pathlib import Path
 import click
 
 from fedbandit.cli.output import json_option, print_table, write_json
-from fedbandit.client.audit import build_audit_report
+from fedbandit.client.budget.audit import build_audit_report
 from fedbandit.client.store_client import load_store_config
 
 

@@ -6,13 +6,13 @@ from typing import Any
 import click
 
 from fedbandit.admin import recovery
+from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.csv_options import INPUT_FILE
 from fedbandit.cli.recovery_options import add_recovery_options, changes_option, print_recovery, replica_argument
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
-from fedbandit.coordinator.operator_records import ChangeRecords
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.server.config import load_replica_config

@@ -8,10 +8,10 @@ import click
 from fedbandit.admin.authority import Authority
 from fedbandit.admin.client import AdminClient, AggregatorClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
+from fedbandit.admin.enrolment import ADMIN_FILE_NAME
+from fedbandit.admin.operator_records import TOKENS_FILE_NAME
 from fedbandit.aggregator.deployment import LINK_FILE_NAME
 from fedbandit.cli.admin_options import create_config_option, find_admin_config
-from fedbandit.coordinator.enrolment import ADMIN_FILE_NAME
-from fedbandit.coordinator.operator_records import TOKENS_FILE_NAME
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 

@@ -11,15 +11,15 @@ from pathlib import Path
 import click
 
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
-from fedbandit.client import settlement
 from fedbandit.client.agent import api
-from fedbandit.client.agent.connection import AgentEndpoint, AgentError
-from fedbandit.client.coupon_codes import Coupon, compute_store_tag
-from fedbandit.client.database import FILE_NAME
-from fedbandit.client.decision_log import read_decision_log_path
-from fedbandit.client.kept_outcomes import read_kept_outcomes
+from fedbandit.client.coupons import settlement
+from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.coupons.kept_outcomes import read_kept_outcomes
+from fedbandit.client.decisions.decision_log import read_decision_log_path
 from fedbandit.client.results import OutcomeResult, SaveProgress
+from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.store_client import StoreClient, load_store_config
+from fedbandit.client.terminal.connection import AgentEndpoint, AgentError
 from fedbandit.protocol.files import write_private_file
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores
 

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import click
 
+from fedbandit.admin.deployment import DEFAULT_PRIVACY
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.cli.signals import exit_on_termination
-from fedbandit.coordinator.deployment import DEFAULT_PRIVACY
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_STORE_COUNT

@@ -15,7 +15,7 @@ from fedbandit.cli.admin_options import create_config_option, parse_argument_id,
 from fedbandit.cli.csv_options import INPUT_FILE, decimal_mark_option, encoding_option
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.admin.formatting import format_minute, format_value
-from fedbandit.coordinator.changes import SetHoldout
+from fedbandit.coordinator.operator_changes.changes import SetHoldout
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions
 from fedbandit.spreadsheets.store_totals import read_store_totals

@@ -5,14 +5,14 @@ from pathlib import Path
 
 import click
 
-from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
-from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
-from fedbandit.coordinator.deployment import (
+from fedbandit.admin.deployment import (
     DEFAULT_PRIVACY,
     DeploymentOptions,
     create_deployment,
 )
-from fedbandit.coordinator.enrolment import STORES_DIRECTORY_NAME
+from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME
+from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
+from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import load_toml

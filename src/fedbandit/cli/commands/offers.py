@@ -18,7 +18,13 @@ from fedbandit.coordinator.admin.formatting import (
     format_minute,
     get_offer_state,
 )
-from fedbandit.coordinator.changes import Change, ChangeSummary, RetireOffers, SetCampaign, UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import (
+    Change,
+    ChangeSummary,
+    RetireOffers,
+    SetCampaign,
+    UpdateOffers,
+)
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offer_updates, read_offers

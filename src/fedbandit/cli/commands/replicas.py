@@ -7,10 +7,10 @@ import click
 
 from fedbandit.admin import membership, recovery
 from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.recovery_options import add_recovery_options, changes_option, print_recovery, replica_argument
-from fedbandit.coordinator.operator_records import ChangeRecords
 from fedbandit.server.config import load_replica_config
 
 _COPY_ADVICE = "Copy each other replica's replica.toml to its host. It reads the new members without a restart."

@@ -7,6 +7,7 @@ import click
 import msgspec
 
 from fedbandit.admin import stores
+from fedbandit.admin.enrolment import convert_to_renewal_ms
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
@@ -14,7 +15,7 @@ from fedbandit.cli.output import format_option, json_option, print_table, write_
 from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_store
-from fedbandit.coordinator.changes import (
+from fedbandit.coordinator.operator_changes.changes import (
     Change,
     ConfirmNewStores,
     RevokePreviousTokens,
@@ -22,7 +23,6 @@ from fedbandit.coordinator.changes import (
     SetExcluded,
     SetStoreToken,
 )
-from fedbandit.coordinator.enrolment import convert_to_renewal_ms
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.store_config import PrivacyConfig

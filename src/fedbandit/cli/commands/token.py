@@ -4,11 +4,11 @@ import click
 import msgspec
 
 from fedbandit.admin.deployment_directory import lock_directory
+from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.coordinator.admin.tokens import derive_token
-from fedbandit.coordinator.changes import SetAdminToken
-from fedbandit.coordinator.enrolment import AdminConfig
+from fedbandit.coordinator.operator_changes.changes import SetAdminToken
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.files import sync_directory, write_atomically
 from fedbandit.protocol.refusals import RefusedError

@@ -17,14 +17,14 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from fedbandit.client import blocklist
 from fedbandit.client.agent import api, metrics
 from fedbandit.client.agent.connection_table import ConnectionTable
 from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.arguments import ClosedError
-from fedbandit.client.coupon_codes import compute_store_tag
-from fedbandit.client.last_checkouts import CHECKOUT_ID_PATTERN
-from fedbandit.client.offline_decisions import OfflineDecision
+from fedbandit.client.coupons.coupon_codes import compute_store_tag
+from fedbandit.client.decisions.last_checkouts import CHECKOUT_ID_PATTERN
+from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.client.offers import blocklist
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult
 from fedbandit.client.store_client import StoreClient
 from fedbandit.protocol.errors import ConfigurationError, InputError

@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedbandit.client.agent import api
-from fedbandit.client.database_reader import convert_read_errors, retry_read
+from fedbandit.client.storage.database_reader import convert_read_errors, retry_read
 from fedbandit.protocol.clock import read_uptime_s
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import write_private_file

@@ -12,11 +12,11 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.schema import BudgetSummary
-from fedbandit.coordinator.estimation_job import CONNECTED_MS
-from fedbandit.coordinator.state import CoordinatorState
-from fedbandit.coordinator.uploads import HOUR_MS, SPENDING_HOUR_COUNT
+from fedbandit.coordinator.estimates.estimation_job import CONNECTED_MS
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.uploads import HOUR_MS, SPENDING_HOUR_COUNT
 from fedbandit.protocol.limits import MAX_TIME_S
 
 BUDGET_LEFT_LIMITS = {"under_1%": 0.01, "1%_to_25%": 0.25, "25%_to_50%": 0.5, "50%_to_75%": 0.75, "over_75%": math.inf}

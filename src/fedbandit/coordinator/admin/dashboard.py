@@ -17,7 +17,7 @@ from fedbandit.coordinator.admin.rankings import CHAIN, Ranking, Rankings
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
 from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.service import Coordinator
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import BASIC_CHALLENGE, HttpRequest, Response, build_operator_response, hash_token

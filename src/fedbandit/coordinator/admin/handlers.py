@@ -17,13 +17,13 @@ from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterat
 from fedbandit.coordinator.admin.rankings import CHAIN
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
 from fedbandit.coordinator.admin.tokens import derive_token
-from fedbandit.coordinator.change_api import check_new_command
-from fedbandit.coordinator.changes import ChangeSummary
-from fedbandit.coordinator.commands import ApplyChange
-from fedbandit.coordinator.epochs import capture_settings
-from fedbandit.coordinator.operator_commands import plan_change
+from fedbandit.coordinator.operator_changes.change_api import check_new_command
+from fedbandit.coordinator.operator_changes.changes import ChangeSummary
+from fedbandit.coordinator.operator_changes.operator_commands import plan_change
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.settings import encode_settings
 from fedbandit.coordinator.service import Coordinator
-from fedbandit.coordinator.settings import encode_settings
+from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import (

@@ -7,9 +7,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from fedbandit.coordinator.admin.rankings import Ranking, Rankings
-from fedbandit.coordinator.commands import RecordEstimates
-from fedbandit.coordinator.machine import CoordinatorMachine
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state.commands import RecordEstimates
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError

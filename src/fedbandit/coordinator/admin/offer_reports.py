@@ -8,7 +8,7 @@ import numpy as np
 from fedbandit.coordinator.admin.formatting import get_offer_state
 from fedbandit.coordinator.admin.rankings import CHAIN, Ranking, Rankings
 from fedbandit.coordinator.admin.schema import ChainTotals, OfferEstimate, OfferTotals
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 
 
 async def build_chain_totals(state: CoordinatorState) -> ChainTotals:

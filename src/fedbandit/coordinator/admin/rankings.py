@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedbandit.coordinator.commands import OfferSummary
-from fedbandit.coordinator.offer_summaries import decode_cells
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.estimates.offer_summaries import decode_cells
+from fedbandit.coordinator.state.commands import OfferSummary
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.estimation.summary import INTERVAL_SD
 from fedbandit.learning.view.delay import get_window_classes

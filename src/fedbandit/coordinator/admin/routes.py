@@ -4,9 +4,9 @@ from fedbandit.coordinator.admin import dashboard, handlers, schema
 from fedbandit.coordinator.admin.dashboard import HTML_TYPE
 from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
-from fedbandit.coordinator.changes import ChangeReply
+from fedbandit.coordinator.operator_changes.changes import ChangeReply
+from fedbandit.coordinator.restore.settings import SETTINGS_PATH
 from fedbandit.coordinator.service import Coordinator
-from fedbandit.coordinator.settings import SETTINGS_PATH
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.server.http import JSON_TYPE, HttpRequest, Response, build_json_response
 from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from fedbandit.coordinator.changes import Change, ChangePosition
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
 
 STATUS_PATH = "/admin/v2/status"
 OFFERS_PATH = "/admin/v2/offers"

@@ -11,7 +11,6 @@ from collections.abc import AsyncIterator
 import numpy as np
 from msgspec.structs import replace
 
-from fedbandit.coordinator.accounts import Account
 from fedbandit.coordinator.admin.budget_report import BUDGET_LEFT_LIMITS, BudgetTally, count_in_ranges
 from fedbandit.coordinator.admin.formatting import format_duration
 from fedbandit.coordinator.admin.schema import (
@@ -22,8 +21,9 @@ from fedbandit.coordinator.admin.schema import (
     StoresQuery,
     StoreSummary,
 )
-from fedbandit.coordinator.publisher import is_estimator_needed
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.estimates.publisher import is_estimator_needed
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.clock import DAY_S
 
 STORES_PER_STEP = 500

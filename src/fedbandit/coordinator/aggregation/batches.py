@@ -18,10 +18,10 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
-from fedbandit.coordinator.accounts import Account
-from fedbandit.coordinator.commands import Cohort, CohortRow, DropIncrements, MergeCohorts
-from fedbandit.coordinator.evidence import MAX_EVIDENCE_ROW_COUNT
-from fedbandit.coordinator.state import Aggregation, CoordinatorState, PendingIncrement
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.commands import Cohort, CohortRow, DropIncrements, MergeCohorts
+from fedbandit.coordinator.state.coordinator_state import Aggregation, CoordinatorState, PendingIncrement
+from fedbandit.coordinator.state.evidence import MAX_EVIDENCE_ROW_COUNT
 from fedbandit.learning.demand.cohorts import pool_cohort_rows
 from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.privacy.budget import compute_noise_bound

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from fedbandit.coordinator.state import CoordinatorState
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.aggregation import MAX_BATCH_INCREMENT_COUNT, MAX_BATCH_ROW_COUNT
 from fedbandit.protocol.limits import MAX_OFFERS_PER_INCREMENT
 

@@ -15,18 +15,18 @@ from http import HTTPStatus
 
 from msgspec.structs import replace
 
-from fedbandit.client.failover import Failover
-from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.client.http.transport import HttpsTransport, TransportError
+from fedbandit.client.sync.failover import Failover
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_range, interpret_reply
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
-from fedbandit.coordinator.commands import (
+from fedbandit.coordinator.state.commands import (
     CloseCohorts,
     DropIncrements,
     FinishReplay,
     MergeCohorts,
     RecordDeletedSequences,
 )
-from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.aggregation import (
     BATCH_PATH,

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from fedbandit.coordinator.machine import CoordinatorMachine
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.replication.group_commit import GroupCommit
 
 MAX_HELD_COUNT = 6_000

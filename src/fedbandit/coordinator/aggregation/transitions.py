@@ -7,7 +7,7 @@ The aggregator also holds the memos of failed requests, each with its own noise.
 and only an epoch's first can skip to a checkpoint. So after a restore, the aggregator can substitute at most one.
 """
 
-from fedbandit.coordinator.commands import (
+from fedbandit.coordinator.state.commands import (
     CloseCohorts,
     Cohort,
     DropIncrements,
@@ -15,9 +15,9 @@ from fedbandit.coordinator.commands import (
     MergeCohorts,
     RecordDeletedSequences,
 )
-from fedbandit.coordinator.evidence import EVIDENCE_ROW
-from fedbandit.coordinator.state import Aggregation, CoordinatorState, add_to_totals
-from fedbandit.coordinator.uploads import claim_replayed_increment, record_merge, record_rejection
+from fedbandit.coordinator.state.coordinator_state import Aggregation, CoordinatorState, add_to_totals
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.state.uploads import claim_replayed_increment, record_merge, record_rejection
 from fedbandit.protocol.increment import unpack_values
 from fedbandit.protocol.limits import MAX_STORE_COUNT
 from fedbandit.protocol.sequence_ranges import merge_ranges

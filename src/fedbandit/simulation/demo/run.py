@@ -11,9 +11,9 @@ import msgspec
 import psutil
 
 from fedbandit.admin.client import AdminClient
+from fedbandit.admin.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
-from fedbandit.coordinator.changes import SetCampaign, UpsertOffers
-from fedbandit.coordinator.deployment import Deployment, DeploymentOptions, create_deployment
+from fedbandit.coordinator.operator_changes.changes import SetCampaign, UpsertOffers
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.clock import Clock

@@ -19,7 +19,7 @@ from typing import NoReturn
 
 import psutil
 
-from fedbandit.client.transport import HttpsTransport
+from fedbandit.client.http.transport import HttpsTransport
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.simulation.fleet.channel import Channel, ChannelClosedError

@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from http import HTTPStatus
 from typing import cast
 
-from fedbandit.client.transport import HoldingTransport, Transport, TransportError
+from fedbandit.client.http.transport import HoldingTransport, Transport, TransportError
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import VIEW_PATH
 from fedbandit.simulation.fleet.checkouts import CheckoutCursor

@@ -21,7 +21,7 @@ from types import CodeType, FrameType, FunctionType
 import numpy as np
 from msgspec.structs import replace
 
-from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol import messages

@@ -2,7 +2,7 @@
 
 import threading
 
-from fedbandit.client.transport import TransportError
+from fedbandit.client.http.transport import TransportError
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import (
     RESERVE_PATH,

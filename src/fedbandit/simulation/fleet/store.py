@@ -11,10 +11,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedbandit.client.audit import read_releases
+from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.http.transport import Transport
 from fedbandit.client.store_client import StoreClient
-from fedbandit.client.transport import Transport
-from fedbandit.client.uploader import Uploader
+from fedbandit.client.sync.uploader import Uploader
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.view import ViewVersion

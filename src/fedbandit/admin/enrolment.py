@@ -1,0 +1,78 @@
+"""What the operator holds (`admin.toml`), and what enrolment gives to the coordinator and to each store."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Literal
+from urllib.parse import quote
+
+import msgspec
+from msgspec import Meta
+
+from fedbandit.coordinator.operator_changes.changes import Enrolment
+from fedbandit.coordinator.state.logged_time import to_milliseconds
+from fedbandit.privacy.budget import convert_to_nanoepsilon
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.files import limit_file_name, write_atomically, write_private_file
+from fedbandit.protocol.limits import Seconds
+from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig, Token
+from fedbandit.server.http import hash_token
+
+STORES_DIRECTORY_NAME = "stores"
+ADMIN_FILE_NAME = "admin.toml"
+STORE_FILE_NAME = "store.toml"
+
+
+class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: Literal[2]
+    token: Token
+    replica_urls: Annotated[tuple[ReplicaUrl, ...], Meta(min_length=1)]
+    ca_certificate: str
+    upload_interval_s: Seconds
+    privacy: PrivacyConfig
+    """The budget of the stores that this operator enrols."""
+
+
+def convert_to_renewal_ms(renew_every_days: float | None) -> int | None:
+    return None if renew_every_days is None else max(1, to_milliseconds(renew_every_days * DAY_S))
+
+
+def create_enrolment(store_id: str, segment: str, token: str, privacy: PrivacyConfig) -> Enrolment:
+    period_limit = convert_to_nanoepsilon(privacy.epsilon)
+    return Enrolment(
+        store_id, segment, hash_token(token), period_limit, convert_to_renewal_ms(privacy.renew_every_days)
+    )
+
+
+def build_store_config(admin: AdminConfig, store_id: str, token: str, catalogue: Catalogue) -> StoreConfig:
+    return StoreConfig(
+        format_version=2,
+        store_id=store_id,
+        token=token,
+        replica_urls=admin.replica_urls,
+        ca_certificate=admin.ca_certificate,
+        upload_interval_s=admin.upload_interval_s,
+        privacy=admin.privacy,
+        catalogue=catalogue,
+    )
+
+
+def get_store_config_path(stores_directory: Path, store_id: str) -> Path:
+    """Each store has a directory, whose name is its ID with unsafe characters and a leading dot percent-encoded."""
+    name = "".join(character if character.isalnum() else quote(character, safe="") for character in store_id)
+    return stores_directory / limit_file_name("%2E" + name[1:] if name.startswith(".") else name) / STORE_FILE_NAME
+
+
+def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *, is_durable: bool = False) -> None:
+    """Encoding TOML is slow, so what stores share is encoded once. Without `is_durable`, a crash can empty a file."""
+    shared_texts: dict[tuple[int, StoreConfig], bytes] = {}
+    for config in list(configs):  # The list keeps each catalogue alive, so that its `id` stays unique.
+        key = (id(config.catalogue), msgspec.structs.replace(config, store_id="", token="", catalogue=Catalogue()))
+        if key not in shared_texts:
+            fields = msgspec.to_builtins(config)
+            del fields["store_id"], fields["token"]
+            shared_texts[key] = msgspec.toml.encode(fields)
+        path = get_store_config_path(stores_directory, config.store_id)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        content = msgspec.toml.encode({"store_id": config.store_id, "token": config.token}) + shared_texts[key]
+        (write_atomically if is_durable else write_private_file)(path, content)

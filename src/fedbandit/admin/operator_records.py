@@ -1,0 +1,192 @@
+"""What the operator's machine remembers beside `admin.toml`: tokens, changes and a copy of the settings.
+
+Invariant: a token is on disk before the cluster learns its hash, and a change before the cluster applies it. Every
+store.toml can therefore be written again after any crash, and a restore can repeat the changes that its backup lacks.
+"""
+
+import contextlib
+import functools
+import sqlite3
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReceipt, is_recall
+from fedbandit.coordinator.restore.change_record import ChangeRecord
+from fedbandit.coordinator.restore.settings import Settings, decode_settings
+from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.server.http import hash_token
+
+TOKENS_FILE_NAME = "tokens.sqlite"
+CHANGES_FILE_NAME = "changes.sqlite"
+FIRST_FORMAT_VERSION = 2
+
+
+class IssuedToken(NamedTuple):
+    token: str
+    privacy: PrivacyConfig
+
+
+class _RecordFile:
+    format_version = FIRST_FORMAT_VERSION
+    table_definition: str
+    migration_statements: tuple[str, ...] = ()
+    """From `FIRST_FORMAT_VERSION` to `format_version`."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def create_file(self) -> None:
+        with self._open_transaction():
+            pass
+
+    @contextlib.contextmanager
+    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+        if not self.path.exists():
+            self.path.touch(mode=0o600)
+        try:
+            with contextlib.closing(sqlite3.connect(self.path, timeout=60)) as connection, connection:
+                connection.execute("PRAGMA synchronous = EXTRA")
+                if connection.execute("PRAGMA user_version").fetchone() != (self.format_version,):
+                    self._migrate_schema(connection)
+                yield connection
+        except (sqlite3.Error, msgspec.DecodeError) as error:
+            raise ConfigurationError(f"cannot use {self.path}: {error}") from error
+
+    def _migrate_schema(self, connection: sqlite3.Connection) -> None:
+        connection.execute("BEGIN IMMEDIATE")
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FIRST_FORMAT_VERSION, self.format_version):
+            raise ConfigurationError(f"{self.path} has format version {version}; expected {self.format_version}")
+        if version == 0:
+            connection.execute(f"CREATE TABLE {self.table_definition}")
+        if version != self.format_version:
+            for statement in (*self.migration_statements, f"PRAGMA user_version = {self.format_version}"):
+                connection.execute(statement)
+        connection.commit()
+
+
+class TokenRecords(_RecordFile):
+    table_definition = "tokens (store_id TEXT NOT NULL, token TEXT NOT NULL, privacy BLOB NOT NULL)"
+
+    def add_tokens(self, tokens: Iterable[tuple[str, str]], privacy: PrivacyConfig) -> None:
+        """Record (store ID, token) pairs, with the budget that their store.toml states."""
+        encoded_privacy = msgspec.json.encode(privacy)
+        with self._open_transaction() as connection:
+            connection.executemany("INSERT INTO tokens VALUES (?, ?, ?)", ((*pair, encoded_privacy) for pair in tokens))
+
+    def find_tokens(self, store_ids: Iterable[str]) -> dict[bytes, IssuedToken]:
+        """Return every token that was issued to `store_ids`, by its hash. Of several records, the last counts."""
+        return {hash_token(issued.token): issued for _, issued in self._read_records(store_ids)}
+
+    def list_tokens(self, store_ids: Iterable[str]) -> dict[str, list[IssuedToken]]:
+        """Return the last record of each token of each of `store_ids`, in the order in which they were issued."""
+        records_by_store: dict[str, dict[str, IssuedToken]] = defaultdict(dict)
+        for store_id, issued in self._read_records(store_ids):
+            records_by_store[store_id][issued.token] = issued
+        return {store_id: list(records.values()) for store_id, records in records_by_store.items()}
+
+    def _read_records(self, store_ids: Iterable[str]) -> list[tuple[str, IssuedToken]]:
+        decode_privacy = functools.cache(msgspec.json.Decoder(PrivacyConfig).decode)
+        query = "SELECT * FROM tokens WHERE store_id IN (SELECT value FROM json_each(?)) ORDER BY rowid"
+        with self._open_transaction() as connection:
+            rows = connection.execute(query, [msgspec.json.encode(list(store_ids)).decode()])
+            return [(store_id, IssuedToken(token, decode_privacy(privacy))) for store_id, token, privacy in rows]
+
+
+def _confirm_change(connection: sqlite3.Connection, command_id: str, receipt: ChangeReceipt | None) -> None:
+    connection.execute("UPDATE changes SET is_confirmed = 1 WHERE command_id = ?", [command_id])
+    if receipt is not None:
+        statement = "UPDATE changes SET epoch = ?, change_count = ?, time_ms = ? WHERE command_id = ?"
+        connection.execute(statement, [receipt.epoch, receipt.number - 1, receipt.time_ms, command_id])
+
+
+def _mark_unapplied_changes(connection: sqlite3.Connection, epoch: int, change_count: int) -> None:
+    """Unconfirm the records of format 2 that were requested at `change_count`, which the cluster still has.
+
+    Only a position that is written to this file proves that, because no earlier release can add a record afterwards.
+    A position that precedes another record or a copy of the settings is stale or was rolled back, and proves nothing.
+    A recall stays confirmed, because a rollback by one change can be undetectable.
+    """
+    query = """SELECT rowid, change FROM changes
+        WHERE command_id IS NULL AND is_confirmed AND (epoch, change_count) = (:epoch, :change_count)
+        AND NOT EXISTS (SELECT 1 FROM changes WHERE (epoch, change_count) > (:epoch, :change_count))
+        AND NOT EXISTS (SELECT 1 FROM settings WHERE (change_epoch, change_number) > (:epoch, :change_count))"""
+    for row_id, encoded in connection.execute(query, {"epoch": epoch, "change_count": change_count}).fetchall():
+        with contextlib.suppress(msgspec.DecodeError):  # An invalid record must not block a new change.
+            if not is_recall(msgspec.json.decode(encoded, type=Change)):
+                connection.execute("UPDATE changes SET is_confirmed = 0 WHERE rowid = ?", [row_id])
+
+
+class ChangeRecords(_RecordFile):
+    """Holds hashes of tokens, never tokens, so it may be copied to a replica's host."""
+
+    format_version = 3
+    table_definition = "changes (epoch INTEGER NOT NULL, change_count INTEGER NOT NULL, change BLOB NOT NULL)"
+    migration_statements = (
+        "ALTER TABLE changes ADD command_id TEXT",
+        "ALTER TABLE changes ADD time_ms INTEGER",
+        "ALTER TABLE changes ADD is_confirmed INTEGER NOT NULL DEFAULT 1",
+        "CREATE TABLE settings (epoch INTEGER PRIMARY KEY, position, change_epoch, change_number, content)",
+    )
+
+    def add_change(self, command_id: str, position: ChangePosition, change: Change) -> None:
+        """Record a change that is about to be requested, with the earliest position that it can get."""
+        row = (position.epoch, position.number - 1, msgspec.json.encode(change), command_id)
+        with self._open_transaction() as connection:
+            connection.execute("INSERT INTO changes VALUES (?, ?, ?, ?, NULL, 0)", row)
+            _mark_unapplied_changes(connection, position.epoch, position.number - 1)
+
+    def confirm_change(self, command_id: str, receipt: ChangeReceipt | None) -> None:
+        with self._open_transaction() as connection:
+            _confirm_change(connection, command_id, receipt)
+
+    def remove_change(self, command_id: str) -> None:
+        with self._open_transaction() as connection:
+            connection.execute("DELETE FROM changes WHERE command_id = ?", [command_id])
+
+    def list_changes(self) -> list[ChangeRecord]:
+        with self._open_transaction() as connection:
+            rows = connection.execute("SELECT * FROM changes ORDER BY rowid")
+            return [
+                ChangeRecord(
+                    command_id,
+                    ChangePosition(epoch, count + 1),
+                    time_ms,
+                    bool(is_confirmed),
+                    msgspec.json.decode(encoded, type=Change),
+                )
+                for epoch, count, encoded, command_id, time_ms, is_confirmed in rows
+            ]
+
+    def has_settings(self, epoch: int, change_count: int) -> bool:
+        with self._open_transaction() as connection:
+            query = "SELECT 1 FROM settings WHERE epoch = ? AND change_number >= ?"
+            return connection.execute(query, [epoch, change_count]).fetchone() is not None
+
+    def save_settings(self, content: bytes) -> None:
+        """Keep the encoded settings instead of the earlier copies, except those that have a later change.
+
+        Their receipts confirm the changes of interrupted commands.
+        """
+        settings = decode_settings(content, None, "the cluster's settings")
+        key = (*settings.version, *settings.last_change)
+        with self._open_transaction() as connection:
+            condition = "(epoch, position) < (?, ?) AND (change_epoch, change_number) <= (?, ?)"
+            connection.execute(f"DELETE FROM settings WHERE {condition}", key)
+            connection.execute("INSERT OR IGNORE INTO settings VALUES (?, ?, ?, ?, ?)", [*key, content])
+            if settings.last_change.epoch == settings.version.epoch:  # A restore can have lost an epoch's last changes.
+                _mark_unapplied_changes(connection, *settings.last_change)
+            for (command_id,) in connection.execute("SELECT command_id FROM changes WHERE NOT is_confirmed").fetchall():
+                if command_id in settings.change_receipts:
+                    _confirm_change(connection, command_id, settings.change_receipts[command_id])
+
+    def list_settings(self, cluster_id: str) -> list[Settings]:
+        """Raises `DamagedDataError` if a copy fails its checksum."""
+        with self._open_transaction() as connection:
+            rows = connection.execute("SELECT content FROM settings ORDER BY epoch")
+            return [decode_settings(content, cluster_id, str(self.path)) for (content,) in rows]

@@ -1,0 +1,1 @@
+"""The store's background thread: its steps and its sleep."""

@@ -1,0 +1,1 @@
+"""The privacy budget: charges, sealed increments and their audit."""

@@ -1,0 +1,76 @@
+"""Sealed increments, and the table that keeps all of them on disk."""
+
+import enum
+from collections.abc import Iterator
+
+import msgspec
+
+from fedbandit.client.storage.records import Records, Table
+from fedbandit.client.storage.state_writer import StateWriter
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.increment import compute_digest
+from fedbandit.protocol.messages import Acknowledgement, Grant
+
+PAGE_ROW_COUNT = 128
+
+
+class ReleaseState(enum.StrEnum):
+    SEALED = "sealed"
+    GRANTED = "granted"
+    ACKNOWLEDGED = "acknowledged"
+    REFUSED = "refused"
+
+
+class Release(msgspec.Struct, array_like=True):
+    """A sealed increment and its progress."""
+
+    sequence: int
+    sealed_bytes: bytes
+    cost: int
+    period_index: int
+    sealed_at_s: float
+    """In campaign time."""
+    state: ReleaseState = ReleaseState.SEALED
+    granted_epoch: int = 0
+    """The epoch of the first grant, or 0 if the bytes have not left the store."""
+    settled_epoch: int = 0
+    """The latest epoch that is known to include the increment, or that has refused it."""
+    acknowledgement: Acknowledgement | None = None
+    refusal: str | None = None
+    has_keyless: bool = True
+
+    @property
+    def digest(self) -> bytes:
+        return compute_digest(self.sealed_bytes)
+
+    def check_answer(self, answer: Grant | Acknowledgement) -> None:
+        if (answer.sequence, answer.digest) != (self.sequence, self.digest):
+            raise ProtocolError(f"the reply is about other bytes than those of sequence {self.sequence}")
+
+
+class ReleaseTable:
+    """Reads include the changes that await a commit, and raise `StorageError` if the file is unreadable."""
+
+    def __init__(self, database: StateWriter | None, unsaved: Records) -> None:
+        self._database = database
+        self._unsaved = unsaved
+
+    def save_release(self, release: Release) -> None:
+        self._unsaved.put_row(Table.RELEASES, release.sequence, release)
+
+    def find_release(self, sequence: int) -> Release | None:
+        page = self._read_page(sequence - 1, 1)
+        return page[0] if page and page[0].sequence == sequence else None
+
+    def iterate_releases(self, after_sequence: int) -> Iterator[Release]:
+        """Yield them in ascending order of sequence number."""
+        while page := self._read_page(after_sequence, PAGE_ROW_COUNT):
+            yield from page
+            after_sequence = page[-1].sequence
+
+    def _read_page(self, after_sequence: int, row_count: int) -> list[Release]:
+        rows = {} if self._database is None else self._database.read_rows(Table.RELEASES, after_sequence, row_count)
+        unsaved_rows = self._unsaved.tables.get(Table.RELEASES, {}).items()
+        rows |= {sequence: body for sequence, body in unsaved_rows if sequence > after_sequence and body is not None}
+        return [decode_message(rows[sequence], Release) for sequence in sorted(rows)[:row_count]]

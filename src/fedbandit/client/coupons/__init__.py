@@ -1,0 +1,1 @@
+"""Printed coupons: their codes, and outcomes that arrive at another store."""

@@ -1,0 +1,65 @@
+"""Outcomes of decisions that this store does not hold: another store's, or a terminal's that is not reported yet.
+
+Invariant: they reach neither this store's learner nor its increments, and leave it only by an explicit export.
+"""
+
+from collections import OrderedDict
+from pathlib import Path
+
+import msgspec
+
+from fedbandit.client.storage.overflow_file import read_saved_records
+from fedbandit.client.storage.records import Records, Table
+from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
+
+MAX_KEPT_COUNT = 200_000
+MAX_EVICTED_COUNT = 2
+"""For each new outcome. A longer eviction would show in the duration of a step."""
+
+
+class KeptOutcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    row_id: int
+    coupon_code: str
+    redeemed: bool
+    elapsed_s: float
+
+
+class KeptOutcomes:
+    """Not thread-safe."""
+
+    def __init__(self, saved: Records) -> None:
+        rows = saved.decode_rows(Table.KEPT_OUTCOMES, KeptOutcome)
+        self._outcomes = OrderedDict((outcome.coupon_code, outcome) for outcome in rows)
+        self._last_row_id = max((outcome.row_id for outcome in self._outcomes.values()), default=0)
+        self._unsaved: dict[int, KeptOutcome | None] = {}
+
+    def __len__(self) -> int:
+        return len(self._outcomes)
+
+    def add_outcome(self, coupon_code: str, redeemed: bool, now_s: float) -> bool:
+        """Return False if the code already has an outcome, which stays."""
+        if coupon_code in self._outcomes:
+            return False
+        self._last_row_id += 1
+        outcome = KeptOutcome(self._last_row_id, coupon_code, bool(redeemed), now_s)
+        self._outcomes[coupon_code] = self._unsaved[outcome.row_id] = outcome
+        for _ in range(MAX_EVICTED_COUNT):
+            oldest = next(iter(self._outcomes.values()))
+            if len(self._outcomes) > MAX_KEPT_COUNT or now_s - oldest.elapsed_s > MAX_OUTCOME_WINDOW_S:
+                self.take_outcome(oldest.coupon_code)
+        return True
+
+    def take_outcome(self, coupon_code: str) -> KeptOutcome | None:
+        if (outcome := self._outcomes.pop(coupon_code, None)) is not None:
+            self._unsaved[outcome.row_id] = None
+        return outcome
+
+    def save_state(self, unsaved: Records) -> None:
+        unsaved.update_rows(Table.KEPT_OUTCOMES, self._unsaved)
+        self._unsaved.clear()
+
+
+def read_kept_outcomes(state_directory: Path) -> list[KeptOutcome]:
+    """Return them oldest first. The store may be running."""
+    records = read_saved_records(state_directory, [Table.KEPT_OUTCOMES])
+    return list(records.decode_rows(Table.KEPT_OUTCOMES, KeptOutcome))

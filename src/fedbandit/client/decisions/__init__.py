@@ -1,0 +1,1 @@
+"""The decision path, and the decisions that can still take an outcome."""

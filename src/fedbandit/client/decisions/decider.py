@@ -1,0 +1,498 @@
+"""The decision path: everything that `select_offer` and `record_outcome` touch, under one lock and without I/O.
+
+Invariant: the planner is asked once for each checkout that could contribute. That depends on the customer key and the
+budget, never on eligibility, and the planner is told nothing but public information.
+"""
+
+import math
+import random
+import threading
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
+
+from fedbandit.client.arguments import ClosedError
+from fedbandit.client.budget.accountant import Accountant
+from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.coupons.kept_outcomes import KeptOutcomes
+from fedbandit.client.decisions.decision_log import DecisionLog
+from fedbandit.client.decisions.last_checkouts import LastCheckouts
+from fedbandit.client.decisions.offer_codes import OfferCodes
+from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.client.decisions.open_decisions import OpenDecisions
+from fedbandit.client.decisions.shared_decisions import SharedDecision, SharedDecisions
+from fedbandit.client.decisions.traffic import Traffic
+from fedbandit.client.offers.blocklist import Blocklist
+from fedbandit.client.offers.views import DecodedView, LatestCatalogue
+from fedbandit.client.offers.withholding import Withholding, restrict_catalogue
+from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer
+from fedbandit.client.storage.records import Records, Section, Table
+from fedbandit.client.timeline import Timeline
+from fedbandit.learning.store.learner import StoreLearner
+from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.view import ViewVersion
+
+MIN_OUTCOME_WINDOW_REAL_S = 0.1
+"""Gives an immediate outcome the time to be reported when an offer's window is 0."""
+LEARNER_SAVE_INTERVAL_REAL_S = 60.0
+_UNKNOWN = OutcomeResult.UNKNOWN  # Looking up an enum's member takes 2% of a decision.
+
+
+class Decider:
+    """Thread-safe. `now_s` is elapsed time."""
+
+    def __init__(
+        self,
+        *,
+        store_id: str,
+        catalogue: Catalogue,
+        view: DecodedView | None,
+        planner: StorePlanner,
+        timeline: Timeline,
+        accountant: Accountant,
+        saved: Records,
+        is_original: bool,
+        blocklist: Blocklist,
+        decision_log: DecisionLog | None,
+    ) -> None:
+        self._lock = threading.RLock()
+        """Reentrant for a signal handler, which can run within a call."""
+        self._is_closed = False
+        self._planner = planner
+        self._timeline = timeline
+        self._accountant = accountant
+        self._decision_log = decision_log
+        self._initial_catalogue = catalogue
+        self._blocklist = blocklist
+        self.recall_version: ViewVersion | None = None
+        self._latest_catalogue: LatestCatalogue | None = None
+        self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
+        self._next_learner_save_s = -math.inf
+        self._saved_plan = b""
+        learner_state = saved.decode_section(Section.LEARNER, bytes)
+        self._learner = StoreLearner.load(learner_state) if learner_state else StoreLearner(timeline.get_campaign_s())
+        self.traffic = saved.decode_section(Section.TRAFFIC, Traffic) or Traffic()
+        self._saved_checkout_count = self.traffic.checkout_count
+        self._holdout_random = random.Random(f"{store_id}/{self.traffic.checkout_count}")
+        self.view = view
+        self._offer_codes = OfferCodes(saved)
+        self._keyless_count = self._unspent_count = 0
+        self._planned_checkout_count = self.traffic.checkout_count
+        self._store_tag = compute_store_tag(store_id)
+        self._applied: tuple[Catalogue, SegmentModel | None] | None = None
+        self.offers_revision = 0
+        """Rises whenever the active offers or their ends may have changed, which does not always take a new view."""
+        self._set_offers(timeline.get_campaign_s())  # Without a refresh, so that replayed decisions keep their bucket.
+        self._open = OpenDecisions(
+            self._learner, self._offer_codes, self._all_windows_s, timeline.get_elapsed_s, saved, self._store_tag
+        )
+        self._advance_learner(timeline.get_campaign_s())
+        self._kept = KeptOutcomes(saved)
+        self._last_checkouts = LastCheckouts(saved)
+        self.max_receipt_offer_count = 1
+        self._shared = SharedDecisions(saved, is_unreleased=is_original)
+        if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
+            planner.cancel_plan()
+
+    @property
+    def plan_cost(self) -> int:
+        return self._planner.cost
+
+    @property
+    def can_download_early(self) -> bool:
+        return self._planner.can_download_early
+
+    @property
+    def unreleased_count(self) -> int:
+        return len(self._shared)
+
+    @property
+    def late_redemption_count(self) -> int:
+        return self._open.late_redemption_count
+
+    @property
+    def learner_offer_count(self) -> int:
+        """Includes the retired offers that keep their evidence."""
+        return len(self._learner.ranking.columns)
+
+    @property
+    def max_window_s(self) -> float:
+        return self._max_window_s
+
+    def select_offer(
+        self,
+        eligible_offer_ids: Collection[str] | None,
+        customer_key: str | None,
+        is_private: bool,
+        checkout_id: str | None = None,
+    ) -> Decision:
+        with self._lock:
+            decision = self._decide_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
+            if checkout_id is not None:
+                self._last_checkouts.add_checkout(checkout_id, [decision])
+            if self._is_closed:  # By a signal handler, whose snapshot may lack the decision.
+                raise ClosedError
+            return decision
+
+    def select_offers(
+        self,
+        count: int,
+        eligible_offer_ids: Collection[str] | None,
+        customer_key: str | None,
+        is_private: bool,
+        checkout_id: str | None = None,
+    ) -> list[Decision]:
+        """Only the first decision can be shared. Its companions then follow the view's prior instead of the learner.
+
+        A coupon competes with the others on its receipt. If the learner chose those, one customer's outcome could
+        change many shared outcomes.
+        """
+        with self._lock:
+            first = self._decide_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
+            self.max_receipt_offer_count = max(self.max_receipt_offer_count, count)
+            is_shared = first.decision_id in self._shared.awaiting_indexes
+            candidates = dict.fromkeys(self._public_ranking)
+            if eligible_offer_ids is not None:
+                candidates = {each: None for each in candidates if each in eligible_offer_ids}
+            now_s, offer_id, decisions = self._timeline.get_elapsed_s(), first.offer_id, [first]
+            for _ in range(count - 1):  # Also without candidates, so that no block's size depends on eligibility.
+                candidates.pop(offer_id or "", None)
+                offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates)
+                decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
+            if checkout_id is not None:
+                self._last_checkouts.add_checkout(checkout_id, decisions)
+            if self._is_closed:
+                raise ClosedError
+            return decisions
+
+    def withdraw_checkout(self, checkout_id: str) -> None:
+        with self._lock:
+            if self._is_closed:
+                raise ClosedError
+            for decision_id in self._last_checkouts.withdraw_checkout(checkout_id):
+                if decision_id in self._shared.awaiting_indexes:
+                    self._shared.withdraw_decision(decision_id)
+                if self._open.withdraw_decision(decision_id) and self._decision_log is not None:
+                    self._decision_log.add_withdrawal(self._timeline.get_campaign_s(), decision_id)
+
+    def record_outcome(self, reference: str, redeemed: bool) -> OutcomeResult:
+        """`reference` is a decision ID or a coupon code, of any store."""
+        with self._lock:
+            if self._is_closed:
+                raise ClosedError
+            result = self._record_own_outcome(reference, redeemed)
+            if result is _UNKNOWN:
+                result = self._record_coupon_outcome(reference, redeemed)
+            if self._is_closed:  # By a signal handler, whose snapshot may lack the outcome.
+                raise ClosedError
+            return result
+
+    def import_decision(self, decision: OfflineDecision) -> str:
+        with self._lock:
+            if self._is_closed:
+                raise ClosedError
+            coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")
+            if coupon is not None and coupon.store_tag != self._store_tag:
+                return coupon.decision_id
+            is_new = not self._open.has_decision(decision)
+            decision_id = self._open.import_decision(decision, self._timeline.get_elapsed_s(), self._max_window_s)
+            if is_new and self._decision_log is not None:
+                self._decision_log.add_decision(self._timeline.get_campaign_s(), decision_id, decision.offer_id, False)
+            if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
+                self._record_own_outcome(decision_id, outcome.redeemed)
+            return decision_id
+
+    def get_ranking(self) -> list[RankedOffer]:
+        with self._lock:
+            campaign_s = self._timeline.get_campaign_s()
+            self._advance_learner(campaign_s)
+            ranking = self._public_ranking if self._is_holdout else self._learner.ranking.sort_offers()
+            offers = [self._offers[offer_id] for offer_id in ranking]
+        return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
+
+    def get_substitute_offers(self) -> list[RankedOffer]:
+        catalogue = self._restricted_catalogue
+        if not (fixed_ids := set(catalogue.fixed_offer_ids)):
+            return []
+        others = tuple(offer for offer in catalogue.offers if offer.offer_id not in fixed_ids)
+        offers = self._list_active_offers(Catalogue(others))
+        return random.sample(offers, len(offers))
+
+    def get_allowed_offers(self, offer_ids: list[str]) -> AllowedOffers:
+        blocked_ids = self._blocklist.match_offers(offer_ids)[0]
+        if (latest := self._latest_catalogue) is None:
+            return AllowedOffers(None, [], blocked_ids)
+        return AllowedOffers(latest.version, self._list_active_offers(latest.catalogue), blocked_ids)
+
+    def describe_withholding(self) -> list[str]:
+        """Return the errors about offers that are withheld, or should be."""
+        lines = self._withholding.unmatched_lines
+        stale_ids = self._withholding.find_stale_ids(self._timeline.get_campaign_s())
+        errors = [f"the blocklist's line {line!r:.100} matches no offer_id" for line in lines[:1]]
+        if stale_ids:
+            errors.append(f"no view is within the max_view_age_s of {len(stale_ids)} offers, such as {stale_ids[0]!r}")
+        return errors
+
+    @contextmanager
+    def refuse_calls(self) -> Iterator[None]:
+        """Take the last snapshot within it. No outcome is reported as recorded after that snapshot.
+
+        If a signal handler has interrupted a call, that call's lock is released meanwhile, for the background thread.
+        """
+        with self._lock:
+            self._is_closed = True
+        held_count = 0
+        with suppress(RuntimeError):  # This thread does not hold the lock.
+            while True:
+                self._lock.release()
+                held_count += 1
+        try:
+            yield
+        finally:
+            for _ in range(held_count):
+                self._lock.acquire()
+
+    def set_view(self, view: DecodedView) -> None:
+        with self._lock:
+            self.view, self._timeline.missing_s = view, 0.0
+            self._apply_offers()
+
+    def recall_offers(self, latest: LatestCatalogue) -> None:
+        """Until the next call, serve only what `latest` allows too. No view is newer than `latest`."""
+        with self._lock:
+            previous, self._latest_catalogue = self._latest_catalogue, latest
+            if previous is None:
+                self.recall_version = latest.version
+            is_new = previous is None or latest.catalogue is not previous.catalogue
+            if is_new and restrict_catalogue(self._get_catalogue(), latest.catalogue) is not self._restricted_catalogue:
+                self.recall_version = latest.version
+                self._apply_offers()
+
+    def apply_blocklist(self) -> None:
+        with self._lock:
+            self._apply_offers()
+
+    def draw_download_delay_s(self, since_s: float) -> float:
+        """Return the delay from the elapsed time `since_s`. A reading of the clock would include the last refresh."""
+        with self._lock:
+            campaign_s = since_s + self._timeline.campaign_offset_s
+            delay_s = self._planner.draw_download_delay_s(campaign_s)
+            max_delays_s = [
+                max(offer.max_view_age_s / 2, offer.start_s - offer.max_view_age_s / 2 - campaign_s)
+                for offer in self._restricted_catalogue.offers
+                if offer.max_view_age_s is not None and offer.is_active(max(campaign_s, offer.start_s))
+            ]
+            return min([delay_s, *max_delays_s])
+
+    def advance_plan(
+        self, now_s: float, earliest_seal_s: float, *, can_save: bool, report_lag_s: float = 0.0
+    ) -> tuple[Seal, list[SharedDecision]] | None:
+        """If the planner returns a `Seal`, remove every unreleased shared decision, and return both."""
+        with self._lock:
+            offset_s = self._timeline.campaign_offset_s
+            status = SharingStatus(
+                now_s=now_s + offset_s,
+                shared_counts=dict(self._shared.decision_counts),
+                last_decision_s=self._shared.last_decision_s,
+                budget_left=self._accountant.budget_left if can_save else 0,
+                keyless_budget_left=self._accountant.keyless_budget_left if can_save else 0,
+                min_cost=self._accountant.min_cost,
+                checkout_count=self.traffic.checkout_count - self._planned_checkout_count,
+                keyless_count=self._keyless_count,
+                unspent_count=self._unspent_count,
+                accepts_keyless=self._shared.can_add_decision(None, now_s),
+                earliest_seal_s=earliest_seal_s + offset_s,
+                report_lag_s=report_lag_s,
+                view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s + self._timeline.missing_s,
+            )
+            self._planned_checkout_count, self._keyless_count, self._unspent_count = self.traffic.checkout_count, 0, 0
+            action = self._planner.advance(status)
+            if action is None:
+                return None
+            decisions = self._shared.take_decisions()
+            return None if isinstance(action, Discard) else (action, decisions)
+
+    def discard_evidence(self) -> None:
+        """Make every unreleased shared decision local-only."""
+        with self._lock:
+            self._shared.take_decisions()
+            self._planner.cancel_plan()
+
+    def save_state(self, now_s: float, unsaved: Records) -> None:
+        """Add a consistent snapshot of what has changed to `unsaved`."""
+        with self._lock:
+            scale = self._timeline.clock.scale
+            self._advance_learner(self._timeline.get_campaign_s())
+            self._open.window_history.record_window(max(self._all_windows_s.values(), default=0.0), now_s, unsaved)
+            if now_s >= self._next_learner_save_s:
+                self._open.evict_blocks(now_s, unsaved, self._timeline.excess_s)
+                unsaved.put_section(Section.LEARNER, self._learner.dump())
+                self._open.mark_learner_saved(unsaved)
+                self._timeline.save_state(unsaved)
+                self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * scale
+            self._offer_codes.save_state(unsaved)
+            self._kept.save_state(unsaved)
+            self._last_checkouts.save_state(unsaved)
+            self._open.save_state(now_s, unsaved)
+            self._shared.save_state(unsaved)
+            self.traffic.update_rate(now_s)
+            if self.traffic.checkout_count != self._saved_checkout_count:
+                unsaved.put_section(Section.TRAFFIC, self.traffic)
+                self._saved_checkout_count = self.traffic.checkout_count
+            if (plan := self._planner.dump()) != self._saved_plan:
+                unsaved.put_section(Section.PLAN, plan)
+                self._saved_plan = plan
+
+    def _decide_checkout(
+        self,
+        eligible_offer_ids: Collection[str] | None,
+        customer_key: str | None,
+        is_private: bool,
+        checkout_id: str | None,
+    ) -> Decision:
+        if self._is_closed:
+            raise ClosedError
+        if checkout_id is not None:
+            self._last_checkouts.check_request(checkout_id)
+        now_s = self._timeline.get_elapsed_s()
+        campaign_s = now_s + self._timeline.campaign_offset_s
+        if not self._active_since_s <= campaign_s < self._active_until_s:
+            self._advance_learner(campaign_s)
+        self.traffic.checkout_count += 1
+        if customer_key is not None:
+            self.traffic.keyed_checkout_count += 1
+            self.traffic.last_keyed_checkout_number = self.traffic.checkout_count
+            self.traffic.recent_unspent_count += self._is_holdout and not is_private  # A holdout looks up no key.
+        shared = None if is_private or self._is_holdout else self._draw_shared_decision(customer_key, now_s, campaign_s)
+        is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
+        offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids)
+        decision = self._add_decision(offer_id, now_s, is_shared)
+        if shared is not None:
+            shared.decision_id = decision.decision_id if is_shared else None
+            self._shared.add_decision(shared, now_s)
+            self.traffic.keyless_shared_decision_count += customer_key is None
+            self.traffic.shared_decision_count += 1
+        return decision
+
+    def _select_private_offer(self, eligible_offer_ids: Collection[str] | None) -> str | None:
+        if not self._is_holdout:
+            ranking = self._learner.ranking
+            return ranking.leader_id if eligible_offer_ids is None else ranking.select_best_offer(eligible_offer_ids)
+        offer_ids = [each for each in self._windows_s if eligible_offer_ids is None or each in eligible_offer_ids]
+        return self._holdout_random.choice(offer_ids) if offer_ids else None
+
+    def _add_decision(self, offer_id: str | None, now_s: float, is_shared: bool) -> Decision:
+        decision_id = self._open.add_checkout(offer_id, now_s, self._max_window_s)
+        if self._decision_log is not None:
+            self._decision_log.add_decision(now_s + self._timeline.campaign_offset_s, decision_id, offer_id, is_shared)
+        view = self.view
+        if view is None:
+            return Decision(decision_id, offer_id, None, None)
+        return Decision(decision_id, offer_id, view.version, now_s - view.confirmed_s + self._timeline.missing_s)
+
+    def _record_own_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
+        # Eviction depends on the terminals' offline decisions, so a shared outcome does not rely on it.
+        if decision_id in self._shared.awaiting_indexes:
+            self._shared.record_outcome(decision_id, redeemed)
+        result = self._open.record_outcome(decision_id, redeemed)
+        if self._decision_log is not None and result is OutcomeResult.RECORDED:
+            self._decision_log.add_outcome(self._timeline.get_campaign_s(), decision_id, redeemed)
+        return result
+
+    def _record_coupon_outcome(self, reference: str, redeemed: bool) -> OutcomeResult:
+        if (coupon := Coupon.parse_reference(reference)) is None:
+            return OutcomeResult.UNKNOWN
+        if coupon.store_tag != self._store_tag:
+            self._kept.add_outcome(coupon.code, redeemed, self._timeline.get_elapsed_s())
+            return OutcomeResult.FOREIGN
+        result = self._record_own_outcome(coupon.decision_id, redeemed)
+        if result is not OutcomeResult.UNKNOWN or not coupon.is_offline:
+            return result
+        is_new = self._kept.add_outcome(coupon.code, redeemed, self._timeline.get_elapsed_s())  # For `import_decision`.
+        return OutcomeResult.RECORDED if is_new else OutcomeResult.DUPLICATE
+
+    def _draw_shared_decision(self, customer_key: str | None, now_s: float, campaign_s: float) -> SharedDecision | None:
+        accountant, planner = self._accountant, self._planner
+        cost, key_hash = max(planner.cost, accountant.min_cost), None
+        self._keyless_count += customer_key is None
+        if customer_key is not None and cost <= accountant.budget_left:
+            key_hash = accountant.keys.hash_key(customer_key)
+        elif customer_key is not None:
+            self.traffic.recent_unspent_count += 1
+            return None
+        if accountant.get_budget_left(key_hash) < cost:
+            return None
+        self.traffic.recent_unspent_count += key_hash is not None
+        if not self._shared.can_add_decision(key_hash, now_s):
+            return None
+        self._unspent_count += key_hash is not None
+        offer_id = planner.select_shared_offer()
+        if offer_id is None or offer_id not in self._windows_s:
+            return None
+        return SharedDecision(offer_id, campaign_s, key_hash, None)
+
+    def _apply_offers(self) -> None:
+        campaign_s = self._timeline.get_campaign_s()
+        self._set_offers(campaign_s)
+        self._advance_learner(campaign_s)
+
+    def _advance_learner(self, campaign_s: float) -> None:
+        if not self._active_since_s <= campaign_s < self._active_until_s:
+            self._set_offers(campaign_s)
+        self._open.windows_s = self._all_windows_s
+        self._learner.set_clock_offset(self._timeline.campaign_offset_s)
+        self._learner.advance(campaign_s)
+
+    def _get_catalogue(self) -> Catalogue:
+        return self._initial_catalogue if self.view is None else self.view.catalogue
+
+    def _list_active_offers(self, catalogue: Catalogue) -> list[RankedOffer]:
+        campaign_s, withholding = self._timeline.get_campaign_s(), self._create_withholding(catalogue)
+        return [
+            RankedOffer(offer.offer_id, withholding.get_remaining_s(offer, campaign_s))
+            for offer in withholding.pause_offers(campaign_s).offers
+            if offer.is_active(campaign_s)
+        ]
+
+    def _create_withholding(self, catalogue: Catalogue) -> Withholding:
+        view, timeline = self.view, self._timeline
+        view_time_s = -math.inf if view is None else view.confirmed_s + timeline.campaign_offset_s - timeline.missing_s
+        return Withholding(catalogue, view_time_s, self._blocklist)
+
+    def _set_offers(self, campaign_s: float) -> None:
+        """Make the learner, the planner and `_windows_s` agree on the offers that are active at `campaign_s`."""
+        view, timeline = self.view, self._timeline
+        catalogue, model = self._get_catalogue(), None if view is None else view.model
+        if self._latest_catalogue is not None:
+            catalogue = restrict_catalogue(catalogue, self._latest_catalogue.catalogue)
+        self._restricted_catalogue, self._withholding = catalogue, self._create_withholding(catalogue)
+        catalogue = self._withholding.pause_offers(campaign_s)
+        is_unchanged = (
+            self._applied is not None
+            and self._applied[0] is catalogue
+            and not catalogue.is_holdout
+            and self._applied[1] is model
+            and self._active_since_s <= campaign_s < self._active_until_s
+        )
+        offers = catalogue.offers
+        changes_s = [time_s for offer in offers for time_s in (offer.start_s, offer.end_s) if time_s is not None]
+        changes_s += [*self._withholding.expiry_times_s.values(), catalogue.campaign_end_s or math.inf]
+        self._active_since_s: float = max((each for each in changes_s if each <= campaign_s), default=-math.inf)
+        self._active_until_s: float = min((each for each in changes_s if each > campaign_s), default=math.inf)
+        if is_unchanged:
+            return
+        self.offers_revision += 1
+        self._applied, self._offers = (catalogue, model), {offer.offer_id: offer for offer in offers}
+        self._learner.set_clock_offset(timeline.campaign_offset_s)
+        self._learner.set_offers(catalogue, model, campaign_s)
+        prior_values = self._learner.prior_values
+        self._public_ranking = sorted(prior_values, key=prior_values.__getitem__, reverse=True)
+        self._is_holdout = catalogue.is_holdout
+        if self._is_holdout:
+            self._holdout_random.shuffle(self._public_ranking)
+        self._all_windows_s = {offer.offer_id: max(offer.outcome_window_s, self._min_window_s) for offer in offers}
+        self._windows_s = {offer_id: self._all_windows_s[offer_id] for offer_id in prior_values}
+        self._max_window_s = max(self._windows_s.values(), default=0.0)
+        self._offer_codes.set_offers(self._learner.offer_ids)
+        self._planner.set_model(model, catalogue)

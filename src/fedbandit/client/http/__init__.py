@@ -1,0 +1,1 @@
+"""HTTPS requests to the replicas."""

@@ -1,0 +1,223 @@
+"""One HTTPS connection to a replica, which never blocks up to the first bytes of a reply."""
+
+import base64
+import encodings.idna  # noqa: F401  The first connection would load it from the disk, while holding the GIL.
+import errno
+import functools
+import http.client
+import ipaddress
+import os
+import select
+import socket
+import ssl
+import sys
+import time
+import urllib.request
+from collections.abc import Callable, Generator, Iterator
+from contextlib import suppress
+from typing import Any, NamedTuple, TypeVar
+from urllib.parse import SplitResult, unquote, urlsplit
+
+from fedbandit.client.http.hedging import Stage
+from fedbandit.protocol.worker import start_call
+
+T = TypeVar("T")
+
+RESOLUTION_TIMEOUT_S = 60.0
+"""Above a resolver's own timeouts, which it needs to reach its second name server."""
+KEEP_ALIVE_IDLE_S = 180
+"""Below the four minutes after which many NAT gateways forget a connection. A probe and its answer take 104 bytes."""
+KEEP_ALIVE_PROBE_INTERVAL_S = 3
+KEEP_ALIVE_PROBE_COUNT = 4
+RECEIVE_BYTES = 16 * 1024
+SEGMENT_BYTES = 1_000
+"""Less than a full TCP segment, and more than the session tickets that can precede a reply."""
+_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
+
+class Progress(NamedTuple):
+    stage: Stage
+    is_measurement: bool = False
+
+
+Steps = Generator[Progress | None, None, T]
+"""Yields None while it waits for the socket's `events`."""
+
+
+class HttpsConnection:
+    def __init__(self, replica_url: str, tls_context: ssl.SSLContext) -> None:
+        self.replica_url = replica_url
+        self.socket: socket.socket | None = None
+        self.events = 0
+        """What the socket must be ready for before `advance_request` can go on. 0 during name resolution."""
+        self.reply_start: bytes | None = None
+        """The first bytes of the reply. Empty if the connection closed instead."""
+        self._url = urlsplit(replica_url)
+        self._tls_context = tls_context
+        self._steps: Iterator[Progress | None] = iter(())
+
+    @property
+    def is_reusable(self) -> bool:
+        """An idle connection is readable only if the peer has closed it."""
+        return self.socket is not None and not _is_socket_ready(self.socket, select.POLLIN)
+
+    def start_request(
+        self, path: str, token: str, body: bytes, address_timeout_s: float, *, accepts_deflate: bool = False
+    ) -> None:
+        encoding_header = "Accept-Encoding: deflate\r\n" if accepts_deflate else ""
+        head = (
+            f"POST {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
+            f"{encoding_header}Content-Length: {len(body)}\r\n\r\n"
+        )
+        self.reply_start, self._steps = None, self._run_request(head.encode("ascii") + body, address_timeout_s)
+
+    def advance_request(self) -> Iterator[Progress]:
+        """Do what is possible without waiting. Raises `OSError` or `ValueError`."""
+        while (progress := next(self._steps, None)) is not None:
+            yield progress
+            if not self.events:
+                return
+
+    def close(self) -> None:
+        self._steps = iter(())
+        if self.socket is not None:
+            self.socket.close()
+            self.socket = None
+
+    def _run_request(self, request: bytes, address_timeout_s: float) -> Steps[None]:
+        connection = self.socket or (yield from self._connect(address_timeout_s))
+        connection.setblocking(False)
+        yield from self._send_bytes(connection, request)
+        yield Progress(Stage.WAITING)
+        self.reply_start = yield from self._receive_record(connection)
+
+    def _receive_record(self, connection: socket.socket) -> Steps[bytes]:
+        """TLS delivers only whole records, which take seconds on a slow link. Their segments count as progress."""
+        segment_count = 0
+        while True:
+            with suppress(BlockingIOError):
+                is_segment = len(socket.socket.recv(connection, SEGMENT_BYTES, socket.MSG_PEEK)) == SEGMENT_BYTES
+                if is_segment and segment_count < RECEIVE_BYTES // SEGMENT_BYTES:
+                    segment_count += 1
+                    yield Progress(Stage.RECEIVING)
+            with suppress(ssl.SSLWantReadError):
+                return connection.recv(RECEIVE_BYTES)
+            self.events = select.POLLIN
+            yield None
+
+    def _connect(self, address_timeout_s: float) -> Steps[socket.socket]:
+        host, port = self._url.hostname or "", self._url.port or http.client.HTTPS_PORT
+        proxy = _find_proxy(self._url)
+        peer = (host, port) if proxy is None else (proxy.hostname or "", proxy.port or http.client.HTTP_PORT)
+        connection = yield from self._connect_tcp((yield from _resolve_host(*peer)), address_timeout_s)
+        if proxy is not None:
+            yield from self._open_tunnel(connection, proxy, f"[{host}]:{port}" if ":" in host else f"{host}:{port}")
+        yield Progress(Stage.SENDING, is_measurement=True)
+        self.socket = tls_socket = self._tls_context.wrap_socket(
+            connection, server_hostname=host, do_handshake_on_connect=False
+        )
+        yield from self._run_operation(tls_socket.do_handshake, select.POLLIN)
+        return tls_socket
+
+    def _connect_tcp(self, addresses: list[Any], address_timeout_s: float) -> Steps[socket.socket]:
+        codes: list[int] = []
+        for family, kind, protocol, _, address in addresses:
+            self.socket = connection = socket.socket(family, kind, protocol)
+            self.events = select.POLLOUT
+            _set_socket_options(connection)
+            yield Progress(Stage.CONNECTING)
+            code, end_s = connection.connect_ex(address), time.monotonic() + address_timeout_s
+            while code == errno.EINPROGRESS:
+                if _is_socket_ready(connection, select.POLLOUT):
+                    code = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+                elif len(codes) + 1 < len(addresses) and time.monotonic() >= end_s:
+                    code = errno.ETIMEDOUT
+                else:
+                    yield None
+            if not code:
+                return connection
+            connection.close()
+            codes.append(code)
+        raise OSError(codes[0], os.strerror(codes[0]))
+
+    def _open_tunnel(self, connection: socket.socket, proxy: SplitResult, authority: str) -> Steps[None]:
+        head = f"CONNECT {authority} HTTP/1.1\r\nHost: {authority}\r\n"
+        if proxy.username is not None:
+            credentials = f"{unquote(proxy.username)}:{unquote(proxy.password or '')}"
+            head += f"Proxy-Authorization: Basic {base64.b64encode(credentials.encode()).decode()}\r\n"
+        connection.sendall(f"{head}\r\n".encode("ascii"))  # It fits in the empty send buffer.
+        reply = b""
+        while not reply.endswith((b"\r\n\r\n", b"\n\n")) and len(reply) < RECEIVE_BYTES:
+            if not (received := (yield from self._run_operation(lambda: connection.recv(1), select.POLLIN))):
+                break
+            reply += received
+        status_line = reply.partition(b"\n")[0].strip().decode("ascii", "replace")
+        if status_line.split()[1:2] != ["200"]:
+            raise ConnectionError(f"the proxy {proxy.hostname} answered CONNECT with {status_line!r:.100}")
+
+    def _send_bytes(self, connection: socket.socket, data: bytes) -> Steps[None]:
+        unsent = memoryview(data)
+        self.events = select.POLLOUT
+        while unsent:
+            yield Progress(Stage.SENDING)
+            unsent = unsent[(yield from self._run_operation(lambda: connection.send(unsent), select.POLLOUT)) :]  # noqa: B023
+
+    def _run_operation(self, operation: Callable[[], T], events: int) -> Steps[T]:
+        while True:
+            try:
+                return operation()
+            except ssl.SSLWantReadError:
+                self.events = select.POLLIN
+            except ssl.SSLWantWriteError:
+                self.events = select.POLLOUT
+            except BlockingIOError:
+                self.events = events
+            yield None
+
+
+def _set_socket_options(connection: socket.socket) -> None:
+    connection.setblocking(False)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if sys.platform == "darwin":
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPALIVE, KEEP_ALIVE_IDLE_S)
+    else:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_S)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEP_ALIVE_PROBE_INTERVAL_S)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEP_ALIVE_PROBE_COUNT)
+
+
+def _is_socket_ready(connection: socket.socket, events: int) -> bool:
+    poller = select.poll()
+    poller.register(connection, events)
+    return bool(poller.poll(0))
+
+
+def _resolve_host(host: str, port: int) -> Steps[list[Any]]:
+    """`getaddrinfo` has no timeout, so a name is resolved in a daemon thread, which cannot delay the process's exit.
+
+    The wait counts as progress, so that it has only its own time limit.
+    """
+    with suppress(ValueError):
+        family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
+        return [(family, socket.SOCK_STREAM, 0, "", (host, port))]
+    resolve = functools.partial(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM)
+    future = start_call("fedbandit-resolver", resolve, is_daemon=True)
+    end_s = time.monotonic() + RESOLUTION_TIMEOUT_S
+    while not future.done():
+        if time.monotonic() > end_s:
+            raise TimeoutError(f"name resolution gave no answer within {RESOLUTION_TIMEOUT_S:.0f} s")
+        yield Progress(Stage.CONNECTING)
+    return future.result()
+
+
+def _find_proxy(url: SplitResult) -> SplitResult | None:
+    if url.hostname in _LOOPBACK_HOSTS:
+        return None
+    proxy_url = urllib.request.getproxies().get("https")
+    if not proxy_url or urllib.request.proxy_bypass(url.netloc):
+        return None
+    proxy = urlsplit(proxy_url if "://" in proxy_url else f"http://{proxy_url}")
+    if proxy.scheme != "http":
+        raise ValueError(f"HTTPS_PROXY has the scheme {proxy.scheme!r}, and only 'http' is supported")
+    return proxy

@@ -1,0 +1,276 @@
+"""HTTPS requests to the replicas, hedged and bounded in size and time.
+
+The store has one background thread, which must also persist outcomes while a request waits. Every wait therefore lasts
+at most `POLL_INTERVAL_S`, and `on_wait` is called before each. It can return a number of extra attempts for a
+stalled request.
+"""
+
+import functools
+import http.client
+import io
+import random
+import select
+import socket
+import ssl
+import time
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
+from typing import Any, Protocol, cast, runtime_checkable
+
+from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
+from fedbandit.client.http.https_connection import HttpsConnection
+from fedbandit.client.sync.failover import MAX_SUBSTITUTE_REQUEST_COUNT
+from fedbandit.protocol.aggregation import AggregatorLink
+from fedbandit.protocol.errors import ConfigurationError, FedbanditError
+from fedbandit.protocol.limits import MAX_REPLY_BYTES
+from fedbandit.protocol.messages import UPLOAD_PATH
+from fedbandit.protocol.store_config import StoreConfig
+
+POLL_INTERVAL_S = 0.1
+RESOLUTION_POLL_INTERVAL_S = 0.005
+MIN_BYTES_PER_S = 2_000
+"""A reply fails if it is slower than this on average, after `REPLY_TIMEOUT_COUNT` timeouts for retransmissions."""
+REPLY_TIMEOUT_COUNT = 5
+_UNAVAILABLE_STATUS_LINE = b"HTTP/1.1 503"
+
+
+class TransportError(FedbanditError):
+    """No complete reply arrived. The request may still have taken effect."""
+
+
+class Transport(Protocol):
+    def post(
+        self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
+    ) -> tuple[int, bytes]:
+        """Return the reply's status and body, or raise `TransportError` after `timeout_s` without progress."""
+
+    def close(self) -> None:
+        """Close the connection that is kept for the next request, if any. That abandons a held request."""
+
+
+@runtime_checkable
+class HoldingTransport(Transport, Protocol):
+    """Can leave a request with a replica. A store with any other `Transport` polls."""
+
+    def send_request(
+        self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
+    ) -> None:
+        """Like `post`, but return once the request is sent."""
+
+    def poll_reply(self, timeout_s: float, on_wait: Callable[[], int | None]) -> tuple[int, bytes] | None:
+        """Return None at once if the reply has not started. Raises `TransportError`."""
+
+    def get_descriptor(self) -> int:
+        """Return the file descriptor that becomes readable when the reply to `send_request` may have started."""
+
+
+@functools.cache
+def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # The certificates use P-256 too, so a larger group only adds CPU time on both sides (journal/storm-benchmark.md).
+    context.set_ecdh_curve("prime256v1")
+    try:
+        context.load_verify_locations(cadata=ca_certificate)
+    except (ssl.SSLError, TypeError, ValueError) as error:
+        raise ConfigurationError(f"ca_certificate is not a PEM certificate: {error}") from error
+    return context
+
+
+class HttpsTransport:
+    """If another replica answers a hedged request first, it stands in for `replica_url` for a few more requests."""
+
+    def __init__(self, config: StoreConfig | AggregatorLink) -> None:
+        self._token = config.token
+        self._tls_context = create_tls_context(config.ca_certificate)
+        self._connection: HttpsConnection | None = None
+        self._requested_url = ""
+        self._substitute_count = 0
+        self._has_lost_reply = False
+        """A reply has ended early, so later ones are requested compressed. For all stores that would slow a storm."""
+        self._link_times = LinkTimes()
+        self._hedge_urls: list[str] = []
+        """Empty for the aggregator, whose batches are too large and too slow to send twice."""
+        self._held_path = None
+        if isinstance(config, StoreConfig):
+            self._hedge_urls = random.SystemRandom().sample(config.replica_urls, len(config.replica_urls))
+            self._held_path = None if config.privacy.aggregator_key is None else UPLOAD_PATH
+
+    def post(
+        self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
+    ) -> tuple[int, bytes]:
+        with self._close_on_error():
+            connection = self._run_attempts(replica_url, path, body, timeout_s, on_wait, waits_for_reply=True)
+            return self._read_reply(connection, timeout_s, on_wait)
+
+    def send_request(
+        self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
+    ) -> None:
+        with self._close_on_error():
+            self._run_attempts(replica_url, path, body, timeout_s, on_wait, waits_for_reply=False)
+
+    def poll_reply(self, timeout_s: float, on_wait: Callable[[], int | None]) -> tuple[int, bytes] | None:
+        connection = self._connection
+        assert connection is not None
+        with self._close_on_error():
+            list(connection.advance_request())
+            return None if connection.reply_start is None else self._read_reply(connection, timeout_s, on_wait)
+
+    def get_descriptor(self) -> int:
+        assert self._connection is not None and self._connection.socket is not None
+        return self._connection.socket.fileno()
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    @contextmanager
+    def _close_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            self.close()
+            raise TransportError(str(error) or type(error).__name__) from error
+        except BaseException:
+            self.close()
+            raise
+
+    def _run_attempts(
+        self,
+        url: str,
+        path: str,
+        body: bytes,
+        timeout_s: float,
+        on_wait: Callable[[], int | None],
+        *,
+        waits_for_reply: bool,
+    ) -> HttpsConnection:
+        """Keep and return the first connection whose reply starts, or without `waits_for_reply`, that has sent."""
+
+        def start_attempt(replica_url: str, connection: HttpsConnection | None = None) -> HttpsConnection:
+            connection = connection or HttpsConnection(replica_url, self._tls_context)
+            connection.start_request(
+                path, self._token, body, address_timeout_s=timeout_s / 2, accepts_deflate=self._has_lost_reply
+            )
+            return connection
+
+        kept = self._connection
+        self._substitute_count = self._substitute_count + 1 if kept and kept.replica_url != url else 0
+        is_selected = url == self._requested_url and self._substitute_count < MAX_SUBSTITUTE_REQUEST_COUNT
+        if kept is not None and not (is_selected and kept.is_reusable):
+            self.close()
+            self._substitute_count = 0
+        first_attempt, self._requested_url = start_attempt(url, self._connection), url
+        request = HedgedRequest(
+            first_attempt,
+            start_attempt,
+            spare_urls=order_spare_urls(self._hedge_urls, first_attempt.replica_url),
+            link_times=self._link_times,
+            # The kernel buffers a request, so its transmission is part of the wait for the reply.
+            timeout_s=timeout_s + len(body) / MIN_BYTES_PER_S / 4,
+            is_held=path == self._held_path or not waits_for_reply,
+            now_s=time.monotonic(),
+        )
+        with closing(request):
+            while True:
+                if requested_count := on_wait():
+                    request.start_extra_attempt(time.monotonic(), requested_count)
+                if winner := _advance_attempts(request, waits_for_reply=waits_for_reply):
+                    request.select_winner(winner, time.monotonic())
+                    self._connection = winner
+                    return winner
+                _wait_for_connections(request.attempts, request.check_timers(time.monotonic()) - time.monotonic())
+
+    def _read_reply(
+        self, connection: HttpsConnection, timeout_s: float, on_wait: Callable[[], int | None]
+    ) -> tuple[int, bytes]:
+        reader = _ReplyReader(connection, timeout_s + 2 * self._link_times.round_trip_s, on_wait)
+        response = http.client.HTTPResponse(cast(socket.socket, reader))
+        response.begin()
+        had_lost_reply, self._has_lost_reply = self._has_lost_reply, True
+        body = b"".join(iter(functools.partial(response.read, io.DEFAULT_BUFFER_SIZE), b""))
+        if response.length:
+            raise TransportError(f"the connection closed {response.length} bytes before the end of the reply")
+        self._has_lost_reply = had_lost_reply
+        if response.will_close:
+            self.close()
+        return response.status, _decompress_body(body) if response.getheader("content-encoding") == "deflate" else body
+
+
+def _decompress_body(body: bytes) -> bytes:
+    decompressor = zlib.decompressobj()
+    with suppress(zlib.error):
+        content = decompressor.decompress(body, MAX_REPLY_BYTES)
+        if decompressor.eof:
+            return content
+    raise TransportError(f"the compressed reply is damaged or exceeds {MAX_REPLY_BYTES} bytes")
+
+
+def _advance_attempts(request: HedgedRequest[HttpsConnection], *, waits_for_reply: bool) -> HttpsConnection | None:
+    """Return the winner, if there is one. A failure or a status 503 counts only for the last open attempt."""
+    for attempt in list(request.attempts):
+        if attempt not in request.attempts:
+            continue
+        try:
+            for stage, is_measurement in attempt.advance_request():
+                request.record_progress(attempt, stage, time.monotonic(), is_measurement=is_measurement)
+                if stage is Stage.WAITING and not waits_for_reply:
+                    return attempt
+        except (OSError, ValueError):
+            if not request.record_failure(attempt, time.monotonic()):
+                raise
+        else:
+            if (reply := attempt.reply_start) is not None:
+                if len(request.attempts) == 1 or (reply and not reply.startswith(_UNAVAILABLE_STATUS_LINE)):
+                    return attempt
+                request.record_failure(attempt, time.monotonic())
+    return None
+
+
+def _wait_for_connections(connections: Iterable[HttpsConnection], timeout_s: float) -> None:
+    poller, timeout_s = select.poll(), min(timeout_s, POLL_INTERVAL_S)
+    for connection in connections:
+        if connection.socket is None:
+            timeout_s = min(timeout_s, RESOLUTION_POLL_INTERVAL_S)
+        else:
+            poller.register(connection.socket, connection.events)
+    poller.poll(max(timeout_s, 0) * 1000)
+
+
+class _ReplyReader(io.RawIOBase):
+    """The part of a socket that `HTTPResponse` uses. The size limit includes headers and chunk framing."""
+
+    def __init__(self, connection: HttpsConnection, timeout_s: float, on_wait: Callable[[], int | None]) -> None:
+        assert connection.socket is not None
+        self._socket = connection.socket
+        self._socket.settimeout(POLL_INTERVAL_S)
+        self._reply_start = io.BytesIO(connection.reply_start or b"")
+        self._timeout_s = timeout_s
+        self._on_wait = on_wait
+        self._end_s = time.monotonic() + REPLY_TIMEOUT_COUNT * timeout_s
+        self._byte_count = 0
+
+    def makefile(self, mode: str) -> io.BufferedReader:
+        return io.BufferedReader(self)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        byte_count = self._reply_start.readinto(buffer) or self._receive_into(buffer)
+        self._byte_count += byte_count
+        if self._byte_count > MAX_REPLY_BYTES:
+            raise TransportError(f"the reply exceeds {MAX_REPLY_BYTES} bytes")
+        return byte_count
+
+    def _receive_into(self, buffer: Any) -> int:
+        idle_end_s = time.monotonic() + self._timeout_s
+        while time.monotonic() < self._end_s + self._byte_count / MIN_BYTES_PER_S:
+            self._on_wait()
+            try:
+                return self._socket.recv_into(buffer)
+            except TimeoutError:
+                if time.monotonic() >= idle_end_s:
+                    raise TransportError(f"no response within {self._timeout_s:.1f} s") from None
+        raise TransportError(f"the transfer is slower than {MIN_BYTES_PER_S} bytes/s")

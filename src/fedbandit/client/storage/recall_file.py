@@ -1,0 +1,59 @@
+"""A copy of the newest catalogue that is overwritten in place, so that a recall survives a restart on a full disk.
+
+Invariant: its catalogue only withholds offers, so a missing, damaged or outdated file is ignored.
+"""
+
+import os
+import zlib
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedbandit.client.offers.views import LatestCatalogue
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.protocol.view import compute_tag
+
+FILE_NAME = "recalls.backup"
+"""It must not match `store.sqlite3*`, which the recovery from a damaged state moves away."""
+MIN_FILE_BYTES = 4_096
+
+
+class RecallFile:
+    def __init__(self, directory: Path, config: StoreConfig) -> None:
+        self._path = directory.absolute() / FILE_NAME
+        self._owner_tag = compute_tag(encode_message((config.store_id, config.ca_certificate)))
+        self._saved_catalogue: Catalogue | None = None
+
+    def load_catalogue(self) -> LatestCatalogue | None:
+        with suppress(OSError, zlib.error, ProtocolError):
+            owner_tag, latest = decode_message(zlib.decompress(self._path.read_bytes()), tuple[bytes, LatestCatalogue])
+            return latest if owner_tag == self._owner_tag else None
+        return None
+
+    def save_catalogue(self, latest: LatestCatalogue, *, is_durable: bool, served: Catalogue | None = None) -> None:
+        """If `latest` does not fit, save only its offers that are in `served`. The next call repeats a failed one."""
+        if latest.catalogue is self._saved_catalogue:
+            return
+        if self._write_catalogue(latest, is_durable):
+            self._saved_catalogue = latest.catalogue
+        elif served is not None:
+            served_ids = {offer.offer_id for offer in served.offers}
+            offers = tuple(offer for offer in latest.catalogue.offers if offer.offer_id in served_ids)
+            self._write_catalogue(replace(latest, catalogue=replace(latest.catalogue, offers=offers)), is_durable)
+
+    def _write_catalogue(self, latest: LatestCatalogue, is_durable: bool) -> bool:
+        """Extending the file to the uncompressed size leaves space for a larger catalogue."""
+        content = encode_message((self._owner_tag, latest))
+        with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
+            compressed, size = zlib.compress(content, level=1), file.seek(0, os.SEEK_END)
+            with suppress(OSError):
+                size += file.write(bytes(max(0, MIN_FILE_BYTES - size, len(content) - size)))
+            if size >= len(compressed) and os.pwrite(file.fileno(), compressed, 0) == len(compressed):
+                if is_durable:
+                    os.fsync(file)
+                return True
+        return False

@@ -1,0 +1,1 @@
+"""The store's side of the protocol with the coordinator."""

@@ -1,0 +1,346 @@
+"""The store's side of the protocol with the coordinator, without I/O: what to send when, and what a reply means.
+
+Invariants:
+- Requests and their times depend only on replies, the clock, the random source and the sealed bytes.
+- A reply is used only if its version is at least that of every earlier reply.
+- A view is accepted only if it includes every acknowledged increment. Its catalogue withholds offers in any case.
+- Uploads delay a download that is due by at most `MAX_DOWNLOAD_DELAY_REAL_S`, two requests and a backoff.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from http import HTTPStatus
+
+from fedbandit.client.budget.accountant import Accountant
+from fedbandit.client.budget.releases import Release, ReleaseState
+from fedbandit.client.offers.views import DecodedView, LatestCatalogue, decode_view, save_view
+from fedbandit.client.storage.records import Records, Section
+from fedbandit.client.sync.download_schedule import DownloadSchedule
+from fedbandit.client.sync.failover import MAX_BACKOFF_S, Failover
+from fedbandit.client.sync.uploader import Uploader
+from fedbandit.client.timeline import Timeline
+from fedbandit.protocol import messages
+from fedbandit.protocol.clock import HOUR_S
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError, StorageError
+from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.version import VERSION
+from fedbandit.protocol.view import KnownSections, View, ViewVersion
+
+MAX_RETRY_AFTER_S = HOUR_S
+MIN_PENDING_POLL_INTERVAL_S = 1.0
+MAX_DOWNLOAD_DELAY_REAL_S = 10.0
+MAX_ERROR_LENGTH = 500
+_FINAL_CODES = (
+    RefusalCode.CONFLICT,
+    RefusalCode.SUPERSEDED,
+    RefusalCode.BUDGET_EXHAUSTED,
+    RefusalCode.MALFORMED,
+    RefusalCode.TOO_LARGE,
+)
+_PATHS = {
+    messages.ReserveRequest: messages.RESERVE_PATH,
+    messages.UploadRequest: messages.UPLOAD_PATH,
+    messages.ResendRequest: messages.RESEND_PATH,
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    replica_url: str
+    path: str
+    body: bytes
+    timeout_s: float
+    """In real seconds."""
+    sent_s: float
+    release: Release | None
+    hold_s: float
+    """The part of `timeout_s` for which the replica may hold an upload."""
+    download_hold: messages.Hold | None = None
+    is_heartbeat: bool = False
+
+
+@dataclass(slots=True)
+class _UploadFailure:
+    """Consecutive failures of the requests about one release."""
+
+    sequence: int
+    start_s: float
+    error: str | None = None
+    has_download_succeeded: bool = False
+    """Since the last of them."""
+
+
+class Synchronizer:
+    """Times are elapsed times. The caller commits `unsaved` durably before it uses `view` or sends sealed bytes."""
+
+    def __init__(
+        self,
+        store_id: str,
+        *,
+        is_masking: bool,
+        uploader: Uploader,
+        accountant: Accountant,
+        failover: Failover,
+        schedule: DownloadSchedule,
+        timeline: Timeline,
+        view: DecodedView | None,
+        latest_catalogue: LatestCatalogue | None,
+        unsaved: Records,
+        discard_evidence: Callable[[], None],
+        is_budget_exhausted: Callable[[], bool],
+    ) -> None:
+        self._store_id = store_id
+        self._is_masking = is_masking
+        self._uploader = uploader
+        self._accountant = accountant
+        self._failover = failover
+        self._timeline = timeline
+        self._unsaved = unsaved
+        self._discard_evidence = discard_evidence
+        self._is_budget_exhausted = is_budget_exhausted
+        self.view = view
+        self.latest_catalogue = latest_catalogue
+        self.last_error: str | None = None
+        self.is_online = False
+        """True if this process has accepted a view, and no request has failed since."""
+        self.schedule = schedule
+        self._next_upload_s = self._backoff_end_s = -math.inf
+        self._download_deadline_s = math.inf
+        """From then on, a download that is due goes before an upload, except directly after its grant."""
+        self._is_grant_unused = False
+        self._upload_failure: _UploadFailure | None = None
+
+    @property
+    def next_upload_request_s(self) -> float:
+        return math.inf if self._uploader.current is None else max(self._backoff_end_s, self._next_upload_s)
+
+    @property
+    def next_view_request_s(self) -> float:
+        return max(self._backoff_end_s, self.schedule.next_request_s)
+
+    def cancel_waits(self) -> None:
+        self._failover.reset_backoff()
+        self._backoff_end_s = -math.inf
+        self.schedule.request_download()
+
+    def build_request(self, now_s: float, *, can_upload: bool) -> Request:
+        self.schedule.start_request()
+        known = KnownSections() if self.view is None else self.view.known
+        release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
+        hold = self.schedule.build_hold(now_s) if release is None and self.is_online else None
+        if not self._is_grant_unused and now_s >= max(self._download_deadline_s, self.schedule.next_request_s):
+            release = None
+        self._is_grant_unused = False
+        message: messages.Message
+        if release is None:
+            self._download_deadline_s = math.inf
+            path, is_exhausted = messages.VIEW_PATH, self._is_budget_exhausted()
+            message = messages.ViewRequest(self._store_id, known, VERSION, hold, is_exhausted)
+        else:
+            deadline_s = now_s + MAX_DOWNLOAD_DELAY_REAL_S * self._timeline.clock.scale
+            self._download_deadline_s = min(self._download_deadline_s, deadline_s)
+            message = self._uploader.build_request(release, known)
+            path = _PATHS[type(message)]
+        failover, can_be_held = self._failover, self._is_masking and path == messages.UPLOAD_PATH
+        hold_s = self._timeline.clock.to_real_s(messages.PENDING_HOLD_S) if can_be_held else 0.0
+        body = encode_message(message)
+        is_heartbeat = hold is not None and release is None and self.schedule.is_heartbeat(hold.timeout_s, now_s)
+        timeout_s = failover.timeout_s + hold_s
+        return Request(failover.replica_url, path, body, timeout_s, now_s, release, hold_s, hold, is_heartbeat)
+
+    def handle_reply(self, request: Request, status: int, body: bytes, now_s: float) -> None:
+        held_s = 0.0
+        try:
+            if status != HTTPStatus.OK:
+                self._handle_refusal(request, _decode_refusal(status, body), now_s)
+                return
+            if request.release is None:
+                reply = decode_message(body, messages.ViewReply)
+                if request.download_hold is not None:
+                    held_s = min(reply.held_s * self._timeline.clock.scale, now_s - request.sent_s)
+                self._handle_view_reply(request, reply, len(body), held_s, now_s)
+            elif request.path == messages.RESERVE_PATH:
+                self._handle_grant(request.release, decode_message(body, messages.Grant), now_s)
+            elif request.path == messages.RESEND_PATH:
+                self._handle_resend_reply(request, decode_message(body, messages.ResendReply), now_s)
+            else:
+                self._handle_upload_reply(request, request.release, decode_message(body, messages.UploadReply), now_s)
+        except (ProtocolError, StorageError) as error:
+            self.handle_failure(request, str(error), now_s)
+        else:
+            self._failover.record_success(
+                self._timeline.clock.to_real_s(now_s - request.sent_s - held_s) - request.hold_s
+            )
+
+    def handle_failure(self, request: Request, reason: str, now_s: float, retry_after_real_s: float = 0.0) -> None:
+        clock = self._timeline.clock
+        if request.download_hold is not None:
+            self.schedule.record_lost_hold(clock.to_real_s(now_s - request.sent_s))
+        delay_real_s = self._failover.record_failure(self._measure_duration_s(request, now_s), retry_after_real_s)
+        self._backoff_end_s = now_s + delay_real_s * clock.scale
+        self.is_online = False
+        self._report_error(request, reason)
+        if request.release is not None:
+            self._record_upload_failure(request.release, now_s, retry_after_real_s)
+
+    def _record_upload_failure(self, release: Release, now_s: float, retry_after_real_s: float) -> None:
+        """If only uploads fail, they need a backoff of their own, because each download resets the common one."""
+        clock = self._timeline.clock
+        failure = self._upload_failure = self._get_upload_failure() or _UploadFailure(release.sequence, now_s)
+        if failure.has_download_succeeded:
+            delay_real_s = self._failover.get_backoff_limit_s(clock.to_real_s(now_s - failure.start_s))
+            self._next_upload_s = now_s + max(delay_real_s, retry_after_real_s) * clock.scale
+        failure.error, failure.has_download_succeeded = self.last_error, False
+
+    def _get_upload_failure(self) -> _UploadFailure | None:
+        failure, release = self._upload_failure, self._uploader.current
+        return failure if failure and release and failure.sequence == release.sequence else None
+
+    def _decode_view(self, view: View, confirmed_s: float) -> DecodedView:
+        """Call it before anything else that can reject the reply, so that its recalls apply regardless."""
+        decoded_view, previous = decode_view(view, self.view, confirmed_s), self.latest_catalogue
+        if previous is None or view.version >= previous.version:
+            self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
+            self._download_deadline_s = math.inf
+            if previous is None or decoded_view.catalogue != previous.catalogue:
+                self._unsaved.put_section(Section.LATEST_CATALOGUE, self.latest_catalogue)
+        return decoded_view
+
+    def _measure_duration_s(self, request: Request, now_s: float) -> float:
+        """Return real seconds. The time until a held download fails says nothing about the link."""
+        return 0.0 if request.download_hold else self._timeline.clock.to_real_s(now_s - request.sent_s)
+
+    def _handle_view_reply(
+        self, request: Request, reply: messages.ViewReply, reply_byte_count: int, held_s: float, now_s: float
+    ) -> None:
+        previous, hold = self.view, request.download_hold
+        view = self._decode_view(reply.view, request.sent_s + held_s)
+        if self._upload_failure is not None:
+            self._upload_failure.has_download_succeeded = True
+        is_unchanged = previous is not None and view.known == previous.known
+        if hold is not None and request.is_heartbeat and is_unchanged:
+            self._check_version(view.version)
+            self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
+            if view.version.epoch > self._uploader.epoch:
+                self.schedule.request_download()
+            return
+        self._observe_ledger(reply.view.version, reply.ledger)
+        self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + reply_byte_count)
+        if hold is not None and self.view is view and is_unchanged:
+            self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
+
+    def _handle_grant(self, release: Release, grant: messages.Grant, now_s: float) -> None:
+        release.check_answer(grant)
+        self._observe_ledger(grant.version, grant.ledger)
+        self._uploader.clear_deferred_cost()
+        if release.state is ReleaseState.SEALED and self._accountant.is_overdrawn:
+            self._refuse_release(release, "the charges exceed a customer's budget", now_s)
+        else:
+            self._uploader.accept_grant(release, now_s)
+            self._is_grant_unused = True
+
+    def _handle_upload_reply(
+        self, request: Request, release: Release, reply: messages.UploadReply, now_s: float
+    ) -> None:
+        view = self._decode_view(reply.view, request.sent_s)
+        release.check_answer(reply.acknowledgement)
+        _check_view_includes(reply.acknowledgement, reply.view, reply.ledger)
+        self._observe_ledger(reply.view.version, reply.ledger)
+        self._uploader.accept_acknowledgement(release, reply.acknowledgement)
+        self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
+
+    def _handle_resend_reply(self, request: Request, reply: messages.ResendReply, now_s: float) -> None:
+        view = self._decode_view(reply.view, request.sent_s)
+        acknowledgements = {each.digest: each for each in reply.acknowledgements}
+        digests = {*acknowledgements, *reply.superseded_digests}
+        for acknowledgement in reply.acknowledgements:
+            _check_view_includes(acknowledgement, reply.view, reply.ledger)
+        releases = [each for each in self._uploader.resends[:MAX_INCREMENTS_PER_RESEND] if each.digest in digests]
+        if not releases:
+            raise ProtocolError("the reply is about none of the increments that were sent again")
+        self._observe_ledger(reply.view.version, reply.ledger)
+        for release in releases:
+            if release.digest in acknowledgements:
+                release.check_answer(acknowledgements[release.digest])
+                self._uploader.accept_acknowledgement(release, acknowledgements[release.digest])
+            else:  # The backup that the new epoch started from already had it.
+                self._uploader.settle_release(release)
+        self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
+
+    def _handle_refusal(self, request: Request, refusal: Refusal, now_s: float) -> None:
+        release, reason = request.release, f"{refusal.code.value}: {refusal.message}"
+        retry_after_s = min(refusal.retry_after_s or 0.0, MAX_RETRY_AFTER_S)
+        if release is None or refusal.version is None or refusal.ledger is None:
+            self.handle_failure(request, reason, now_s, retry_after_s)
+            return
+        self._observe_ledger(refusal.version, refusal.ledger)
+        if refusal.code in _FINAL_CODES:
+            self._refuse_release(release, reason, now_s)
+        elif refusal.code is RefusalCode.PENDING:
+            self._failover.reset_backoff()
+            retry_after_s = min(retry_after_s, MAX_BACKOFF_S * self._timeline.clock.scale)
+            self._next_upload_s = now_s + max(retry_after_s, MIN_PENDING_POLL_INTERVAL_S)
+            self._upload_failure = None
+            self.last_error = (
+                f"acknowledged increments are being sent again; {reason[:MAX_ERROR_LENGTH]}"
+                if self._uploader.resends
+                else None
+            )
+        elif refusal.code is RefusalCode.TOO_EARLY:
+            self.handle_failure(request, reason, now_s)
+            self._next_upload_s = now_s + retry_after_s
+        else:
+            self._uploader.revoke_grant()
+            self.handle_failure(request, reason, now_s, retry_after_s)
+
+    def _refuse_release(self, release: Release, reason: str, now_s: float) -> None:
+        self._uploader.refuse_release(release, reason[:MAX_ERROR_LENGTH], now_s)
+        self.last_error = f"sequence {release.sequence} was refused: {release.refusal}"
+        # Another copy of this store may hold the same shared decisions, and release them under this sequence.
+        self._discard_evidence()
+
+    def _check_version(self, version: ViewVersion) -> None:
+        if version < self._uploader.version:
+            raise ProtocolError(f"the reply's {version} is older than {self._uploader.version}")
+
+    def _observe_ledger(self, version: ViewVersion, ledger: messages.Ledger) -> None:
+        self._check_version(version)
+        if self._uploader.observe_ledger(version, ledger):
+            self._discard_evidence()
+
+    def _accept_view(
+        self, view: View, decoded_view: DecodedView, ledger: messages.Ledger, now_s: float, byte_count: int
+    ) -> None:
+        if self._uploader.resends:
+            self.last_error = f"epoch {view.version.epoch} lacks acknowledged increments, which are being sent again"
+            self.schedule.postpone_download(now_s)
+            return
+        if ledger.merged_sequence < self._uploader.confirmed_sequence:
+            sequence = self._uploader.confirmed_sequence
+            raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {sequence}")
+        self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
+        save_view(view, decoded_view.confirmed_s, self._unsaved)
+        self.schedule.record_view(byte_count, now_s)
+        self._timeline.set_coordinator_time(view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s)
+        failure = self._get_upload_failure()
+        self.view, self.is_online, self.last_error = decoded_view, True, None if failure is None else failure.error
+        if (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:
+            self.last_error = f"the coordinator lacks {lost_count} acknowledged increments, and refused them again"
+
+    def _report_error(self, request: Request, reason: str) -> None:
+        self.last_error = f"POST {request.replica_url.rstrip('/')}{request.path}: {reason[:MAX_ERROR_LENGTH]}"
+
+
+def _check_view_includes(acknowledgement: messages.Acknowledgement, view: View, ledger: messages.Ledger) -> None:
+    if view.version < acknowledgement.merged_version or ledger.merged_sequence < acknowledgement.sequence:
+        raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {acknowledgement.sequence}")
+
+
+def _decode_refusal(status: int, body: bytes) -> Refusal:
+    try:
+        return decode_message(body, Refusal)
+    except ProtocolError:
+        raise ProtocolError(f"unexpected HTTP status {status}") from None

@@ -1,0 +1,1 @@
+"""A checkout terminal's client of the agent."""

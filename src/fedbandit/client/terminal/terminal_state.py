@@ -1,0 +1,155 @@
+"""What a terminal keeps across a restart: the agent's last ranking, and the reports that the agent may lack."""
+
+import sqlite3
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedbandit.client.agent import api
+from fedbandit.client.terminal.report_queue import ReportQueue
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ConfigurationError, ProtocolError
+
+RANKING_SAVE_INTERVAL_S = 60.0
+"""For a ranking whose only change is in its durations."""
+LOAD_RETRY_DELAYS_S = (0.05, 0.25)
+
+_WRITE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR_WRITE)
+_SCHEMA = """
+PRAGMA locking_mode = EXCLUSIVE;
+BEGIN EXCLUSIVE;
+CREATE TABLE IF NOT EXISTS terminal (state BLOB);
+CREATE TABLE IF NOT EXISTS reports (number INTEGER PRIMARY KEY, report BLOB);
+COMMIT;
+"""
+
+
+class SavedRanking(msgspec.Struct, frozen=True):
+    ranking: api.Ranking
+    ranking_unix_time_s: float
+    reports: list[api.Report] = []
+    """Format version 1 kept the queue here."""
+    format_version: Literal[1, 2] = 2
+    measured_age_s: float = 0.0
+    """The part of the ranking's age that terminals measured while they ran, up to this save."""
+    terminal_id: Annotated[str, msgspec.Meta(pattern=rf"\A{api.TERMINAL_ID_PATTERN.pattern}\Z")] | None = None
+
+    def is_equivalent(self, other: "SavedRanking") -> bool:
+        """Ignore the durations in the ranking, which change at every refresh. A changed end is a new revision."""
+        return (
+            abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < RANKING_SAVE_INTERVAL_S
+            and self.measured_age_s - other.measured_age_s < RANKING_SAVE_INTERVAL_S
+            and (self.format_version, self.terminal_id) == (other.format_version, other.terminal_id)
+            and self.ranking.store_tag == other.ranking.store_tag
+            and self.ranking.has_same_revision(other.ranking)
+            and self.ranking.has_same_limits(other.ranking)
+            and [offer.offer_id for offer in self.ranking.offers] == [offer.offer_id for offer in other.ranking.offers]
+        )
+
+
+EMPTY_RANKING = SavedRanking(api.Ranking([], None, None), 0.0)
+
+
+class TerminalStateFile:
+    """A SQLite file, locked while it is open. A storage fault sets `error` and never stops the terminal."""
+
+    def __init__(self, path: Path) -> None:
+        self.ranking = EMPTY_RANKING
+        """As last loaded or saved."""
+        self.queue = ReportQueue(0, ())
+        self.error: str | None = None
+        self._path = path.absolute()
+        self._saved_numbers = range(0)
+        self._is_writable = True
+        self._inode: int | None = None
+        try:
+            self._connection = self._open_connection_with_retries()
+        except (OSError, sqlite3.Error) as error:
+            raise ConfigurationError(f"cannot open state_path {path}: {error}") from error
+        try:
+            self._load_state_with_retries()
+        except (OSError, sqlite3.Error, ProtocolError, TypeError, UnicodeDecodeError) as error:
+            if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
+                self._connection.close()
+                raise ConfigurationError(f"state_path {path} is in use by another TerminalClient") from error
+            if getattr(error, "sqlite_errorcode", None) in _WRITE_ERROR_CODES and not path.stat().st_size:
+                self.error = f"cannot write {path}: {error}"
+                return
+            self._is_writable = False
+            self.error = f"cannot read {path}, so nothing is saved; move it away and restart the terminal: {error}"
+
+    def save_state(self, ranking: SavedRanking) -> None:
+        """Write `ranking` if it has changed, and the changes of `queue`."""
+        if not self._is_writable or not self._check_inode():
+            return
+        numbers, new_reports = self.queue.get_changes(self._saved_numbers)
+        if self.error is None and numbers == self._saved_numbers and ranking.is_equivalent(self.ranking):
+            return
+        try:
+            if self.error is not None:  # A connection that was opened on a read-only disk stays read-only.
+                self._connection.close()
+                self._connection = self._open_connection()
+                self._connection.executescript(_SCHEMA)
+            with self._connection as connection:
+                if ranking.is_equivalent(self.ranking):
+                    ranking = self.ranking
+                else:
+                    connection.execute("REPLACE INTO terminal (rowid, state) VALUES (1, ?)", [encode_message(ranking)])
+                connection.execute("DELETE FROM reports WHERE number < ?", [numbers.start])
+                rows = ((number, encode_message(report)) for number, report in new_reports.items())
+                connection.executemany("REPLACE INTO reports VALUES (?, ?)", rows)
+        except (OSError, sqlite3.Error) as error:
+            self.error = f"cannot write {self._path}: {error}"
+        else:
+            self.ranking, self._saved_numbers, self.error = ranking, numbers, None
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def _check_inode(self) -> bool:
+        """Writes to an unlinked file succeed but are lost. A deleted file is written anew, but not a replaced one."""
+        try:
+            if self._path.stat().st_ino == self._inode:
+                return True
+            self.error = f"{self._path} was replaced, so nothing is saved; delete it or restart the terminal"
+        except FileNotFoundError:
+            self.ranking, self._saved_numbers, self.error = EMPTY_RANKING, range(0), f"{self._path} was deleted"
+            return True
+        except OSError as error:
+            self.error = f"cannot write {self._path}: {error}"
+        return False
+
+    def _open_connection(self) -> sqlite3.Connection:
+        if not self._path.exists():  # Closing a second descriptor would release this process's lock on the file.
+            self._path.touch(mode=0o600)
+        self._inode = self._path.stat().st_ino
+        return sqlite3.connect(self._path, timeout=0, check_same_thread=False)
+
+    def _open_connection_with_retries(self) -> sqlite3.Connection:
+        for delay_s in LOAD_RETRY_DELAYS_S:
+            with suppress(OSError, sqlite3.Error):
+                return self._open_connection()
+            time.sleep(delay_s)
+        return self._open_connection()
+
+    def _load_state_with_retries(self) -> None:
+        """SQLite reports some I/O errors as damage, so each `sqlite3.Error` is retried."""
+        for delay_s in LOAD_RETRY_DELAYS_S:
+            with suppress(sqlite3.Error):
+                return self._load_state()
+            self._connection.close()
+            time.sleep(delay_s)
+            self._connection = self._open_connection()
+        self._load_state()
+
+    def _load_state(self) -> None:
+        self._connection.executescript(_SCHEMA)
+        if row := self._connection.execute("SELECT CAST(state AS BLOB) FROM terminal").fetchone():
+            self.ranking = decode_message(row[0], SavedRanking)
+        rows = self._connection.execute("SELECT number, CAST(report AS BLOB) FROM reports ORDER BY number").fetchall()
+        self._saved_numbers = range(rows[0][0], rows[0][0] + len(rows)) if rows else range(0)
+        reports = [decode_message(report, api.Report) for _, report in rows]
+        self.queue = ReportQueue(self._saved_numbers.start, reports + self.ranking.reports)

@@ -1,0 +1,1 @@
+"""Runs the estimator on the leader, and publishes its results."""

@@ -1,0 +1,131 @@
+"""On the leader, runs the estimator in a child process and logs its results.
+
+Invariant: nothing waits for the estimator. While it fails or hangs, views keep the last estimates, and the log says so.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+
+from fedbandit.coordinator.estimates.estimation_job import EstimationResult, JobBuilder
+from fedbandit.coordinator.state.commands import ReportEstimatorFailure
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.machine import CoordinatorMachine
+from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.log import LogUnavailableError
+from fedbandit.server.channel import Channel
+from fedbandit.server.children import run_child
+
+logger = logging.getLogger(__name__)
+
+ESTIMATOR_NAME = "fedbandit.coordinator.estimates.estimator_process:run_estimator"
+ACTIVE_INTERVAL_MS = 1_000
+IDLE_INTERVAL_MS = 60_000
+IDLE_INTERVAL_PER_DISTANCE = 0.1
+POLL_INTERVAL_S = 0.05
+MAX_DUTY_CYCLE = 0.5
+MAX_JOB_DELAY_S = 10.0
+MAX_LOGGED_BYTES_PER_S = 1_000_000
+SLOW_JOB_S = 120.0
+JOB_TIMEOUT_S = 600.0
+RESTART_DELAY_S = 5.0
+TRANSFER_INTERVAL_S = 600.0
+"""A replica whose estimator fails gives up the leadership at most this often, because the others' may fail too."""
+
+
+def is_estimator_needed(state: CoordinatorState) -> bool:
+    return bool(state.accounts and state.catalogue.offers)
+
+
+def is_estimation_due(state: CoordinatorState) -> bool:
+    basis = state.estimation_basis
+    if state.logged_time.is_provisional or not is_estimator_needed(state):
+        return False
+    if state.change_count != basis.change_count or state.estimator_error:
+        return True
+    elapsed_ms = state.time_ms - basis.time_ms
+    if elapsed_ms < ACTIVE_INTERVAL_MS:
+        return False
+    return state.merged_count != basis.merged_count or elapsed_ms >= _get_idle_interval_ms(state)
+
+
+def _get_idle_interval_ms(state: CoordinatorState) -> float:
+    """Demand changes quickly around an offer's start, also without new evidence."""
+    catalogue = state.catalogue
+    starts_s = {max(offer.start_s, catalogue.campaign_start_s) for offer in catalogue.offers}
+    distance_ms = min(abs(state.time_ms - 1000 * start_s) for start_s in starts_s)
+    return min(IDLE_INTERVAL_MS, IDLE_INTERVAL_PER_DISTANCE * distance_ms)
+
+
+async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool) -> None:
+    failed_basis, next_transfer_s = None, -math.inf
+    while True:
+        await group_commit.wait_for_leadership()
+        results: asyncio.Queue[EstimationResult] = asyncio.Queue()
+        channel = Channel(EstimationResult, results.put_nowait)
+        try:
+            async with run_child(ESTIMATOR_NAME, None, channel):
+                jobs = asyncio.create_task(_run_jobs(group_commit, JobBuilder(has_aggregator), channel, results))
+                await _wait_for_jobs(jobs, channel)
+        except OSError as error:
+            logger.error("the estimator failed, and restarts in %s s: %r", RESTART_DELAY_S, error)
+            basis = group_commit.replicated.machine.state.estimation_basis
+            if basis == failed_basis:  # The last restart has not helped.
+                await _report_failure(group_commit, str(error) or "the estimator timed out")
+                if time.monotonic() >= next_transfer_s:
+                    next_transfer_s = time.monotonic() + TRANSFER_INTERVAL_S
+                    with contextlib.suppress(LogUnavailableError):
+                        await group_commit.log.transfer_leadership()
+            failed_basis = basis
+            await asyncio.sleep(RESTART_DELAY_S)
+
+
+async def _report_failure(group_commit: GroupCommit[CoordinatorMachine], message: str) -> None:
+    if group_commit.is_leading and message != group_commit.replicated.machine.state.estimator_error:
+        with contextlib.suppress(LogUnavailableError):
+            await group_commit.commit(ReportEstimatorFailure(message))
+
+
+async def _wait_for_jobs(jobs: asyncio.Task[None], channel: Channel) -> None:
+    """Raise if `channel` closes first. A `TaskGroup` would drop a cancellation that coincides with that error."""
+    closing = asyncio.create_task(channel.closed.wait())
+    try:
+        await asyncio.wait((jobs, closing), return_when=asyncio.FIRST_COMPLETED)
+        if not jobs.done():
+            raise ChildProcessError("the estimator process exited")
+        jobs.result()
+    finally:
+        jobs.cancel()
+        closing.cancel()
+
+
+async def _run_jobs(
+    group_commit: GroupCommit[CoordinatorMachine],
+    builder: JobBuilder,
+    channel: Channel,
+    results: asyncio.Queue[EstimationResult],
+) -> None:
+    """Return when this replica stops leading, or the epoch changes."""
+    machine = group_commit.replicated.machine
+    epoch = machine.state.version.epoch
+    while group_commit.is_leading and machine.state.version.epoch == epoch:
+        if not is_estimation_due(machine.state):
+            await asyncio.sleep(POLL_INTERVAL_S)
+            continue
+        channel.send(builder.build_job(machine.state))
+        try:
+            async with asyncio.timeout(SLOW_JOB_S):
+                result = await results.get()
+        except TimeoutError:
+            await _report_failure(group_commit, f"a run of the estimator takes more than {SLOW_JOB_S:.0f} s")
+            async with asyncio.timeout(JOB_TIMEOUT_S - SLOW_JOB_S):
+                result = await results.get()
+        if machine.state.version.epoch == epoch:
+            with contextlib.suppress(LogUnavailableError):
+                await group_commit.commit(result.command)
+        logged_bytes = sum(len(segment.estimates) for segment in result.command.segments or ())
+        logged_bytes += sum(len(summary.cells) for summary in result.command.summaries.values())
+        delay_s = max(result.cpu_time_s * (1 / MAX_DUTY_CYCLE - 1), logged_bytes / MAX_LOGGED_BYTES_PER_S)
+        await asyncio.sleep(min(delay_s, MAX_JOB_DELAY_S))

@@ -1,0 +1,1 @@
+"""An operator's changes: their types, their checks and their application."""

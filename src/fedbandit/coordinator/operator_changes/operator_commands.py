@@ -1,0 +1,372 @@
+"""Applies an operator's change: `plan_change` validates all of it without mutating, and only then is it written."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TypeVar, assert_never
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict, record_stripes
+from fedbandit.coordinator.operator_changes.changes import (
+    Change,
+    ChangeReceipt,
+    ChangeSummary,
+    Enrolment,
+    compute_change_digest,
+)
+from fedbandit.coordinator.restore.late_settings import record_writes
+from fedbandit.coordinator.state.accounts import Account, AccountRecovery
+from fedbandit.coordinator.state.commands import ApplyChange
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.protocol.catalogue import Catalogue, Offer, SegmentLimit
+from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
+
+RETAINED_OUTCOME_COUNT = 1_000
+RETAINED_SEGMENT_LIMIT_COUNT = 16
+MAX_SEGMENT_NAME_COUNT = 2**16
+"""With those that are empty now. The evidence table has 16 bits for a segment's index."""
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Plan:
+    """The values that a change replaces or adds."""
+
+    summary: ChangeSummary
+    accounts: Sequence[Account] = ()
+    catalogue: Catalogue | None = None
+    admin_token_hash: bytes | None = None
+    holdout_offer_ids: tuple[str, ...] | None = None
+    aggregator_keys: tuple[str, ...] | None = None
+
+
+def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, limits_empty_segments: bool) -> None:
+    """Record the outcome of an authorized command in `state.change_outcomes`, unless it is there or conflicts.
+
+    `limits_empty_segments` is the rule of log format 2, in which they counted towards `MAX_SEGMENT_COUNT`.
+    """
+    if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
+        return
+    if has_conflict(state, command):
+        return
+    previous_catalogue = state.catalogue
+    try:
+        if limits_empty_segments and isinstance(command.change, changes.UpsertStores):
+            names = state.segments.keys() | {enrolment.segment for enrolment in command.change.stores}
+            _check_limit("segments", len(names), MAX_SEGMENT_COUNT)
+        summary = apply_change(state, command.change, command.keeps_period_start)
+    except InputError as error:
+        record_outcome(state, command.command_id, str(error), None)
+    else:
+        record_stripes(state, command.change, previous_catalogue)
+        position = changes.ChangePosition(state.version.epoch, state.change_count)
+        record_writes(state, command.change, previous_catalogue, position)
+        digest = compute_change_digest(command.change)
+        receipt = ChangeReceipt(*position, state.time_ms, digest)
+        record_outcome(state, command.command_id, summary, receipt)
+
+
+def record_outcome(
+    state: CoordinatorState, command_id: str, outcome: ChangeSummary | str, receipt: ChangeReceipt | None
+) -> None:
+    state.change_outcomes[command_id] = outcome
+    if receipt is not None:
+        state.change_receipts[command_id] = receipt
+    if len(state.change_outcomes) > RETAINED_OUTCOME_COUNT:
+        oldest_id = next(iter(state.change_outcomes))
+        del state.change_outcomes[oldest_id]
+        state.change_receipts.pop(oldest_id, None)
+
+
+def apply_change(state: CoordinatorState, change: Change, keeps_period_start: bool = True) -> ChangeSummary:
+    plan = plan_change(state, change, keeps_period_start)
+    write_plan(state, plan)
+    state.change_count += 1
+    return plan.summary
+
+
+def write_plan(state: CoordinatorState, plan: Plan) -> None:
+    _clear_confirmations(state, plan)
+    is_served_differently = plan.holdout_offer_ids is not None
+    if plan.holdout_offer_ids is not None:
+        state.holdout_offer_ids = plan.holdout_offer_ids
+    has_segment_offers = any(offer.segments for offer in state.catalogue.offers)
+    for account in plan.accounts:
+        if previous := state.accounts.get(account.store_id):
+            state.segments[previous.segment].store_count -= 1
+            is_served_differently |= has_segment_offers and previous.segment != account.segment
+        state.accounts[account.store_id] = _record_history(state, previous, account)
+        state.ensure_segment(account.segment).store_count += 1
+    if plan.catalogue is not None and plan.catalogue != state.catalogue:
+        state.offer_numbers.update((offer.offer_id, offer.number) for offer in plan.catalogue.offers)
+        _record_segment_limits(state, plan.catalogue)
+        state.catalogue, is_served_differently = plan.catalogue, True
+    if is_served_differently:
+        state.store_catalogues = {}
+        state.catalogue_revision += 1
+    if plan.admin_token_hash is not None:
+        state.admin_token_hash = plan.admin_token_hash
+    if plan.aggregator_keys is not None:
+        state.aggregation.set_aggregator_keys(plan.aggregator_keys)
+    state.settings_revision += 1
+
+
+def _clear_confirmations(state: CoordinatorState, plan: Plan) -> None:
+    """A store can receive the result of `plan` unreported, and a later change can restore the confirmed tag."""
+    old, new = state.catalogue, plan.catalogue or state.catalogue
+    offers = set(old.offers) ^ set(new.offers)
+    segments = {name for names in {offer.segments for offer in offers} for name in names or state.segments}
+    if (old.limits_offers or new.limits_offers) and replace(old, offers=()) != replace(new, offers=()):
+        segments = set(state.segments)
+    has_other_fixed_offers = plan.holdout_offer_ids not in (None, state.holdout_offer_ids)
+    accounts = state.accounts.values() if segments or has_other_fixed_offers else ()
+    affected = [each for each in accounts if each.segment in segments or (has_other_fixed_offers and each.is_holdout)]
+    has_segment_offers = any(offer.segments for offer in old.offers)
+    for account in plan.accounts:
+        previous = state.accounts.get(account.store_id, account)
+        if previous.is_holdout != account.is_holdout or (has_segment_offers and previous.segment != account.segment):
+            affected.append(account)
+    for account in affected:
+        if (contact := state.contacts.get(account.store_id)) and contact.catalogue_tag:
+            state.contacts[account.store_id] = replace(contact, catalogue_tag=b"")
+
+
+def _record_segment_limits(state: CoordinatorState, catalogue: Catalogue) -> None:
+    if not state.keeps_store_history:
+        return
+    new_terms = {offer.number: (offer.segments, offer.outcome_window_s) for offer in catalogue.offers}
+    for offer in state.catalogue.offers:
+        if (terms := (offer.segments, offer.outcome_window_s)) != new_terms.get(offer.number):
+            limits = (*state.past_segment_limits.get(offer.number, ()), SegmentLimit(state.time_ms, *terms))
+            state.past_segment_limits[offer.number] = limits[-RETAINED_SEGMENT_LIMIT_COUNT:]
+
+
+def _record_history(state: CoordinatorState, previous: Account | None, account: Account) -> Account:
+    if not state.keeps_store_history:
+        return account
+    if previous is None:
+        return replace(account, enrolment_ms=state.time_ms)
+    has_grant = previous.grants or (previous.recovery is not None and previous.recovery.highest_grant[0])
+    return account.add_past_segments([previous.segment] if has_grant else ())
+
+
+def plan_change(state: CoordinatorState, change: Change, keeps_period_start: bool = True) -> Plan:
+    """Return what `change` would write, or raise `InputError`."""
+    listed = {offer.offer_id: offer for offer in state.catalogue.offers}
+    match change:
+        case changes.UpsertStores():
+            return _plan_enrolments(state, change.stores, keeps_period_start)
+        case changes.SetStoreToken():
+            account = _get_existing(state.accounts, "store_id", change.store_id)
+            return _plan_accounts(state, [replace(account, token_hash=change.token_hash, previous_token_hash=None)])
+        case changes.RotateStoreTokens():
+            accounts = [_get_existing(state.accounts, "store_id", store_id) for store_id in change.token_hashes]
+            return _plan_accounts(state, list(map(_rotate_token, accounts, change.token_hashes.values())))
+        case changes.RevokePreviousTokens():
+            accounts = [account for account in state.accounts.values() if account.previous_token_hash]
+            return _plan_accounts(state, [replace(account, previous_token_hash=None) for account in accounts])
+        case changes.SetHoldout():
+            for offer_id in change.offer_ids:
+                _get_existing(listed, "offer_id", offer_id)
+            return _plan_holdout(state, change)
+        case changes.SetExcluded():
+            account = _get_existing(state.accounts, "store_id", change.store_id)
+            return _plan_accounts(state, [replace(account, is_excluded=change.is_excluded)])
+        case changes.ConfirmNewStores():
+            accounts = [_get_existing(state.accounts, "store_id", each) for each in dict.fromkeys(change.store_ids)]
+            return _plan_accounts(state, list(map(_confirm_new_store, accounts)))
+        case changes.SetBudgets():
+            accounts = [_get_existing(state.accounts, "store_id", each) for each in dict.fromkeys(change.store_ids)]
+            return _plan_accounts(state, [_set_budget(state, each, change, keeps_period_start) for each in accounts])
+        case changes.UpsertOffers():
+            _check_unique("offer_id", (offer.offer_id for offer in change.offers))
+            upserted = {offer.offer_id: offer for offer in change.offers}
+            return _plan_offers(state, change.offers, listed.keys() - upserted.keys() if change.retires_others else ())
+        case changes.UpdateOffers():
+            fields = {"is_paused": change.is_paused, "value": change.value}
+            updates = {name: value for name, value in fields.items() if value is not None}
+            offers = [_get_existing(listed, "offer_id", offer_id) for offer_id in dict.fromkeys(change.offer_ids)]
+            return _plan_offers(state, [replace(offer, **updates) for offer in offers], ())
+        case changes.RetireOffers():
+            for offer_id in change.offer_ids:
+                _get_existing(state.offer_numbers, "offer_id", offer_id)
+            return _plan_offers(state, (), change.offer_ids)
+        case changes.SetCampaign():
+            if change.end_s is not None and change.end_s <= change.start_s:
+                raise InputError(f"the campaign's end_s {change.end_s} is not after its start_s {change.start_s}")
+            period = {"campaign_start_s": change.start_s, "campaign_end_s": change.end_s}
+            catalogue = replace(state.catalogue, limits_offers=change.limits_offers, **period)
+            return Plan(_count_changes([(state.catalogue, catalogue)]), catalogue=catalogue)
+        case changes.SetAdminToken():
+            return Plan(
+                _count_changes([(state.admin_token_hash, change.token_hash)]), admin_token_hash=change.token_hash
+            )
+        case changes.SetAggregator():
+            return _plan_aggregator(state, change)
+        case _:
+            assert_never(change)
+
+
+def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment], keeps_period_start: bool) -> Plan:
+    _check_unique("store_id", (enrolment.store_id for enrolment in enrolments))
+    accounts = []
+    store_count = len(state.accounts)
+    for enrolment in enrolments:
+        if (account := state.accounts.get(enrolment.store_id)) is None:
+            accounts.append(_create_account(state, enrolment, store_count))
+            store_count += 1
+        else:
+            accounts.append(_update_account(state, account, enrolment, keeps_period_start))
+    _check_limit("stores", store_count, MAX_STORE_COUNT)
+    store_counts = Counter({name: segment.store_count for name, segment in state.segments.items()})
+    store_counts.update(item.segment for item in enrolments)
+    store_counts.subtract(
+        state.accounts[item.store_id].segment for item in enrolments if item.store_id in state.accounts
+    )
+    _check_limit("segments", len(+store_counts), MAX_SEGMENT_COUNT)
+    _check_limit("past and present segments", len(store_counts), MAX_SEGMENT_NAME_COUNT)
+    return _plan_accounts(state, accounts)
+
+
+def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int) -> Account:
+    if enrolment.token_hash is None or enrolment.period_limit is None:
+        raise InputError(f"store_id {enrolment.store_id!r} is new, so it needs token_hash and period_limit")
+    return Account(
+        enrolment.store_id,
+        index,
+        enrolment.segment,
+        enrolment.token_hash,
+        enrolment.period_limit,
+        enrolment.renewal_ms,
+        state.count_renewals(enrolment.renewal_ms),
+        recovery=AccountRecovery() if state.may_lack_stores else None,
+    )
+
+
+def _update_account(
+    state: CoordinatorState, account: Account, enrolment: Enrolment, keeps_period_start: bool
+) -> Account:
+    account = replace(account, segment=enrolment.segment)
+    if enrolment.token_hash not in (None, account.token_hash):
+        account = replace(account, token_hash=enrolment.token_hash, previous_token_hash=None)
+    if enrolment.period_limit is None:
+        return account
+    if keeps_period_start:
+        account = _set_renewal(state, account, enrolment.renewal_ms, keeps_period_start)
+    elif enrolment.renewal_ms != account.renewal_ms:
+        if account.lifetime_cost:
+            raise InputError(f"store_id {account.store_id!r} has spent budget, so its renewal period cannot change")
+        period_index = state.count_renewals(enrolment.renewal_ms)
+        account = replace(account, renewal_ms=enrolment.renewal_ms, period_index=period_index, period_offset=0)
+    return replace(account, period_limit=enrolment.period_limit)
+
+
+def _set_budget(
+    state: CoordinatorState, account: Account, change: changes.SetBudgets, keeps_period_start: bool
+) -> Account:
+    renewal_ms = account.renewal_ms if change.renewal_ms is None else change.renewal_ms or None
+    return replace(
+        _set_renewal(state, account, renewal_ms, keeps_period_start),
+        period_limit=account.period_limit if change.period_limit is None else change.period_limit,
+        max_increment_count=change.max_increment_count or account.max_increment_count,
+    )
+
+
+def _set_renewal(
+    state: CoordinatorState, account: Account, renewal_ms: int | None, keeps_period_start: bool
+) -> Account:
+    """The current period keeps its index, and ends at the next multiple of `renewal_ms` from its start."""
+    origin_ms = account.period_origin_ms
+    if keeps_period_start and account.renewal_ms and account.renewal_ms != renewal_ms:
+        origin_ms += state.count_renewals(account.renewal_ms, origin_ms) * account.renewal_ms
+    period_offset = state.get_period_index(account) - state.count_renewals(renewal_ms, origin_ms)
+    return replace(account, renewal_ms=renewal_ms, period_offset=period_offset, period_origin_ms=origin_ms)
+
+
+def _confirm_new_store(account: Account) -> Account:
+    if account.recovery is not None and account.recovery.highest_grant[0]:
+        raise InputError(f"store_id {account.store_id!r} is not new: it had a grant before the restore")
+    return replace(account, recovery=None)
+
+
+def _rotate_token(account: Account, token_hash: bytes) -> Account:
+    """A store that has not used the token of an earlier rotation keeps the one that it has."""
+    if account.token_hash in (None, token_hash):
+        return account
+    return replace(
+        account, token_hash=token_hash, previous_token_hash=account.previous_token_hash or account.token_hash
+    )
+
+
+def _plan_holdout(state: CoordinatorState, change: changes.SetHoldout) -> Plan:
+    store_ids = {_get_existing(state.accounts, "store_id", store_id).store_id for store_id in change.store_ids}
+    accounts = [
+        replace(account, is_holdout=not account.is_holdout)
+        for account in state.accounts.values()
+        if account.is_holdout != (account.store_id in store_ids)
+    ]
+    return Plan(ChangeSummary(updated_count=len(accounts)), accounts, holdout_offer_ids=change.offer_ids)
+
+
+def _plan_aggregator(state: CoordinatorState, change: changes.SetAggregator) -> Plan:
+    keys = state.aggregation.aggregator_keys or (state.aggregation.merged_key or change.previous_key or "unknown",)
+    if change.public_key == keys[-1]:
+        return Plan(ChangeSummary(unchanged_count=1))
+    if not state.aggregation.received_count and not state.aggregation.batch_count and len(keys) == 1:
+        keys = ()
+    elif change.public_key in keys:  # Its batches would be merged again.
+        raise InputError(
+            f"the chain has abandoned the aggregator with public_key {change.public_key}; create a new one"
+        )
+    elif not change.is_forced:
+        raise InputError(
+            f"stores have used the aggregator with public_key {keys[-1]}, so the chain cannot change to another "
+            "unless that one is lost; then add --replace"
+        )
+    return Plan(ChangeSummary(updated_count=1), aggregator_keys=(*keys, change.public_key))
+
+
+def _plan_accounts(state: CoordinatorState, accounts: Sequence[Account]) -> Plan:
+    return Plan(_count_changes((state.accounts.get(account.store_id), account) for account in accounts), accounts)
+
+
+def _plan_offers(state: CoordinatorState, upserted: Sequence[Offer], retired_ids: Iterable[str]) -> Plan:
+    listed = {offer.offer_id: offer for offer in state.catalogue.offers}
+    numbers = dict(state.offer_numbers)
+    numbered = [replace(offer, number=numbers.setdefault(offer.offer_id, len(numbers))) for offer in upserted]
+    summary = _count_changes((listed.get(offer.offer_id), offer) for offer in numbered)
+    listed.update((offer.offer_id, offer) for offer in numbered)
+    retired_count = sum(listed.pop(offer_id, None) is not None for offer_id in retired_ids)
+    _check_limit("offers", len(listed), MAX_OFFER_COUNT)
+    offers = tuple(sorted(listed.values(), key=lambda offer: offer.number))
+    return Plan(replace(summary, retired_count=retired_count), catalogue=replace(state.catalogue, offers=offers))
+
+
+def _count_changes(old_and_new: Iterable[tuple[T | None, T]]) -> ChangeSummary:
+    return ChangeSummary(
+        **Counter(
+            "added_count" if old is None else "unchanged_count" if old == new else "updated_count"
+            for old, new in old_and_new
+        )
+    )
+
+
+def _get_existing(items: Mapping[str, T], key_name: str, key: str) -> T:
+    if key not in items:
+        raise InputError(f"{key_name} {key!r} is unknown")
+    return items[key]
+
+
+def _check_unique(key_name: str, keys: Iterable[str]) -> None:
+    for key, count in Counter(keys).most_common(1):
+        if count > 1:
+            raise InputError(f"{key_name} {key!r} appears {count} times")
+
+
+def _check_limit(noun: str, count: int, limit: int) -> None:
+    if count > limit:
+        raise InputError(f"the change would make {count} {noun}, and the limit is {limit}")

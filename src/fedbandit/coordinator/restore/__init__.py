@@ -1,0 +1,1 @@
+"""Restores: the copies of the settings, and the first state of a new epoch."""

@@ -1,0 +1,15 @@
+"""The operator's record of one change, which a restore repeats if its backup lacks the change."""
+
+from typing import NamedTuple
+
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
+
+
+class ChangeRecord(NamedTuple):
+    command_id: str | None
+    """None in format 2, whose records count as confirmed until the cluster's position disproves them."""
+    position: ChangePosition
+    """The one in the receipt. Without `time_ms`, the earliest that the change can have."""
+    time_ms: int | None
+    is_confirmed: bool
+    change: Change

@@ -1,0 +1,132 @@
+"""Builds the genesis of a new epoch from a backup or a log, the copies of the settings and the operator's records.
+
+Invariants:
+- The epoch is higher than every epoch that any of them names.
+- A recorded change is repeated only if the cluster confirmed it and no copy includes it, and then at its logged time.
+"""
+
+import secrets
+from collections.abc import Container, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.operator_changes.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
+from fedbandit.coordinator.operator_changes.operator_commands import apply_change, record_outcome
+from fedbandit.coordinator.restore.change_record import ChangeRecord
+from fedbandit.coordinator.restore.epochs import merge_settings, record_reporter
+from fedbandit.coordinator.restore.late_settings import record_writes
+from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Recovery
+from fedbandit.coordinator.state.genesis import start_epoch
+from fedbandit.coordinator.state.logged_time import LoggedTime
+from fedbandit.protocol.errors import InputError
+
+MAX_EPOCH_STEP = 1_000
+
+
+@dataclass(frozen=True, kw_only=True)
+class RestoreSources:
+    settings: Sequence[Settings] = ()
+    records: Sequence[ChangeRecord] = ()
+    known_epoch: int = 0
+    """The highest that anything else names."""
+    reporter: tuple[str, int] | None = None
+    """This replica's name and the number of replicas, if `settings` has its own copy."""
+
+
+@dataclass
+class RestoreReport:
+    recovered_change_count: int = 0
+    missing_change_count: int = 0
+    """Changes that preceded a repeated one, and of which nothing is known."""
+    skipped: list[tuple[ChangeRecord, str]] = field(default_factory=list)
+    """Each with the reason."""
+    revoked_store_ids: list[str] = field(default_factory=list)
+    """The stores that may have uploaded after the source was written, and that have no token for a resend."""
+
+
+def restore_state(
+    state: CoordinatorState, sources: RestoreSources, unix_time_s: float, admin_token_hash: bytes | None = None
+) -> RestoreReport:
+    """`admin_token_hash` replaces the admin token, unless it is None."""
+    report, source_change_count = RestoreReport(), state.change_count
+    revoked_ids = {account.store_id for account in state.accounts.values() if account.token_hash is None}
+    epochs = [*(each.version.epoch for each in sources.settings), *(each.position.epoch for each in sources.records)]
+    known_epoch = max(state.version.epoch, sources.known_epoch, *epochs)
+    if unix_time_s < known_epoch - MAX_EPOCH_STEP:  # The clock cannot tell two restores from the same sources apart.
+        known_epoch += secrets.randbelow(MAX_EPOCH_STEP)
+    recovery = start_epoch(state, unix_time_s=max(unix_time_s, known_epoch + 1))
+    for settings in sources.settings:
+        merge_settings(state, recovery, settings)
+    last_change, change_counts = max(recovery.change_counts.items()), recovery.change_counts
+    state.change_count, state.stripe_positions = last_change[1], {}  # No command was planned in this epoch yet.
+    report.recovered_change_count = max(0, state.change_count - source_change_count)
+    for record in sorted(sources.records, key=lambda record: record.position):
+        if record.command_id in state.change_outcomes:
+            continue
+        if record.position <= last_change:
+            if record.time_ms is not None and record.position.number > change_counts.get(record.position.epoch, 0):
+                report.skipped.append((record, "a later epoch started without it, and has made other changes"))
+        elif record.is_confirmed:
+            _repeat_change(state, recovery, record, report)
+        else:
+            report.skipped.append((record, "its command was interrupted, so it may not have taken effect"))
+    if admin_token_hash is not None:
+        state.admin_token_hash, recovery.admin_token_epoch = admin_token_hash, state.version.epoch
+    if sources.reporter is not None:
+        record_reporter(state, recovery, *sources.reporter)
+    report.revoked_store_ids = [
+        account.store_id
+        for account in state.accounts.values()
+        if account.token_hash is None and (account.missing_count or account.store_id not in revoked_ids)
+    ]
+    return report
+
+
+def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRecord, report: RestoreReport) -> None:
+    (epoch, number), change, logged_time = record.position, record.change, state.logged_time
+    report.missing_change_count += max(0, number - state.change_count - 1)
+    if report.missing_change_count:
+        recovery.contiguous_counts = {epoch: recovery.change_counts.get(epoch, 0)} | recovery.contiguous_counts
+    is_replaced_token = isinstance(change, SetAdminToken) and epoch < recovery.admin_token_epoch
+    state.logged_time = LoggedTime(state.time_ms if record.time_ms is None else record.time_ms)
+    if isinstance(change, changes.UpdateOffers | changes.RetireOffers) and changes.is_recall(change):
+        record_writes(state, change, state.catalogue, record.position)  # A late copy can add the unknown offers.
+    try:
+        if not (is_replaced_token or isinstance(change, ConfirmNewStores)):  # That was true only of an earlier restore.
+            previous_catalogue, known_change = state.catalogue, _omit_unknown_ids(state, change)
+            summary = apply_change(state, known_change, record.command_id is not None)
+            record_writes(state, known_change, previous_catalogue, record.position)
+            report.recovered_change_count += 1
+            if record.command_id is not None:
+                receipt = ChangeReceipt(epoch, number, state.time_ms, changes.compute_change_digest(change))
+                record_outcome(state, record.command_id, summary, receipt)
+    except InputError as error:
+        report.skipped.append((record, str(error)))
+    state.logged_time, state.change_count = logged_time, number
+    recovery.change_counts = recovery.change_counts | {epoch: number}
+    if len(recovery.change_counts) == 1 and not report.missing_change_count:  # Otherwise an enrolment may be lost.
+        recovery.store_count = len(state.accounts)
+
+
+def _omit_unknown_ids(state: CoordinatorState, change: changes.Change) -> changes.Change:
+    """A store or an offer whose addition has no record must not cost the others their change."""
+
+    def filter_ids(ids: Iterable[str], known_ids: Container[str]) -> tuple[str, ...]:
+        return tuple(each for each in ids if each in known_ids)
+
+    accounts = state.accounts
+    if isinstance(change, changes.UpdateOffers | changes.RetireOffers | changes.SetHoldout):
+        listed_ids = {offer.offer_id for offer in state.catalogue.offers}
+        change = replace(change, offer_ids=filter_ids(change.offer_ids, listed_ids) or change.offer_ids)
+    if isinstance(change, changes.SetBudgets | changes.SetHoldout):
+        return replace(change, store_ids=filter_ids(change.store_ids, accounts))
+    if isinstance(change, changes.RotateStoreTokens):
+        return changes.RotateStoreTokens({key: value for key, value in change.token_hashes.items() if key in accounts})
+    if isinstance(change, changes.UpsertStores):
+        return changes.UpsertStores(
+            tuple(each for each in change.stores if each.token_hash or each.store_id in accounts)
+        )
+    return change

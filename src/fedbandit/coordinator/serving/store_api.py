@@ -1,0 +1,267 @@
+"""The store API without I/O: parses a request into a command, and answers it from the state."""
+
+import functools
+import itertools
+from typing import Any
+
+import msgspec
+
+from fedbandit.coordinator.state.accounts import Account, RetainedGrant
+from fedbandit.coordinator.state.commands import Merge, Resend, Reserve
+from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, CoordinatorState, Section
+from fedbandit.coordinator.state.logged_time import to_milliseconds
+from fedbandit.coordinator.state.uploads import (
+    UNAUTHENTICATED,
+    CheckResult,
+    authenticate_store,
+    check_merge,
+    check_resend,
+    check_reserve,
+)
+from fedbandit.protocol import messages
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.increment import Increment, compute_digest
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.view import Checksum, KnownSections, View, compute_checksum
+from fedbandit.server.http import RequestParser, Response, encode_refusal
+
+UPGRADE_REQUIRED = Refusal(
+    RefusalCode.NOT_FOUND,
+    "upgrade fedbandit in this store; until then it receives changes of the offers, but no estimates",
+    retry_after_s=120.0,
+)
+"""Answers an outdated store whose catalogue is current. The store shows it as `last_error`, and seals nothing."""
+UPGRADE_RESPONSE = encode_refusal(UPGRADE_REQUIRED)
+_VERSIONS_WITHOUT_FIXED_OFFERS = (messages.FIRST_CLIENT_VERSION, "0.2.0")
+_RELEASED_EMPTY_TOTALS = ((),) * 5
+_RELEASED_EMPTY_ESTIMATES = encode_message((0, _RELEASED_EMPTY_TOTALS, b""))
+
+
+class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
+    store_id: str
+    token_hash: bytes
+    command: Reserve | Merge | Resend | None
+    """None for a download."""
+    known: KnownSections | None
+    """None for a reservation, whose reply has no view."""
+    is_outdated: bool = False
+    """Whether the store cannot decode the model."""
+    client_version: str | None = None
+    """Only a download states it."""
+    hold: messages.Hold | None = None
+    held_s: float = 0.0
+    defers_estimates: bool = False
+    """Whether the reply has a new model only together with a new catalogue."""
+    is_budget_exhausted: bool | None = None
+    """Only a download states it."""
+
+
+def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
+    request = decode_message(body, messages.ViewRequest)
+    defers_estimates = request.hold is not None and request.hold.estimates_delay_s > request.hold.timeout_s
+    return StoreRequest(
+        request.store_id,
+        token_hash,
+        None,
+        request.known,
+        client_version=request.client_version,
+        hold=request.hold,
+        defers_estimates=defers_estimates,
+        is_budget_exhausted=request.is_budget_exhausted,
+    )
+
+
+def parse_reserve_request(token_hash: bytes, body: bytes) -> StoreRequest:
+    request = decode_message(body, messages.ReserveRequest)
+    command = Reserve(
+        request.store_id,
+        token_hash,
+        request.sequence,
+        request.digest,
+        request.cost,
+        request.period_index,
+        request.granted_epoch,
+        request.has_keyless,
+        waives_resend_limits=True,
+        limits_sequence=True,
+    )
+    return StoreRequest(request.store_id, token_hash, command, None)
+
+
+def parse_upload_request(token_hash: bytes, body: bytes) -> StoreRequest:
+    request = decode_message(body, messages.UploadRequest)
+    command = _parse_increment(request.store_id, token_hash, request.sealed_bytes, was_acknowledged=False)
+    return StoreRequest(request.store_id, token_hash, command, request.known)
+
+
+def parse_resend_request(token_hash: bytes, body: bytes) -> StoreRequest:
+    request = decode_message(body, messages.ResendRequest)
+    store_id, commands = request.store_id, []
+    for resent in request.increments:
+        merge = _parse_increment(
+            store_id, token_hash, resent.sealed_bytes, was_acknowledged=True, granted_epoch=resent.granted_epoch
+        )
+        reserve = Reserve(
+            store_id,
+            token_hash,
+            merge.sequence,
+            merge.digest,
+            merge.count_cost + merge.sum_cost,
+            resent.period_index,
+            resent.granted_epoch,
+            merge.keyless_count != 0,
+            waives_resend_limits=True,
+            limits_sequence=True,
+        )
+        commands.append((reserve, merge))
+    if any(earlier.sequence >= later.sequence for (earlier, _), (later, _) in itertools.pairwise(commands)):
+        raise ProtocolError("the sequence numbers of the increments are not ascending")
+    return StoreRequest(store_id, token_hash, Resend(tuple(commands), stops_at_conflict=True), request.known)
+
+
+def _parse_increment(
+    store_id: str, token_hash: bytes, sealed_bytes: bytes, *, was_acknowledged: bool, granted_epoch: int = 0
+) -> Merge:
+    increment = decode_message(sealed_bytes, Increment)
+    if increment.store_id != store_id:
+        raise ProtocolError(f"the increment's store_id {increment.store_id!r} differs from {store_id!r}")
+    return Merge(
+        store_id,
+        token_hash,
+        increment.sequence,
+        compute_digest(sealed_bytes),
+        increment.count_cost,
+        increment.sum_cost,
+        to_milliseconds(increment.evidence_start_s),
+        to_milliseconds(increment.evidence_end_s),
+        increment.checkouts_per_day,
+        increment.offer_ids,
+        increment.decision_counts,
+        increment.noised_values,
+        increment.envelope,
+        increment.keyless_count,
+        to_milliseconds(increment.wait_s),
+        increment.slot_id,
+        was_acknowledged,
+        None if increment.envelope else compute_checksum(increment.list_rows()).fingerprint,
+        granted_epoch,
+        corrects_time=was_acknowledged,
+    )
+
+
+def _parse_outdated_request(parse_request: RequestParser, token_hash: bytes, body: bytes) -> StoreRequest:
+    request: StoreRequest = parse_request(token_hash, body)
+    return msgspec.structs.replace(request, is_outdated=True, hold=None)
+
+
+PARSERS: dict[str, RequestParser] = {
+    messages.VIEW_PATH: parse_view_request,
+    messages.RESERVE_PATH: parse_reserve_request,
+    messages.UPLOAD_PATH: parse_upload_request,
+}
+PARSERS |= {
+    messages.OUTDATED_PATH_PREFIX + path.rpartition("/")[2]: functools.partial(_parse_outdated_request, parse_request)
+    for path, parse_request in PARSERS.items()
+}
+PARSERS[messages.RESEND_PATH] = parse_resend_request
+
+
+def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult | None:
+    """Check the request's command, as in `uploads`. Return None for a download or a resend that gets a reply."""
+    command = request.command
+    if type(command) is Reserve:
+        return check_reserve(state, command)
+    if type(command) is Merge:
+        return check_merge(state, command)
+    if isinstance(command, Resend):
+        results = check_resend(state, command)
+        if account := next((each for each in results if isinstance(each, Account)), None):
+            return account
+        return None if any(isinstance(each, RetainedGrant) or _is_superseded(each) for each in results) else results[0]
+    return None if authenticate_store(state, request.store_id, request.token_hash) else UNAUTHENTICATED
+
+
+def select_catalogue(state: CoordinatorState, account: Account, request: StoreRequest) -> Section:
+    """Return the catalogue in a format that the store decodes. An upload states no version, but its tag can show it."""
+    assert request.known is not None
+    section = state.get_store_catalogue(account, request.is_outdated, decodes_fixed_offers=True)
+    if request.client_version in (None, *_VERSIONS_WITHOUT_FIXED_OFFERS) and request.known.catalogue_tag != section.tag:
+        return state.get_store_catalogue(account, request.is_outdated)
+    return section
+
+
+def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float:
+    """Return for how long, from its arrival, a download may wait unless the state changes."""
+    account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
+    if request.hold is None or account is None or known is None:
+        return 0.0
+    if known.catalogue_tag != select_catalogue(state, account, request).tag:
+        return 0.0
+    if known.estimates_tag != _get_model(state, account).tag:
+        return min(request.hold.estimates_delay_s, request.hold.timeout_s)
+    return request.hold.timeout_s
+
+
+def answer_request(state: CoordinatorState, request: StoreRequest) -> Response | None:
+    """Return the response, or None if the request's command must be applied first."""
+    result = check_request(state, request)
+    if type(result) is Account:
+        return None
+    if type(result) is Refusal:
+        return encode_refusal(result)
+    account = state.accounts[request.store_id]
+    ledger = state.build_ledger(account)
+    reply: messages.Message
+    if isinstance(result, RetainedGrant):
+        if request.known is None:
+            reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
+        else:
+            reply = messages.UploadReply(_build_acknowledgement(result), _build_view(state, account, request), ledger)
+    elif isinstance(request.command, Resend):
+        results = check_resend(state, request.command)
+        acknowledgements = tuple(_build_acknowledgement(each) for each in results if isinstance(each, RetainedGrant))
+        digests = [merge.digest for _, merge in request.command.commands]
+        superseded_digests = tuple(itertools.compress(digests, map(_is_superseded, results)))
+        reply = messages.ResendReply(acknowledgements, superseded_digests, _build_view(state, account, request), ledger)
+    else:
+        view = _build_view(state, account, request)
+        if request.is_outdated and view.catalogue is None:
+            return UPGRADE_RESPONSE
+        reply = messages.ViewReply(view, ledger, request.held_s)
+    return Response(200, encode_message(reply))
+
+
+def _is_superseded(result: CheckResult) -> bool:
+    return isinstance(result, Refusal) and result.code is RefusalCode.SUPERSEDED
+
+
+def _build_acknowledgement(grant: RetainedGrant) -> messages.Acknowledgement:
+    assert grant.merged_version is not None
+    return messages.Acknowledgement(grant.sequence, grant.digest, grant.merged_version)
+
+
+def _get_model(state: CoordinatorState, account: Account) -> Section:
+    return EMPTY_ESTIMATES if account.is_holdout else state.segments[account.segment].estimates
+
+
+def _build_view(state: CoordinatorState, account: Account, request: StoreRequest) -> View:
+    known, segment = request.known, state.segments[account.segment]
+    assert known is not None
+    catalogue = select_catalogue(state, account, request)
+    model = _get_model(state, account)
+    is_deferred = request.defers_estimates and known.catalogue_tag == catalogue.tag
+    estimates = None if is_deferred or known.estimates_tag == model.tag else model.encoded
+    checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
+    for name in account.past_segments:
+        checksum = state.segments[name].checksum.add(Checksum(*checksum))
+    if request.is_outdated:  # It keeps the model that it has.
+        estimates, checksum = None if known.estimates_tag else _RELEASED_EMPTY_ESTIMATES, _RELEASED_EMPTY_TOTALS
+    return View(
+        state.version,
+        state.logged_time.time_ms / 1000,
+        None if known.catalogue_tag == catalogue.tag else catalogue.encoded,
+        estimates,
+        checksum,
+        state.logged_time.compute_disputed_lag_s(),
+    )

@@ -1,0 +1,301 @@
+"""The commands in the coordinator's log.
+
+Their fields have no constraints, except those of an operator's change: a committed command must decode on every
+replica, so input is validated before it is proposed.
+"""
+
+from typing import final
+
+import msgspec
+
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
+from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
+from fedbandit.protocol.sequence_ranges import SequenceRanges
+from fedbandit.protocol.view import TotalsRow, extract_released_model
+
+
+class LoggedCommand(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Fields are encoded by position, after a tag. Tags and positions are part of the stored format."""
+
+
+@final
+class Reserve(LoggedCommand, frozen=True, tag=1):
+    store_id: str
+    token_hash: bytes
+    sequence: int
+    digest: bytes
+    cost: int
+    period_index: int
+    granted_epoch: int
+    has_keyless: bool | None = None
+    """None in log format 2, whose reservations are all keyless and are replayed under that format's limits."""
+    waives_resend_limits: bool = False
+    """False before log format 4, whose resends are replayed under the limits and periods of new increments."""
+    limits_sequence: bool = False
+    """False before log format 4, which granted any higher `sequence`."""
+
+
+@final
+class Merge(LoggedCommand, frozen=True, tag=2):
+    """The fields of an `Increment`, and the digest of its sealed bytes."""
+
+    store_id: str
+    token_hash: bytes
+    sequence: int
+    digest: bytes
+    count_cost: int
+    sum_cost: int
+    evidence_start_ms: int
+    evidence_end_ms: int
+    checkouts_per_day: int
+    offer_ids: tuple[str, ...]
+    decision_counts: tuple[int, ...]
+    noised_values: bytes
+    envelope: bytes = b""
+    keyless_count: int | None = None
+    """None in log format 2, whose decisions all count as keyless."""
+    wait_ms: int = 0
+    slot_id: int = 0
+    was_acknowledged: bool = False
+    """By an earlier epoch, according to the store."""
+    fingerprint: int | None = None
+    """Of the rows' checksum, so that one worker computes it instead of every core. None in log format 2."""
+    granted_epoch: int = 0
+    """That of a `ResentIncrement`, otherwise 0."""
+    corrects_time: bool = False
+    """Whether `resend_times` applies. A resend that was logged without it keeps its limited time."""
+
+    @property
+    def keyless_share(self) -> float:
+        return 1.0 if self.keyless_count is None else self.keyless_count / (sum(self.decision_counts) or 1)
+
+    @property
+    def mean_wait_ms(self) -> int:
+        """From the middle of the decisions' time span to the seal. It is 0 before increment format 3."""
+        return 0 if self.keyless_count is None else self.wait_ms + (self.evidence_end_ms - self.evidence_start_ms) // 2
+
+
+class Resend(LoggedCommand, frozen=True, tag=11):
+    """Each pair is about one increment."""
+
+    commands: tuple[tuple[Reserve, Merge], ...]
+    stops_at_conflict: bool = False
+    """False in older logs, whose resends are replayed past a sequence number that was granted to other bytes."""
+
+
+class Tick(LoggedCommand, frozen=True, tag=3):
+    replica_name: str
+    replica_count: int
+    time_ms: int
+    contacted_store_ids: tuple[str, ...] = ()
+    """The stores to which the replica has sent a view since its last tick."""
+    catalogue_revision: int = 0
+    """Before log format 4, each of those views had at least this revision of the catalogue."""
+    first_used_tokens: dict[str, bytes] = {}
+    """By store ID, the hash of a new token that the store has used while its previous one was still valid."""
+    new_client_versions: dict[str, str] = {}
+    """By store ID, for the stores whose version differs from the logged one."""
+    is_leader: bool = False
+    new_catalogue_tags: dict[str, bytes] | None = None
+    """By store ID, where `Contact.catalogue_tag` differs from the logged one. None before log format 4."""
+    new_exhaustion_flags: dict[str, bool] = {}
+    """The same for `Contact.is_budget_exhausted`."""
+    clock_lead_ms: int = 0
+    """How far a single replica's wall clock has jumped beyond `time_ms`."""
+
+
+class SegmentEstimates(LoggedCommand, frozen=True):
+    segment: str
+    estimates: bytes
+    """The encoded model."""
+    cohort_rule: CohortRule = SINGLE_STORE_RULE
+
+
+class PublishEstimates(LoggedCommand, frozen=True, tag=9):
+    """Takes effect only if no other estimates were published since the estimator read the state."""
+
+    previous_revision: int
+    basis: "EstimationBasis"
+    segments: tuple[SegmentEstimates, ...] | None
+    """None keeps the published estimates."""
+    summaries: "dict[int, OfferSummary]" = {}
+    """By offer number. The other offers keep theirs."""
+    bucket_full_s: float = 0.0
+    """That of `PublicationPolicy`, after `segments`."""
+
+
+class ReportEstimatorFailure(LoggedCommand, frozen=True, tag=20):
+    """Holds until the next `PublishEstimates`."""
+
+    message: str
+
+
+class OfferBasis(LoggedCommand, frozen=True):
+    """The rows of one offer that the estimator read."""
+
+    row_count: int = 0
+    segment_checksum: int = 0
+    """Of the segments that have stores, and of each row's store and segment. 0 without rows."""
+    eviction_count: int = 0
+    excluded_row_count: int = 0
+    """The offer's other rows in the table."""
+    exclusion_checksum: int = 0
+    """Of the indexes of all excluded stores."""
+
+
+class OfferSummary(LoggedCommand, frozen=True):
+    """What the reports show about one offer."""
+
+    evidence_time_ms: int | None = None
+    """Of its newest trusted row. None if its rates are only the prior."""
+    cells: bytes = b""
+    """`offer_summaries.CELL_DTYPE` for each segment."""
+    basis: OfferBasis = OfferBasis()
+    delay_log_sd: float = 0.0
+
+
+class EstimationBasis(LoggedCommand, frozen=True):
+    """What the state held when the estimator read it."""
+
+    time_ms: int = 0
+    merged_count: int = 0
+    change_count: int = 0
+
+
+class PublishReleasedEstimates(LoggedCommand, frozen=True, tag=4):
+    """`PublishEstimates` in log format 2."""
+
+    previous_revision: int
+    basis: EstimationBasis
+    segments: tuple[tuple[str, bytes, msgspec.Raw, CohortRule], ...]
+
+    def migrate_command(self) -> PublishEstimates:
+        segments = (SegmentEstimates(name, extract_released_model(data), rule) for name, data, _, rule in self.segments)
+        return PublishEstimates(self.previous_revision, self.basis, tuple(segments))
+
+
+class RecordEstimates(LoggedCommand, frozen=True, tag=10):
+    """A point of the dashboard's history."""
+
+    time_ms: int
+    values: dict[str, dict[int, float]]
+    """For each segment, and for the chain under "", the leading offers' values per checkout by offer number."""
+
+
+class ApplyChange(LoggedCommand, frozen=True, tag=5):
+    command_id: str
+    """Chosen by the operator's client, so that a request that it repeats is applied once."""
+    admin_token_hash: bytes
+    change: Change
+    keeps_period_start: bool = False
+    """False before log format 4, which counted a new renewal period from the chain's creation."""
+    base_position: ChangePosition | None = None
+    """The last change before the operator read the state. None applies `change` at any position."""
+    is_retry: bool = False
+    """Whether an earlier attempt had a conflict."""
+
+
+class ReportSettings(LoggedCommand, frozen=True, tag=13):
+    """A replica's copy of the settings of another epoch."""
+
+    replica_name: str
+    replica_count: int
+    settings: Settings
+    counts_filled_gap: bool = False
+    """Whether a copy that only fills a gap between repeated changes raises `change_count`."""
+
+
+class CloseCohorts(LoggedCommand, frozen=True, tag=6):
+    """Fixes the members of the next batch, as the digests of pending increments."""
+
+    batch_number: int
+    cohorts: tuple[tuple[bytes, ...], ...]
+
+
+class CohortRow(LoggedCommand, frozen=True):
+    """The public facts about one offer of a cohort. See `EVIDENCE_COLUMNS`."""
+
+    offer_id: str
+    increment_count: int
+    decision_count: int
+    store_index: int
+    sequence: int
+    """Unused since log format 3."""
+    time_ms: int
+    checkouts_per_day: int
+    effective_store_count: float
+    noise_variance_factor: float
+    slot_id: int = 0
+    wait_ms: int = 0
+    """From `time_ms` to the seal."""
+    keyless_share: float = 1.0
+
+
+class Cohort(LoggedCommand, frozen=True):
+    segment: str
+    is_excluded: bool
+    digests: tuple[bytes, ...]
+    count_cost: int
+    sum_cost: int
+    rows: tuple[CohortRow, ...]
+    values: bytes
+    """The count and the sum of each row, with the coordinator's noise. They are still masked in a memo."""
+    is_out_of_range: bool = False
+
+
+class MergeCohorts(LoggedCommand, frozen=True, tag=7):
+    batch_number: int
+    cohorts: tuple[Cohort, ...]
+    memo_id: bytes
+    previous_memo_id: bytes
+    checkpoint: dict[str, list[TotalsRow]] | None = None
+    """`Aggregation.totals` before this batch."""
+    rejects_out_of_range: bool = False
+    """False before log format 4, which acknowledged the members of an out-of-range cohort."""
+    aggregator_key: str = ""
+    """The public key of the aggregator that holds the batch. Empty before log format 4."""
+
+
+class RecordDeletedSequences(LoggedCommand, frozen=True, tag=21):
+    """A page of the members of the batches that the aggregator deleted. An empty one follows the last."""
+
+    batch_number: int
+    first_store_index: int
+    sequences: dict[str, SequenceRanges]
+    aggregator_key: str = ""
+
+
+class FinishReplay(LoggedCommand, frozen=True, tag=12):
+    """The aggregator did not have this batch at some time during the current epoch."""
+
+    batch_number: int
+    aggregator_key: str = ""
+
+
+class DropIncrements(LoggedCommand, frozen=True, tag=8):
+    """The aggregator refused the batch, because these increments are used, do not open or have expired."""
+
+    batch_number: int
+    used_digests: tuple[bytes, ...]
+    invalid_digests: tuple[bytes, ...]
+    aggregator_key: str = ""
+
+
+Command = (
+    Reserve
+    | Merge
+    | Tick
+    | PublishEstimates
+    | ApplyChange
+    | CloseCohorts
+    | MergeCohorts
+    | DropIncrements
+    | PublishReleasedEstimates
+    | RecordEstimates
+    | Resend
+    | FinishReplay
+    | RecordDeletedSequences
+    | ReportSettings
+    | ReportEstimatorFailure
+)

@@ -1,0 +1,414 @@
+"""The coordinator's replicated state.
+
+Invariant: its size depends on the numbers of stores, offers and segments, never on the length of the log.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from fedbandit.coordinator.estimates.estimate_history import EstimateHistory
+from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
+from fedbandit.coordinator.state import evidence
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.commands import EstimationBasis, Merge, OfferSummary
+from fedbandit.coordinator.state.logged_time import LoggedTime
+from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
+from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
+from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.messages import Ledger
+from fedbandit.protocol.sequence_ranges import SequenceRanges
+from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, TotalsRow, ViewVersion, compute_checksum, compute_tag
+
+
+@dataclass(frozen=True, slots=True)
+class Section:
+    """An encoded part of a view, which is sent only to stores that do not hold its tag."""
+
+    encoded: bytes
+    tag: bytes
+
+    @classmethod
+    def from_bytes(cls, encoded: bytes) -> "Section":
+        return cls(encoded, compute_tag(encoded))
+
+
+EMPTY_ESTIMATES = Section.from_bytes(b"")
+MAX_SEQUENCE_BOUND = 2**30
+_FOUR_ENTRY_MAP_HEADER = b"\x84"
+
+
+def _encode_released_catalogue(catalogue: Catalogue, epoch: int) -> bytes:
+    """Release 0.1.0 refuses unknown fields, and gets a view, which shows it a new epoch, only with a new catalogue.
+
+    The MessagePack map therefore starts with `epoch` under a key that it repeats. The last value of a key counts.
+    """
+    offers = catalogue.convert_for_first_release().offers
+    start_s, end_s = catalogue.campaign_start_s, catalogue.campaign_end_s
+    items = ("campaign_end_s", epoch % 2**31, "offers", offers, "campaign_start_s", start_s, "campaign_end_s", end_s)
+    return _FOUR_ENTRY_MAP_HEADER + b"".join(map(encode_message, items))
+
+
+def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> None:
+    for offer_id, increment_count, decision_count, noised_count, noised_sum in rows:
+        _, increments, decisions, count, total = totals.get(offer_id, ("", 0, 0, 0, 0))
+        totals[offer_id] = (
+            offer_id,
+            increments + increment_count,
+            decisions + decision_count,
+            count + noised_count,
+            total + noised_sum,
+        )
+
+
+@dataclass(slots=True)
+class Segment:
+    index: int
+    estimates: Section = EMPTY_ESTIMATES
+    flushed_totals: dict[str, TotalsRow] = field(default_factory=dict)
+    """See `CoordinatorState.get_totals`."""
+    row_count: int = 0
+    fingerprint: int = 0
+    store_count: int = 0
+    """A segment without stores keeps only its totals."""
+
+    @property
+    def checksum(self) -> Checksum:
+        return Checksum(self.row_count, self.fingerprint)
+
+    def add_checksum(self, row_count: int, fingerprint: int) -> None:
+        self.row_count += row_count
+        self.fingerprint = (self.fingerprint + fingerprint) % CHECKSUM_MODULUS
+
+    def add_rows(self, rows: Sequence[TotalsRow]) -> None:
+        add_to_totals(self.flushed_totals, rows)
+        self.add_checksum(*compute_checksum(rows))
+
+
+class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The last view that any replica sent to a store."""
+
+    time_ms: int
+    catalogue_revision: int
+    """Read only while `catalogue_tag` is None."""
+    client_version: str | None = None
+    first_time_ms: int = 0
+    """Of the first view, or 0 if that was before log format 4."""
+    catalogue_tag: bytes | None = None
+    """Of the catalogue that the store has confirmed. Empty while a reply with another one is unconfirmed."""
+    is_budget_exhausted: bool = False
+    """According to the store's last download."""
+
+
+class PendingIncrement(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    merge: Merge
+    received_ms: int
+    evidence_ms: int
+
+
+class Aggregation(msgspec.Struct):
+    """Masked increments, from their upload until their cohort is merged."""
+
+    pending: dict[bytes, PendingIncrement] = {}
+    """By digest, oldest first."""
+    closed_cohorts: tuple[tuple[bytes, ...], ...] = ()
+    """The digests in batch `batch_count + 1`, once it is closed."""
+    batch_count: int = 0
+    last_memo_id: bytes = b""
+    """Identifies the draw of the coordinator's noise in batch `batch_count`."""
+    received_count: int = 0
+    out_of_range_cohort_count: int = msgspec.field(default=0, name="spoiled_cohort_count")  # Its key in snapshots.
+    cohort_rules: dict[str, CohortRule] = {}
+    totals: dict[str, dict[str, TotalsRow]] | None = None
+    """The part of each segment's totals from the first checkpoint's batch and all later ones. None before it."""
+    row_count_since_checkpoint: int = 0
+    merged_epoch: int = 0
+    """The last epoch that added to `totals`."""
+    replayed_epoch: int = 0
+    """The last epoch that has merged every batch of the earlier ones."""
+    unclaimed_digests: dict[bytes, bool] = {}
+    """The members of replayed batches that their stores have not sent again, and whether the totals include each."""
+    unclaimed_segments: dict[bytes, str] = {}
+    """The segment of each one's cohort."""
+    unclaimed_evidence: dict[bytes, bytes] = {}
+    """The evidence rows of those whose store index a restore has lost. The resend names their store."""
+    unclaimed_row_count: int = 0
+    """The replayed rows whose increments neither `unclaimed_digests` nor `deleted_sequences` names."""
+    unrecorded_replay_epoch: int = 0
+    """An epoch that began before log format 4. Its replay is taken to have merged the increments of earlier ones."""
+    deleted_sequences: dict[str, SequenceRanges] = {}
+    """By store ID, the increments that came from a checkpoint, whose digests are unknown."""
+    checkpoint_row_count: int = 0
+    """The part of `unclaimed_row_count` for which the replay has yet to fetch `deleted_sequences`."""
+    next_store_index: int = 0
+    """Where the next page of those starts."""
+    uncounted_resend_count: int = 0
+    """The resends that were refused, because the replay had not added them."""
+    aggregator_keys: tuple[str, ...] = ()
+    """The public keys of the abandoned aggregators and, last, of the current one. Empty until one is replaced."""
+    merged_key: str = ""
+    """The public key of the aggregator of batch `batch_count`, if that was merged in log format 4."""
+
+    @property
+    def current_key(self) -> str:
+        """Empty if it is unknown."""
+        return self.aggregator_keys[-1] if self.aggregator_keys else self.merged_key
+
+    def set_aggregator_keys(self, keys: tuple[str, ...]) -> None:
+        """Another aggregator numbers its batches from 1."""
+        if keys[-1] != self.current_key:
+            if self.merged_key and self.merged_key not in keys:
+                keys = (self.merged_key, *keys)
+            self.merged_key, self.checkpoint_row_count = "", 0
+            self.closed_cohorts, self.batch_count, self.last_memo_id = (), 0, b""
+            self.totals, self.row_count_since_checkpoint, self.merged_epoch = None, 0, 0
+        self.aggregator_keys = keys
+
+
+class Recovery(msgspec.Struct):
+    """What a restored epoch knows about the earlier ones."""
+
+    change_counts: dict[int, int] = {}
+    """For each earlier epoch whose operator changes it includes, the `change_count` after the last of them."""
+    admin_token_epoch: int = 0
+    """The last epoch that began with a new admin token."""
+    store_count: int = 0
+    """A store index from this one on may have meant another store in the earlier epochs."""
+    reporter_names: tuple[str, ...] = ()
+    """The replicas whose copies of the settings it includes."""
+    write_epochs: dict[str, dict[str, int]] = {}
+    """For each group of fields in `late_settings` and each ID, the last restored epoch in which a change set it.
+
+    `GROUP/EPOCH` holds the number of that change instead, if it was repeated after a gap.
+    """
+    may_lack_stores: bool = False
+    """Until `reporter_names` is a majority. A store that is enrolled meanwhile may have had grants under its ID."""
+    contiguous_counts: dict[int, int] = {}
+    """For each epoch whose changes it includes only with a gap, the `change_count` before the first gap."""
+
+
+class CoordinatorState(msgspec.Struct, kw_only=True):
+    version: ViewVersion
+    created_ms: int
+    """The start of budget period 0."""
+    upload_interval_ms: int
+    admin_token_hash: bytes
+    logged_time: LoggedTime
+    resend_allowance: int = 0
+    """How many grants a store can have lost in restores. That many resends are exempt from intervals and limits."""
+    recovery: Recovery | None = None
+    """None in the first epoch, and in one that began before snapshot format 4."""
+    early_resends: bytearray = msgspec.field(default_factory=bytearray)
+    """The records of `resend_times`: one for each resend whose evidence time logged time has limited."""
+    skipped_ms: int = 0
+    """What logged time has skipped since their last correction."""
+
+    catalogue: Catalogue = Catalogue()
+    catalogue_revision: int = 0
+    past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
+    """By offer number, oldest first."""
+    holdout_offer_ids: tuple[str, ...] = ()
+    """What the stores of the holdout serve. Empty for every offer."""
+    offer_numbers: dict[str, int] = {}
+    """Every offer that was ever in the catalogue or in a merged increment, in ascending order of number from 0."""
+    unlisted_offer_count: int = 0
+    """How many offers got their number from an increment, because a restored backup lacked them."""
+
+    merged_count: int = 0
+    eviction_count: int = 0
+    time_correction_count: int = 0
+    """While it and `eviction_count` stay the same, `evidence` only grows at its end."""
+    change_count: int = 0
+    change_outcomes: dict[str, ChangeSummary | str] = {}
+    """The summaries or error messages of the most recent operator commands, by command ID."""
+    change_receipts: dict[str, ChangeReceipt] = {}
+    """Of those that took effect."""
+    stripe_positions: dict[int, ChangePosition] = {}
+    """The last change of each stripe of `change_conflicts`."""
+    settings_revision: int = 0
+    """Rises whenever a copy of the settings becomes outdated, except through uploads and first contacts."""
+    estimates_revision: int = 0
+    estimation_basis: EstimationBasis = EstimationBasis()
+    offer_summaries: dict[int, OfferSummary] = {}
+    """By offer number."""
+    estimator_error: str = ""
+    publication_bucket_full_s: float = 0.0
+    history: EstimateHistory = EstimateHistory()
+    leader_name: str = ""
+    """The replica that last reported that it leads."""
+    aggregation: Aggregation = msgspec.field(default_factory=Aggregation)
+    granted_cost_by_hour: dict[int, int] = {}
+    """The chain's spending in the most recent hours in which it spent, by hours since `created_ms`.
+
+    An increment of a store with customer keys counts as its share of `max_increment_count`.
+    """
+
+    accounts: dict[str, Account] = {}
+    contacts: dict[str, Contact] = {}
+    keeps_store_history: bool = False
+    """Whether first contacts, enrolments, moves and past limits are recorded. An earlier log replays without them."""
+    segments: dict[str, Segment] = {}
+    flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
+    row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
+    """The rows that `flushed_evidence` and the segments' `flushed_totals` lack. The checksums include them."""
+    store_catalogues: dict[tuple[str, bool, bool, int, float | None], Section] = {}
+    """The cache of `get_store_catalogue`."""
+
+    @property
+    def time_ms(self) -> int:
+        return self.logged_time.time_ms
+
+    @property
+    def last_change(self) -> ChangePosition:
+        return ChangePosition(*max(self.get_change_counts().items()))
+
+    @property
+    def may_lack_stores(self) -> bool:
+        if self.recovery is None:  # No copy of the settings shows what a restore by an earlier release has lost.
+            return self.keeps_store_history and self.resend_allowance > 0
+        return self.recovery.may_lack_stores
+
+    def get_change_counts(self) -> dict[int, int]:
+        """Return `Recovery.change_counts`, with this epoch if it has made a change."""
+        counts = {} if self.recovery is None else self.recovery.change_counts
+        is_unchanged = counts and counts[max(counts)] == self.change_count
+        return counts if is_unchanged else counts | {self.version.epoch: self.change_count}
+
+    @property
+    def evidence(self) -> bytearray:
+        """Rows in the format `EVIDENCE_ROW`, oldest first."""
+        self.flush_rows()
+        return self.flushed_evidence
+
+    def get_totals(self, segment_name: str) -> dict[str, TotalsRow]:
+        """Return the sum of all increments that were merged in the segment, by offer ID."""
+        self.flush_rows()
+        return self.segments[segment_name].flushed_totals
+
+    def flush_rows(self) -> None:
+        """Replicas call this at different times, which changes no result."""
+        if not self.row_buffer.offer_numbers:
+            return
+        rows, self.row_buffer = self.row_buffer.build_rows(), RowBuffer()
+        self.flushed_evidence += rows.tobytes()
+        offer_ids, rows_by_segment = list(self.offer_numbers), defaultdict(list)
+        for segment_index, number, increment_count, decision_count, noised_count, noised_sum in sum_rows(rows):
+            row = (offer_ids[number], increment_count, decision_count, noised_count, noised_sum)
+            rows_by_segment[segment_index].append(row)
+        segments = list(self.segments.values())
+        for segment_index, totals in rows_by_segment.items():
+            add_to_totals(segments[segment_index].flushed_totals, totals)
+
+    @property
+    def is_replaying_batches(self) -> bool:
+        """Whether the aggregator may hold batches that an earlier epoch merged, and this one has not."""
+        return self.aggregation.replayed_epoch < self.version.epoch
+
+    def get_store_catalogue(
+        self, account: Account, is_released_format: bool = False, decodes_fixed_offers: bool = False
+    ) -> Section:
+        fixed_ids = self.holdout_offer_ids if account.is_holdout else None
+        needs_periods = is_released_format or not decodes_fixed_offers
+        start_s = (
+            self.catalogue.find_latest_start(fixed_ids, self.time_ms / 1000) if fixed_ids and needs_periods else None
+        )
+        key = (account.segment, account.is_holdout, is_released_format, self.version.epoch, start_s)
+        if key not in self.store_catalogues:
+            catalogue = self.catalogue.limit_to_store(account.segment, fixed_ids)
+            catalogue = catalogue if start_s is None else catalogue.limit_substitutes(start_s)
+            encoded = _encode_released_catalogue(catalogue, key[3]) if is_released_format else encode_message(catalogue)
+            self.store_catalogues[key] = Section.from_bytes(encoded)
+        return self.store_catalogues[key]
+
+    def has_current_catalogue(self, account: Account) -> bool:
+        """Return whether the store has confirmed the catalogue that it would receive now."""
+        if (contact := self.contacts.get(account.store_id)) is None:
+            return False
+        if (tag := contact.catalogue_tag) is None:
+            return contact.catalogue_revision == self.catalogue_revision
+        return bool(tag) and (
+            tag == self.get_store_catalogue(account).tag
+            or tag == self.get_store_catalogue(account, True).tag
+            or tag == self.get_store_catalogue(account, decodes_fixed_offers=True).tag
+        )
+
+    def list_populated_segments(self) -> list[str]:
+        return [name for name, segment in self.segments.items() if segment.store_count]
+
+    def trim_evidence(self) -> None:
+        buffered_count = len(self.row_buffer.offer_numbers)
+        if len(self.flushed_evidence) // evidence.EVIDENCE_ROW.size + buffered_count > evidence.MAX_EVIDENCE_ROW_COUNT:
+            evidence.evict_rows(self.evidence, int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE)))
+            self.eviction_count += 1
+        elif buffered_count >= MAX_BUFFERED_ROW_COUNT:
+            self.flush_rows()
+
+    def ensure_segment(self, name: str) -> Segment:
+        """Return the segment `name`, after adding it if it is new."""
+        if name not in self.segments:
+            self.segments[name] = Segment(len(self.segments))
+        return self.segments[name]
+
+    def count_renewals(self, renewal_ms: int | None, origin_ms: int = 0) -> int:
+        return 0 if renewal_ms is None else (self.logged_time.time_ms - self.created_ms - origin_ms) // renewal_ms
+
+    def get_period_index(self, account: Account) -> int:
+        if account.renewal_ms is None:
+            return account.period_offset
+        # A restored state's time can be earlier than the change that set the offset.
+        renewal_count = self.count_renewals(account.renewal_ms, account.period_origin_ms)
+        return max(account.period_index, account.period_offset + renewal_count)
+
+    def get_period_end_ms(self, renewal_ms: int, origin_ms: int) -> int:
+        return self.created_ms + origin_ms + (self.count_renewals(renewal_ms, origin_ms) + 1) * renewal_ms
+
+    def get_cohort_rule(self, pending: PendingIncrement) -> CohortRule:
+        return self.aggregation.cohort_rules.get(self.accounts[pending.merge.store_id].segment, SINGLE_STORE_RULE)
+
+    def get_cohort_deadline_ms(self, pending: PendingIncrement) -> int:
+        return pending.received_ms + round(1000 * self.get_cohort_rule(pending).deadline_s)
+
+    def get_catalogue_tag(self, store_id: str) -> bytes | None:
+        contact = self.contacts.get(store_id)
+        return None if contact is None else contact.catalogue_tag
+
+    def has_reported_exhaustion(self, store_id: str) -> bool:
+        contact = self.contacts.get(store_id)
+        return contact is not None and contact.is_budget_exhausted
+
+    def compute_left_fraction(self, account: Account) -> float:
+        if self.has_reported_exhaustion(account.store_id):
+            return 0.0
+        return account.compute_left_fraction(self.get_period_index(account))
+
+    def get_client_version(self, store_id: str) -> str | None:
+        contact = self.contacts.get(store_id)
+        return None if contact is None else contact.client_version
+
+    def build_ledger(self, account: Account) -> Ledger:
+        period_index = self.get_period_index(account)
+        is_current = account.period_index == period_index
+        highest = account.grants[-1] if account.grants else None
+        return Ledger(
+            highest.sequence if highest else 0,
+            highest.digest if highest else b"",
+            account.merged_sequence,
+            account.merged_count,
+            account.lifetime_cost,
+            period_index,
+            account.period_cost if is_current else 0,
+            account.period_limit,
+            account.next_grant_ms / 1000,
+            account.period_increment_count if is_current else 0,
+            account.max_increment_count,
+            None if account.recovery is None else account.recovery.highest_grant,
+            0 if account.recovery is None else self.compute_sequence_bound(),
+        )
+
+    def compute_sequence_bound(self) -> int:
+        """It rises at least as fast as the sequence numbers of a store, even one that skipped to an earlier bound."""
+        step_ms = min(max(1, self.upload_interval_ms), 1_000)
+        return min((self.time_ms - self.created_ms) // step_ms + 1, MAX_SEQUENCE_BOUND)

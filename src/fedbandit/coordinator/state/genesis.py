@@ -1,0 +1,61 @@
+"""The first state of an epoch: for a new chain, or from a backup."""
+
+from collections.abc import Sequence
+
+from fedbandit.coordinator.operator_changes.change_api import check_new_change
+from fedbandit.coordinator.operator_changes.changes import Enrolment, SetCampaign, UpsertOffers, UpsertStores
+from fedbandit.coordinator.operator_changes.operator_commands import apply_change
+from fedbandit.coordinator.restore.epochs import begin_epoch
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Recovery
+from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
+from fedbandit.coordinator.state.machine import CoordinatorMachine
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.replication.log import Snapshot
+from fedbandit.replication.state_machine import ReplicatedState, encode_genesis
+
+FIRST_EPOCH = 1
+
+
+def create_state(
+    *,
+    time_s: float,
+    admin_token_hash: bytes,
+    upload_interval_s: float,
+    catalogue: Catalogue,
+    enrolments: Sequence[Enrolment],
+) -> CoordinatorState:
+    state = CoordinatorState(
+        version=ViewVersion(FIRST_EPOCH, 0),
+        created_ms=to_milliseconds(time_s),
+        upload_interval_ms=to_milliseconds(upload_interval_s),
+        admin_token_hash=admin_token_hash,
+        logged_time=LoggedTime(to_milliseconds(time_s)),
+        keeps_store_history=True,
+    )
+    apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s, catalogue.limits_offers))
+    apply_change(state, UpsertStores(tuple(enrolments)))
+    check_new_change(state, UpsertOffers(catalogue.offers))
+    apply_change(state, UpsertOffers(catalogue.offers))
+    return state
+
+
+def start_epoch(state: CoordinatorState, *, unix_time_s: float) -> Recovery:
+    """Turn a backup's state into the genesis of a new epoch.
+
+    The epoch is at least `unix_time_s`, so that two restores of one backup do not share an epoch.
+    """
+    recovery = begin_epoch(state, max(state.version.epoch + 1, int(unix_time_s)))
+    state.logged_time = LoggedTime(state.time_ms)
+    return recovery
+
+
+def decode_state(snapshot_state: bytes) -> CoordinatorState:
+    """Decode a genesis, a snapshot or a backup, or raise `ProtocolError`."""
+    replicated = ReplicatedState(CoordinatorMachine())
+    replicated.restore_snapshot(Snapshot(0, snapshot_state))
+    return replicated.machine.state
+
+
+def encode_state(state: CoordinatorState) -> bytes:
+    return encode_genesis(CoordinatorMachine(state))

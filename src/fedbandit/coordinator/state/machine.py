@@ -1,0 +1,143 @@
+"""The coordinator's state machine.
+
+Invariant: the state is a function of the genesis and the commands. Applying a command reads no clock, does no I/O and
+no floating-point arithmetic that is stored, and never raises.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
+from fedbandit.coordinator.operator_changes.changes import SetCampaign
+from fedbandit.coordinator.operator_changes.operator_commands import apply_operator_command, plan_change, write_plan
+from fedbandit.coordinator.restore.epochs import apply_settings_report, mark_released_restore
+from fedbandit.coordinator.restore.resend_times import correct_resend_times
+from fedbandit.coordinator.state import snapshots
+from fedbandit.coordinator.state.commands import (
+    ApplyChange,
+    Command,
+    Merge,
+    PublishEstimates,
+    PublishReleasedEstimates,
+    RecordEstimates,
+    ReportEstimatorFailure,
+    ReportSettings,
+    Resend,
+    Reserve,
+    Tick,
+)
+from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
+from fedbandit.coordinator.state.logged_time import to_milliseconds
+from fedbandit.coordinator.state.uploads import apply_merge, apply_resend, apply_reserve
+from fedbandit.protocol.view import ViewVersion
+from fedbandit.replication.state_machine import FORMAT_VERSION
+
+_decode_commands = msgspec.msgpack.Decoder(list[Command]).decode
+
+
+class CoordinatorMachine:
+    state: CoordinatorState
+
+    def __init__(self, state: CoordinatorState | None = None) -> None:
+        """Without `state`, the machine is unusable until `restore_state`."""
+        if state is not None:
+            self.state = state
+
+    def apply_batch(self, position: int, encoded_commands: bytes, format_version: int = FORMAT_VERSION) -> None:
+        self.apply_commands(position, _decode_commands(encoded_commands), format_version)
+
+    def apply_commands(self, position: int, commands: Iterable[Command], format_version: int = FORMAT_VERSION) -> None:
+        state = self.state
+        state.version = ViewVersion(state.version.epoch, position)
+        for command in commands:
+            if type(command) is Reserve:  # A failing isinstance costs a call into the metaclass.
+                apply_reserve(state, command)
+            elif type(command) is Merge:
+                apply_merge(state, command)
+            elif isinstance(command, Resend):
+                apply_resend(state, command)
+            elif isinstance(command, Tick):
+                _apply_tick(state, command)
+            elif isinstance(command, PublishEstimates):
+                _apply_estimates(state, command)
+            elif isinstance(command, PublishReleasedEstimates):
+                _apply_estimates(state, command.migrate_command())
+            elif isinstance(command, ReportEstimatorFailure):
+                state.estimator_error = command.message
+            elif isinstance(command, RecordEstimates):
+                state.history = state.history.add_point(command)
+            elif isinstance(command, ApplyChange):
+                apply_operator_command(state, command, limits_empty_segments=format_version == 2)
+            elif isinstance(command, ReportSettings):
+                apply_settings_report(state, command)
+            else:
+                apply_cohort_command(state, command)
+
+    def capture_state(self) -> Iterator[bytes]:
+        return snapshots.capture_state(self.state)
+
+    def restore_state(self, parts: Sequence[memoryview]) -> None:
+        self.state = snapshots.restore_state(parts)
+
+
+def _correct_creation_time(state: CoordinatorState) -> None:
+    """Replace each time that `init` took from its own clock, which was ahead, by logged time."""
+    catalogue = state.catalogue
+    if to_milliseconds(catalogue.campaign_start_s) == state.created_ms:
+        change = SetCampaign(state.time_ms / 1000, catalogue.campaign_end_s, catalogue.limits_offers)
+        write_plan(state, plan_change(state, change, keeps_period_start=True))
+    for store_id, account in state.accounts.items():
+        state.accounts[store_id] = replace(account, enrolment_ms=state.time_ms)
+    state.created_ms = state.time_ms
+
+
+def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
+    previous_time, state.logged_time = state.logged_time, state.logged_time.apply_tick(tick)
+    if state.time_ms < previous_time.time_ms:
+        _correct_creation_time(state)
+    correct_resend_times(state, previous_time)
+    if state.recovery is not None:  # Logged time skips the intervals that a restore lost, once the clocks are right.
+        state.resend_allowance += (state.time_ms - previous_time.time_ms) // max(1, state.upload_interval_ms)
+    if tick.new_catalogue_tags is not None and not state.keeps_store_history:
+        state.keeps_store_history = True
+        mark_released_restore(state)
+    contacts, time_ms = state.contacts, state.time_ms
+    first = Contact(time_ms, tick.catalogue_revision, first_time_ms=time_ms if state.keeps_store_history else 0)
+    for store_id in tick.contacted_store_ids:
+        contacts[store_id] = replace(
+            contacts.get(store_id, first), time_ms=time_ms, catalogue_revision=tick.catalogue_revision
+        )
+    for store_id, tag in (tick.new_catalogue_tags or {}).items():
+        if (previous := contacts.get(store_id)) is not None:
+            contacts[store_id] = replace(previous, catalogue_tag=tag)
+    for store_id, flag in tick.new_exhaustion_flags.items():
+        if (previous := contacts.get(store_id)) is not None:
+            contacts[store_id] = replace(previous, is_budget_exhausted=flag)
+    for store_id, version in tick.new_client_versions.items():
+        if (previous := contacts.get(store_id)) is not None:
+            contacts[store_id] = replace(previous, client_version=version)
+    if tick.is_leader:
+        state.leader_name = tick.replica_name
+    for store_id, token_hash in tick.first_used_tokens.items():
+        if (account := state.accounts.get(store_id)) and account.token_hash == token_hash:
+            state.accounts[store_id] = replace(account, previous_token_hash=None)
+            state.settings_revision += 1
+
+
+def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None:
+    state.estimator_error = ""
+    if command.previous_revision != state.estimates_revision:
+        return
+    state.estimation_basis = command.basis
+    state.offer_summaries = state.offer_summaries | command.summaries
+    if command.segments is None:
+        return
+    for segment in state.segments.values():
+        segment.estimates = EMPTY_ESTIMATES
+    for update in command.segments:
+        state.segments[update.segment].estimates = Section.from_bytes(update.estimates)
+        state.aggregation.cohort_rules[update.segment] = update.cohort_rule
+    state.estimates_revision += 1
+    state.publication_bucket_full_s = command.bucket_full_s
