@@ -150,7 +150,15 @@ def is_recall(change: Change) -> bool:
 
 
 def compute_change_digest(change: Change) -> bytes:
-    return hashlib.blake2b(msgspec.msgpack.encode(change, order="deterministic"), digest_size=16).digest()
+    """Hash the encoding with sorted keys.
+
+    msgspec's `order="deterministic"` gives the same bytes, but its sort is quadratic and overflows the stack for
+    nearly sorted keys (journal/bugs/change-digest.md).
+    """
+    fields = msgspec.structs.asdict(change).items()
+    sorted_fields = {name: dict(sorted(value.items())) for name, value in fields if isinstance(value, dict)}
+    encoded = msgspec.msgpack.encode(msgspec.structs.replace(change, **sorted_fields))
+    return hashlib.blake2b(encoded, digest_size=16).digest()
 
 
 class ChangeSummary(msgspec.Struct, frozen=True):
