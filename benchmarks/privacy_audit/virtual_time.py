@@ -188,11 +188,11 @@ def run_history(
         run_rounds(store, scenario, is_eligible)
         store.crash_client()
     if scenario.honest_servers is None:
-        releases = [(each.noised_values, each.count_cost, each.sum_cost) for each in store.link.list_increments()]
+        increments = [(each.noised_values, each.count_cost, each.sum_cost) for each in store.link.list_increments()]
     else:
         cohorts = merge_cohorts(coordinator, scenario.honest_servers, sampler)
-        releases = [(each.values, each.count_cost, each.sum_cost) for each in cohorts]
-    values, costs = np.hstack([(pair, costs) for packed, *costs in releases for pair in unpack_values(packed)])
+        increments = [(each.values, each.count_cost, each.sum_cost) for each in cohorts]
+    values, costs = np.hstack([(pair, costs) for packed, *costs in increments for pair in unpack_values(packed)])
     return Observation(store.link, values, convert_to_epsilon(costs))
 
 

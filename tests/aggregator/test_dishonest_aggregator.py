@@ -86,7 +86,7 @@ def test_denied_batch_is_merged_once_after_a_restore():
 @pytest.mark.parametrize("is_pending_in_backup", [False, True])
 def test_restores_give_no_new_draw_of_the_coordinators_noise(is_pending_in_backup):
     """The aggregator denies every earlier batch, and adds no noise. Another increment changes each batch's layout."""
-    coordinator, released_totals = InMemoryCoordinator(), set()
+    coordinator, published_totals = InMemoryCoordinator(), set()
     backup = coordinator.create_backup()
     sealed = upload_masked(coordinator, "a", values=HONEST_VALUES, cost=1_000)
     backup = coordinator.create_backup() if is_pending_in_backup else backup
@@ -94,9 +94,9 @@ def test_restores_give_no_new_draw_of_the_coordinators_noise(is_pending_in_backu
         upload_masked(coordinator, "c", values=dict.fromkeys(["tea", "coffee"][index % 2 :], (1, 1)))
         coordinator.exchange(sealed, granted_epoch=1)
         InMemoryDriver(coordinator, InMemoryAggregator(), sampler=None).run_steps()
-        released_totals.add(get_totals(coordinator)[COCOA])
+        published_totals.add(get_totals(coordinator)[COCOA])
         coordinator.restore_backup(backup)
-    ((_, _, noised_count, noised_sum),) = released_totals
+    ((_, _, noised_count, noised_sum),) = published_totals
     assert (noised_count, noised_sum) != HONEST_VALUES["cocoa"]
 
 

@@ -18,7 +18,7 @@ def test_store_adds_its_share_masks_and_waits_for_its_cohort(tmp_path):
     costs, coordinator = [], Coordinator(ManualClock())
     store = Store(coordinator, tmp_path, config=CONFIG, sampler=lambda values, cost: costs.append(cost) or values)
     backup = coordinator.create_backup()
-    store.release_increment()
+    store.upload_increment()
     store.restart_after_crash()
     store.run_for(1_000)
     full_variances = [compute_noise_variance(cost) for cost in (1000, INCREMENT_COST - 1000)]

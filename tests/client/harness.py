@@ -314,7 +314,7 @@ class Store:
         self.run_for(SYNC_DURATION_S)
 
     def crash_client(self):
-        """Release the files without the commit that `close` makes, as the death of the process would."""
+        """Unlock the files without the commit that `close` makes, as the death of the process would."""
         self.client._database.close()
 
     def restart_after_crash(self):
@@ -344,6 +344,6 @@ class Store:
             self.client.record_outcome(decision.decision_id, redeemed)
         return decisions
 
-    def release_increment(self):
+    def upload_increment(self):
         self.serve_customers(4)
         self.skip_time(601)

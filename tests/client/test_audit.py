@@ -14,8 +14,8 @@ def run_audit(directory):
 
 
 def test_export_of_a_running_store_has_the_bytes_that_it_sent(store, tmp_path):
-    store.release_increment()
-    store.release_increment()
+    store.upload_increment()
+    store.upload_increment()
     assert "acknowledged" in run_audit(tmp_path).output
     report = json.loads((tmp_path / "audit.json").read_text())
     assert [base64.b64decode(each["sealed_bytes"]) for each in report["releases"]] == store.link.list_sent_bytes()

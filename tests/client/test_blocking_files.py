@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 from fedbandit import OutcomeResult, StoreClient
 from fedbandit.client import store_client
 from fedbandit.client.background import engine
-from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.budget.audit import read_increments
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import read_kept_outcomes
 from fedbandit.client.offers import blocklist
@@ -299,7 +299,7 @@ def test_restart_loads_the_last_saved_snapshot(tmp_path_factory, steps):
 
 
 def test_recovered_seal_gets_a_new_marker(store):
-    """Otherwise a backup from before the seal would count as the original, and release its decisions again."""
+    """Otherwise a backup from before the seal would count as the original, and seal its decisions again."""
     (marker_path,) = store.directory.glob("marker-*")
     changes = Records()
     changes.put_section(Section.LATE_REDEMPTION_COUNT, 7)
@@ -364,7 +364,7 @@ def test_outcome_during_a_wait_for_the_disk_changes_no_sync_and_no_request(tmp_p
 
 def test_export_and_audit_include_the_overflow_file_and_keep_it(store):
     def time_out_at_the_seal(unsaved, on_wait, **options):
-        if Table.RELEASES not in unsaved.tables:
+        if Table.INCREMENTS not in unsaved.tables:
             return commit_records(unsaved, on_wait, **options)
         store.client.record_outcome(foreign_code, True)
         on_wait()
@@ -372,9 +372,9 @@ def test_export_and_audit_include_the_overflow_file_and_keep_it(store):
 
     foreign_code = Coupon(compute_store_tag("other") + "0" * 10, False, 0).code
     commit_records, store.client._writer.commit_records = store.client._writer.commit_records, time_out_at_the_seal
-    store.release_increment()
+    store.upload_increment()
     store.crash_client()
     for _ in range(2):
         assert [each.coupon_code for each in read_kept_outcomes(store.directory)] == [foreign_code]
-        assert [each.sequence for each in read_releases(store.directory)] == [1]
+        assert [each.sequence for each in read_increments(store.directory)] == [1]
     store.start_client()

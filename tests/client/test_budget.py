@@ -25,7 +25,7 @@ RENEWING_CONFIG = create_config(privacy=PrivacyConfig(epsilon=1.0, renew_every_d
 
 def spend_budget(store):
     for _ in range(8):
-        store.release_increment()
+        store.upload_increment()
     return store.coordinator.account.merged_count
 
 

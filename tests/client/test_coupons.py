@@ -81,7 +81,7 @@ def test_foreign_outcomes_survive_a_crash_and_change_no_request(tmp_path):
         codes = [create_code("other", index) for index in range(foreign_count)]
         references = codes + [Coupon.parse_code(code).decision_id for code in codes]
         assert all(store.client.record_outcome(each, True) is OutcomeResult.FOREIGN for each in references)
-        store.release_increment()
+        store.upload_increment()
         store.restart_after_crash()
         assert [outcome.coupon_code for outcome in read_kept_outcomes(store.directory)] == codes
         exchanges.append(store.link.exchanges)

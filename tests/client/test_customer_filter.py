@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fedbandit import TerminalClient
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.client.budget import key_charges
-from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.budget.audit import read_increments
 from fedbandit.client.budget.key_charges import KeyCharges
 from fedbandit.client.decisions.traffic import Traffic
 from fedbandit.client.storage.database import FILE_NAME
@@ -58,7 +58,7 @@ def serve_round(store, first_key="regular"):
         store.serve_customers(1, customer_key=key, redeemed=False)
 
 
-def release_round(store, first_key="regular"):
+def upload_round(store, first_key="regular"):
     serve_round(store, first_key)
     store.skip_time(601)
 
@@ -71,7 +71,7 @@ def list_sums(store):
 def test_regular_contributes_until_spent_and_others_go_on(coordinator, tmp_path, planner_class, expected_count):
     store = Store(coordinator, tmp_path, create_planner=planner_class)
     for _ in range(8):
-        release_round(store)
+        upload_round(store)
         store.restart_after_crash()
     assert list_sums(store) == [1] * expected_count + [0] * (8 - expected_count)
     assert {next(increment.unpack_values())[0] for increment in store.link.list_increments()} == {4}
@@ -83,15 +83,15 @@ def test_regular_contributes_until_spent_and_others_go_on(coordinator, tmp_path,
 def test_ineligible_regular_is_charged(tmp_path):
     store = open_store(tmp_path)
     store.serve_customers(1, customer_key="regular", eligible_offer_ids=[])
-    release_round(store)
-    release_round(store)
+    upload_round(store)
+    upload_round(store)
     assert list_sums(store) == [0, 0]
 
 
 def test_keyless_checkouts_share_one_account(tmp_path):
     store = open_store(tmp_path)
     for _ in range(3):
-        release_round(store, None)
+        upload_round(store, None)
     assert list_sums(store) == [1, 0, 0]
     assert [increment.keyless_count for increment in store.link.list_increments()] == [1, 0, 0]
     status = store.status
@@ -111,7 +111,7 @@ def test_daily_keyless_visitor_is_in_an_increment_once(tmp_path, has_restarts):
         if has_restarts:  # A reboot that hides its downtime.
             store.clock.monotonic_s, store.clock.wall_error_s = 0.0, store.clock.wall_error_s - DAY_S
             store.restart_after_crash()
-    release_round(store, None)
+    upload_round(store, None)
     assert list_sums(store) == [1]
 
 
@@ -121,8 +121,8 @@ def test_seal_drops_accounts_that_cannot_pay_a_raised_cost(coordinator, tmp_path
             return super().advance(status) and Seal(("apple",), 1, BUDGET * 6 // 10, slot_id=7)
 
     store = Store(coordinator, tmp_path, create_planner=MisleadingPlanner)
-    release_round(store)
-    release_round(store)
+    upload_round(store)
+    upload_round(store)
     assert list_sums(store) == [1, 0]
     assert [(each.decision_counts, each.slot_id) for each in store.link.list_increments()] == [((4,), 7), ((3,), 7)]
 
@@ -132,8 +132,8 @@ def test_increment_below_the_least_cost_is_not_sealed(coordinator, tmp_path):
         cost = 50_000_000 - 1
 
     store = Store(coordinator, tmp_path, create_planner=CheapPlanner)
-    release_round(store)
-    assert (store.status.shared_decision_count, read_releases(tmp_path)) == (4, [])
+    upload_round(store)
+    assert (store.status.shared_decision_count, read_increments(tmp_path)) == (4, [])
 
 
 @pytest.mark.parametrize("epsilon", [0.001, 0.3])
@@ -151,23 +151,23 @@ def test_store_with_a_lower_limit_than_the_demand_shares(coordinator, tmp_path, 
 def test_sealed_increment_stays_in_a_store_that_lowered_its_limit(tmp_path):
     store = open_store(tmp_path)
     store.link.lost_reply_paths = {RESERVE_PATH}
-    release_round(store)
+    upload_round(store)
     store.client.close()
     lowered = open_store(tmp_path, store.coordinator, config=create_config(privacy=PrivacyConfig(epsilon=0.5)))
     lowered.skip_time(601)
-    assert (list_sums(lowered), [release.state for release in read_releases(tmp_path)]) == ([], ["refused"])
+    assert (list_sums(lowered), [sealed.state for sealed in read_increments(tmp_path)]) == ([], ["refused"])
 
 
 def test_sealed_increment_stays_in_the_store_after_the_operator_lowered_the_limit(coordinator, tmp_path):
     """The coordinator knows only that this increment's own cost is within the limit."""
     store = Store(coordinator, tmp_path)
-    release_round(store)
+    upload_round(store)
     store.link.lost_reply_paths = {RESERVE_PATH}
-    release_round(store)
+    upload_round(store)
     coordinator.apply_change(SetBudgets((STORE_ID,), INCREMENT_COST))
     store.link.lost_reply_paths = set()
     store.skip_time(601)
-    assert (list_sums(store), [release.state for release in read_releases(tmp_path)[1:]]) == ([1], ["refused"])
+    assert (list_sums(store), [sealed.state for sealed in read_increments(tmp_path)[1:]]) == ([1], ["refused"])
 
 
 def test_snapshot_drops_its_decisions_if_the_coordinator_was_restored(coordinator, tmp_path):
@@ -185,12 +185,12 @@ def test_increment_limit_is_reported_and_the_operator_can_raise_it(coordinator, 
     coordinator.apply_change(SetBudgets((STORE_ID,), max_increment_count=2))
     store = open_store(tmp_path, coordinator)
     for _ in range(3):
-        release_round(store)
-    assert (len(read_releases(tmp_path)), store.status.shared_decision_count) == (2, 8)
+        upload_round(store)
+    assert (len(read_increments(tmp_path)), store.status.shared_decision_count) == (2, 8)
     assert (store.status.reached_limit, store.status.is_budget_exhausted) == ("increment_count", True)
     coordinator.apply_change(SetBudgets((STORE_ID,), max_increment_count=3))
     store.skip_time(601)
-    release_round(store)
+    upload_round(store)
     assert coordinator.account.merged_count == 3
 
 
@@ -199,7 +199,7 @@ def test_operator_changes_the_budget_only_within_the_stores_limit(coordinator, t
     for period_limit, expected_count in [(BUDGET * 2 // 5, 2), (100 * BUDGET, 5)]:
         coordinator.apply_change(SetBudgets((STORE_ID,), period_limit))
         for _ in range(6):
-            release_round(store)
+            upload_round(store)
         assert sum(list_sums(store)) == expected_count
 
 
@@ -215,7 +215,7 @@ def test_operator_changes_the_budget_only_within_the_stores_limit(coordinator, t
 def test_keys_renew_once_both_periods_have_ended(coordinator, tmp_path, config, renewal_ms, expected_sums):
     store = open_store(tmp_path, coordinator, config=config)
     for _ in range(4):
-        release_round(store)
+        upload_round(store)
         coordinator.apply_change(SetBudgets((STORE_ID,), renewal_ms=renewal_ms))
         store.skip_time(15 * DAY_S)
         store.restart_after_crash()
@@ -225,19 +225,19 @@ def test_keys_renew_once_both_periods_have_ended(coordinator, tmp_path, config, 
 
 def test_late_renewal_does_not_shorten_the_next_period(coordinator, tmp_path):
     store = open_store(tmp_path, coordinator, config=RENEWING_CONFIG)
-    release_round(store)
+    upload_round(store)
     store.skip_time(55 * DAY_S)
     coordinator.apply_change(SetBudgets((STORE_ID,), renewal_ms=1_000))
     for _ in range(2):
         store.skip_time(601)
-        release_round(store)
+        upload_round(store)
         store.skip_time(2 * DAY_S)
     assert list_sums(store) == [1, 1, 0]
 
 
 def test_ending_renewal_counts_the_earlier_periods(tmp_path):
     store = open_store(tmp_path, Coordinator(ManualClock(), renewal_ms=RENEWAL_MS), config=RENEWING_CONFIG)
-    release_round(store)
+    upload_round(store)
     store.skip_time(29 * DAY_S)
     store.client.close()
     assert open_store(tmp_path, store.coordinator).status.reached_limit == "all_customers"
@@ -261,7 +261,7 @@ def restore_database_only(backup, directory):
 
 
 @pytest.mark.parametrize("restore_files", [restore_by_copy, restore_over_existing_files, restore_database_only])
-def test_restored_decisions_are_not_released_again_whatever_the_ledger_says(tmp_path, restore_files):
+def test_restored_decisions_are_not_uploaded_again_whatever_the_ledger_says(tmp_path, restore_files):
     store = open_store(tmp_path / "state")
     serve_round(store)
     store.client.close()
@@ -275,7 +275,7 @@ def test_restored_decisions_are_not_released_again_whatever_the_ledger_says(tmp_
     forgetful.machine.state.version = store.coordinator.machine.state.version
     restored = open_store(store.directory, forgetful)
     restored.skip_time(601)
-    assert (restored.status.last_error, read_releases(store.directory)) == (None, [])
+    assert (restored.status.last_error, read_increments(store.directory)) == (None, [])
 
 
 def test_decisions_outlive_a_reboot_and_a_rename(tmp_path):
@@ -294,36 +294,36 @@ def test_restored_store_charges_the_keys_that_it_lost_to_everybody(coordinator, 
     store.client.close()
     shutil.copytree(store.directory, tmp_path / "backup")
     store.start_client()
-    release_round(store)
+    upload_round(store)
     if is_ledger_lost:
         coordinator.restore_backup(ledger_backup)
     restored = open_store(tmp_path / "backup", coordinator, seed=1)
-    release_round(restored)
+    upload_round(restored)
     assert (list_sums(store), list_sums(restored)) == ([1], [])
     assert (restored.status.reached_limit, restored.status.epsilon_spent) == ("all_customers", 1)
 
 
 def test_restored_store_does_not_renew_a_period_that_the_original_has_used(tmp_path):
     store = open_store(tmp_path / "state", Coordinator(ManualClock(), renewal_ms=RENEWAL_MS), config=RENEWING_CONFIG)
-    release_round(store)
+    upload_round(store)
     store.client.close()
     shutil.copytree(store.directory, tmp_path / "backup")
     store.start_client()
     store.skip_time(29 * DAY_S)
-    release_round(store)
+    upload_round(store)
     restored = open_store(tmp_path / "backup", store.coordinator, config=RENEWING_CONFIG, seed=1)
     for duration_s, expected_sums in [(DAY_S, []), (28 * DAY_S, [1])]:
         restored.skip_time(duration_s)
-        release_round(restored)
+        upload_round(restored)
         assert (list_sums(store), list_sums(restored)) == ([1, 1], expected_sums)
 
 
 def test_copy_that_missed_no_grant_keeps_sharing(coordinator, tmp_path):
     store = open_store(tmp_path / "state", coordinator)
-    release_round(store)
+    upload_round(store)
     store.client.close()
     copy = open_store(shutil.copytree(store.directory, tmp_path / "copy"), coordinator, seed=1)
-    release_round(copy)
+    upload_round(copy)
     assert list_sums(copy) == [0]
 
 
@@ -335,14 +335,14 @@ def test_grant_below_an_own_sequence_number_is_charged_before_the_upload(coordin
     serve_round(store)
     store.clock.advance_time(31)
     store.client.run_step()
-    release_round(clone)
+    upload_round(clone)
     store.skip_time(601)
     assert (list_sums(clone), list_sums(store)) == ([1], [])
     assert RESERVE_PATH in [exchange.path for exchange in store.link.exchanges]
 
 
 def test_private_checkouts_make_a_rule_on_earlier_offers_safe(tmp_path):
-    def release_values(directory, first_outcome, is_private):
+    def upload_values(directory, first_outcome, is_private):
         """The first customer's outcome changes the private offers, which a second visit may not repeat."""
         coordinator = Coordinator(ManualClock())
         store = Store(coordinator, directory, create_planner=lambda: FixedPlanner(30))
@@ -360,7 +360,7 @@ def test_private_checkouts_make_a_rule_on_earlier_offers_safe(tmp_path):
         return list(store.link.list_increments()[0].unpack_values())
 
     for is_private in (False, True):
-        one, other = (release_values(tmp_path / f"{is_private}-{each}", each, is_private) for each in (False, True))
+        one, other = (upload_values(tmp_path / f"{is_private}-{each}", each, is_private) for each in (False, True))
         assert (one == other) == is_private
 
 
@@ -381,7 +381,7 @@ def test_private_checkout_of_a_terminal_takes_no_shared_decision(store):
 def test_keys_are_stored_only_as_hashes_that_expire_with_the_period(tmp_path):
     store = open_store(tmp_path, Coordinator(ManualClock(), renewal_ms=RENEWAL_MS), config=RENEWING_CONFIG)
     key_hash = store.client._engine._accountant.keys.hash_key("regular").to_bytes(4, "little")
-    release_round(store)
+    upload_round(store)
     for is_renewed in (False, True):
         store.client.close()
         content = (tmp_path / FILE_NAME).read_bytes()
@@ -394,7 +394,7 @@ def test_full_key_table_is_reported(tmp_path, monkeypatch):
     monkeypatch.setattr(key_charges, "MAX_CHARGE_COUNT", 8)
     store = open_store(tmp_path)
     for _ in range(3):
-        release_round(store)
+        upload_round(store)
     assert (len(list_sums(store)), store.status.reached_limit) == (2, "key_capacity")
 
 
@@ -438,11 +438,11 @@ def test_checkout_rate_is_coarse_and_unbiased_from_the_start(duration_s):
 def test_period_lasts_until_its_pending_increment_is_settled(tmp_path, failing_path):
     store = open_store(tmp_path, Coordinator(ManualClock(), renewal_ms=RENEWAL_MS), config=RENEWING_CONFIG)
     store.link.lost_reply_paths = {failing_path}
-    release_round(store)
+    upload_round(store)
     store.skip_time(40 * DAY_S)
     assert (store.status.pending_sequence, store.status.epsilon_spent) == (1, 1)
     store.link.lost_reply_paths = set()
     for _ in range(9):
         store.skip_time(3 * DAY_S)
-        release_round(store)
+        upload_round(store)
     assert sum(list_sums(store)) == 2

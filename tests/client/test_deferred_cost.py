@@ -7,7 +7,7 @@ import pytest
 from fedbandit.protocol.messages import RESERVE_PATH
 from tests.client.harness import INCREMENT_COST, Store
 from tests.client.test_charge_backup import lose_database
-from tests.client.test_customer_filter import list_sums, release_round, serve_round
+from tests.client.test_customer_filter import list_sums, serve_round, upload_round
 
 
 def seal_increment(store, *, is_granted):
@@ -26,7 +26,7 @@ def seal_increment(store, *, is_granted):
 @pytest.mark.parametrize("fault", [None, "view", "crash", "lost database", "restored coordinator"])
 def test_each_increment_is_charged_after_later_grants_to_a_clone(coordinator, tmp_path, is_granted, fault):
     store = Store(coordinator, tmp_path / "state")
-    release_round(store)
+    upload_round(store)
     backup = coordinator.create_backup()
     store.client.close()
     shutil.copytree(store.directory, tmp_path / "clone")
@@ -34,7 +34,7 @@ def test_each_increment_is_charged_after_later_grants_to_a_clone(coordinator, tm
     seal_increment(store, is_granted=is_granted)
     clone = Store(coordinator, tmp_path / "clone", seed=1)
     while coordinator.account.granted_sequence < 3:
-        release_round(clone)
+        upload_round(clone)
     if fault is not None:  # A view shows the clone's grant before the reservation is answered.
         store.run_for(600)
         assert (store.status.pending_sequence, store.status.lifetime_cost) == (2, 3 * INCREMENT_COST)
@@ -51,7 +51,7 @@ def test_each_increment_is_charged_after_later_grants_to_a_clone(coordinator, tm
     assert store.status.period_cost == store.status.lifetime_cost == (3 + is_charged_separately) * INCREMENT_COST
     previous_count = sum(list_sums(store))
     for _ in range(4):
-        release_round(store)
+        upload_round(store)
     assert sum(list_sums(store)) - previous_count == 2 - is_charged_separately
     assert sum(list_sums(store) + list_sums(clone)) <= 5
 
@@ -59,7 +59,7 @@ def test_each_increment_is_charged_after_later_grants_to_a_clone(coordinator, tm
 @pytest.mark.parametrize("is_granted", [True, False])
 def test_store_without_its_database_is_charged_only_for_grants(coordinator, tmp_path, is_granted):
     store = Store(coordinator, tmp_path)
-    release_round(store)
+    upload_round(store)
     seal_increment(store, is_granted=is_granted)
     store.link.is_down = True
     store.restart_after_crash()

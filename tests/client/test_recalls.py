@@ -53,7 +53,7 @@ def recall_offer(store, offer_id):
 @pytest.mark.parametrize("path", [RESERVE_PATH, UPLOAD_PATH])
 def test_failing_upload_does_not_starve_downloads(store, path):
     store.link.failing_path = path
-    store.release_increment()
+    store.upload_increment()
     recall_offer(store, "bread")
     assert list_served_ids(store) == ["apple", "cheese"]
     store.run_for(1_000)
@@ -70,7 +70,7 @@ def test_failing_upload_does_not_starve_downloads(store, path):
 @pytest.mark.parametrize("is_disk_full", [False, True])
 def test_recall_applies_while_a_resend_is_open(store, coordinator, is_disk_full):
     backup = coordinator.create_backup()
-    store.release_increment()
+    store.upload_increment()
     version, store.link.failing_path = store.status.view_version, RESEND_PATH
     coordinator.restore_backup(backup)
     with fail_writes() if is_disk_full else nullcontext():

@@ -28,7 +28,7 @@ from tests.client.harness import (
     Store,
 )
 from tests.client.test_budget import RENEWING_CONFIG, spend_budget
-from tests.client.test_customer_filter import list_sums, release_round
+from tests.client.test_customer_filter import list_sums, upload_round
 
 RENEWAL_MS = 28 * 86_400_000
 
@@ -47,10 +47,10 @@ def test_lower_period_index_does_not_renew_the_budget(tmp_path):
 
 
 def test_granted_increment_is_merged_under_a_lower_limit_if_its_store_has_not_seen_the_restore(store, coordinator):
-    store.release_increment()
+    store.upload_increment()
     backup = coordinator.create_backup()
     store.link.lost_reply_paths = {UPLOAD_PATH}
-    store.release_increment()
+    store.upload_increment()
     store.crash_client()
     coordinator.restore_backup(backup)
     coordinator.apply_change(SetBudgets((STORE_ID,), max_increment_count=1))
@@ -171,7 +171,7 @@ def test_no_loss_of_state_on_either_side_exceeds_a_regular_customers_budget(tmp_
     for index, step in enumerate(["upload", *steps]):
         store, directory = stores[-1], tmp_path / str(index)
         if step == "upload":
-            release_round(store)
+            upload_round(store)
         elif step == "backup":
             backups.append(coordinator.create_backup())
         elif step == "restore":
@@ -266,18 +266,18 @@ def reserve_sequence(coordinator, sequence, cost):
     return coordinator.answer_request(RESERVE_PATH, encode_message(request))[0] == 200
 
 
-def release_refused_increment(store):
+def upload_refused_increment(store):
     """The coordinator grants the increment, and refuses its upload because it names an unknown offer."""
     state = store.coordinator.machine.state
     offer_numbers, state.offer_numbers = state.offer_numbers, {}
-    store.release_increment()
+    store.upload_increment()
     state.offer_numbers = offer_numbers
     assert (store.status.pending_sequence, store.coordinator.account.lifetime_cost) == (None, INCREMENT_COST)
 
 
 def test_own_refused_grant_is_not_charged_again_when_a_newer_backup_returns_it(store, coordinator):
     backups = [coordinator.create_backup()]
-    release_refused_increment(store)
+    upload_refused_increment(store)
     for backup in [*backups, coordinator.create_backup()] * 2:
         coordinator.restore_backup(backup)
         store.run_for(130)
@@ -287,7 +287,7 @@ def test_own_refused_grant_is_not_charged_again_when_a_newer_backup_returns_it(s
 @pytest.mark.parametrize("has_seen_restore", [False, True])
 def test_lost_grant_hides_no_part_of_a_foreign_one(store, coordinator, has_seen_restore):
     backup = coordinator.create_backup()
-    release_refused_increment(store)
+    upload_refused_increment(store)
     coordinator.restore_backup(backup)
     store.run_for(130 if has_seen_restore else 0)
     assert reserve_sequence(coordinator, 2, 2 * INCREMENT_COST)

@@ -10,7 +10,7 @@ from fedbandit.protocol.messages import ResendRequest, ResentIncrement
 from fedbandit.protocol.view import KnownSections
 from fedbandit.server.http import hash_token
 from tests.client.harness import SnapshotClient
-from tests.client.test_customer_filter import list_sums, open_store, release_round
+from tests.client.test_customer_filter import list_sums, open_store, upload_round
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
 
 
@@ -25,15 +25,15 @@ def test_original_charges_a_grant_under_its_own_sequence_number(
     store.start_client()
     clone = open_store(tmp_path / "clone", coordinator, client_class=SnapshotClient, seed=1)
     for _ in range(original_count):
-        release_round(store, "other")
+        upload_round(store, "other")
     coordinator.restore_backup(backup)
     while has_seen_epoch and "sent again" not in (store.status.last_error or ""):
         store.clock.advance_time(store.client.run_step() + 1e-6)
     clone.skip_time(601)
     for _ in range(clone_count):
-        release_round(clone)
+        upload_round(clone)
     store.run_for(600)
-    release_round(store)
+    upload_round(store)
     assert list_sums(clone) == [1] + [0] * (clone_count - 1)
     assert sum(list_sums(store)[original_count:]) == 0
     assert coordinator.account.merged_count == original_count

@@ -82,7 +82,7 @@ def create_slow_store(directory, slow_part, running_time_s, *, catalogue, downlo
 
 
 def run_store(directory, slow_part, running_time_s, download_interval_s):
-    """Release one increment, and return the link."""
+    """Upload one increment, and return the link."""
     store = create_slow_store(
         directory, slow_part, running_time_s, catalogue=CATALOGUE, download_interval_s=download_interval_s
     )
@@ -221,7 +221,7 @@ def test_increment_does_not_hold_the_exact_time_of_a_checkout(tmp_path):
     for wait_s in (0.001, 0.006):
         store = Store(Coordinator(ManualClock()), tmp_path / str(wait_s))
         store.clock.advance_time(3 + wait_s)
-        store.release_increment()
+        store.upload_increment()
         (increment,) = store.link.list_increments()
         spans_s.append((increment.evidence_start_s, increment.evidence_end_s))
     assert spans_s[0] == spans_s[1]

@@ -17,7 +17,7 @@ from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult
 from fedbandit.client.background.engine import CHECKPOINT_INTERVAL_REAL_S
-from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.budget.audit import read_increments
 from fedbandit.client.storage import database_reader
 from fedbandit.client.storage.database import FILE_NAME, Database
 from fedbandit.client.storage.records import Records, Section, Table
@@ -43,8 +43,8 @@ os._exit(0)
 """
 AUDIT_SCRIPT = """
 import pathlib, sys
-from fedbandit.client.budget.audit import read_releases
-print(len(read_releases(pathlib.Path(sys.argv[1]))))
+from fedbandit.client.budget.audit import read_increments
+print(len(read_increments(pathlib.Path(sys.argv[1]))))
 """
 SQLITE_SCRIPT = "import sqlite3, sys; c = sqlite3.connect(sys.argv[1]); c.execute('PRAGMA quick_check'); c.close()"
 
@@ -67,7 +67,7 @@ def count_lost_outcomes(store, decision_ids):
 
 
 def test_audit_changes_no_file_after_the_stores_process_has_read_them(store):
-    store.release_increment()
+    store.upload_increment()
     expected = read_files(store.directory)  # It releases this process's POSIX locks.
     assert subprocess.check_output([sys.executable, "-c", AUDIT_SCRIPT, store.directory]) == b"1\n"
     assert read_files(store.directory) == expected
@@ -83,13 +83,13 @@ def test_commits_survive_a_sqlite_client_that_deletes_the_log(store):
 
 @pytest.mark.parametrize("deleted_names", [(), (INDEX_NAME,), (INDEX_NAME, LOG_NAME)])
 def test_audit_needs_no_disk_space(store, tmp_path, deleted_names):
-    store.release_increment()
+    store.upload_increment()
     if LOG_NAME in deleted_names:
         store.client.close()
     directory = shutil.copytree(store.directory, tmp_path / "copy", ignore=shutil.ignore_patterns(*deleted_names))
     expected = read_files(directory)
     with fail_writes():
-        assert len(read_releases(directory)) == 1
+        assert len(read_increments(directory)) == 1
     assert read_files(directory) == expected
 
 
@@ -98,13 +98,13 @@ def test_read_is_repeated_if_the_store_has_rewritten_the_file(store, monkeypatch
         monkeypatch.undo()
         records = database_reader.read_tables(*arguments)
         store.start_client()
-        store.release_increment()
+        store.upload_increment()
         store.client.close()
         return records
 
     store.client.close()
     monkeypatch.setattr(database_reader, "read_tables", read_and_run_store)
-    assert len(read_releases(store.directory)) == 1
+    assert len(read_increments(store.directory)) == 1
 
 
 def replace_file(path, old_path):
@@ -222,7 +222,7 @@ def fail_read(monkeypatch, failing_index):
 
 
 def test_error_in_any_one_read_at_the_start_keeps_the_state(store, monkeypatch):
-    store.release_increment()
+    store.upload_increment()
     expected = (store.status.view_version, 1)
     for failing_index in itertools.count():
         store.crash_client()

@@ -50,7 +50,7 @@ def test_seal_that_cannot_be_committed_is_not_sent_until_it_is(store):
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-def test_deleted_state_is_reported_and_stops_releases(store, tmp_path_factory, is_replaced):
+def test_deleted_state_is_reported_and_stops_uploads(store, tmp_path_factory, is_replaced):
     backup_directory = shutil.copytree(store.directory, tmp_path_factory.mktemp("backup"), dirs_exist_ok=True)
     shutil.rmtree(store.directory)
     if is_replaced:
@@ -74,7 +74,7 @@ def test_view_is_not_used_before_it_is_committed(store):
 
 def test_acknowledgement_is_not_reported_before_its_view_is_committed(store):
     store.link.lost_reply_paths = {UPLOAD_PATH}
-    store.release_increment()
+    store.upload_increment()
     store.link.lost_reply_paths = set()
     store.client.request_sync()
     with fail_writes():
@@ -86,7 +86,7 @@ def test_acknowledgement_is_not_reported_before_its_view_is_committed(store):
 
 @pytest.mark.parametrize("has_state", [False, True])
 def test_store_starts_on_a_full_disk_and_recovers(store, has_state):
-    store.release_increment()
+    store.upload_increment()
     store.client.close()
     if not has_state:
         (store.directory / FILE_NAME).unlink()
@@ -95,7 +95,7 @@ def test_store_starts_on_a_full_disk_and_recovers(store, has_state):
         assert store.client.select_offer().offer_id is not None
     assert store.status.lifetime_cost == INCREMENT_COST
     store.run_for(2)
-    store.release_increment()
+    store.upload_increment()
     assert (store.status.acknowledged_sequence, store.status.last_error) == (2, None)
 
 
@@ -108,14 +108,14 @@ def test_store_starts_on_a_full_disk_and_recovers(store, has_state):
         (lambda path: run_sql(path, "PRAGMA user_version = 1"), "format version 1"),
     ],
 )
-def test_damaged_state_is_kept_and_nothing_is_released(store, damage_file, expected_error):
-    store.release_increment()
+def test_damaged_state_is_kept_and_nothing_is_uploaded(store, damage_file, expected_error):
+    store.upload_increment()
     store.client.close()
     path = store.directory / FILE_NAME
     damage_file(path)
     content = path.read_bytes()
     store.start_client()
-    store.release_increment()
+    store.upload_increment()
     assert store.client.select_offer().view_version is not None
     assert expected_error in store.status.storage_error
     assert len(store.link.list_increments()) == 1
@@ -133,7 +133,7 @@ def test_failing_disk_sends_no_increment_but_still_downloads(store):
     assert [exchange.path for exchange in store.link.exchanges[request_count:]] == [VIEW_PATH] * 3
 
 
-def test_close_raises_if_the_last_write_fails_and_releases_the_directory(store):
+def test_close_raises_if_the_last_write_fails_and_unlocks_the_directory(store):
     store.serve_customers(1)
     with fail_writes(), pytest.raises(StorageError, match="are lost"):
         store.client.close()
@@ -183,7 +183,7 @@ def test_flipped_bit_gives_the_same_records_or_a_storage_error(store):
         with closing(Database(store.directory)) as database:
             return database.load_records().tables
 
-    store.release_increment()
+    store.upload_increment()
     store.client.close()
     path, random_source = store.directory / FILE_NAME, random.Random(0)
     content, expected = path.read_bytes(), load_tables()

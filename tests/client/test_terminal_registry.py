@@ -110,7 +110,7 @@ def test_restarted_agent_uploads_the_redemptions_that_a_terminal_queued(store, t
     assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(4, 4)]]
 
 
-def test_agent_that_restarts_without_unreleased_decisions_awaits_a_silent_terminal(store, monkeypatch):
+def test_agent_that_restarts_without_unsealed_decisions_awaits_a_silent_terminal(store, monkeypatch):
     def open_client(config, directory, **options):
         store.client = store.create_client(planner=store.create_planner(), **options)
         return store.client

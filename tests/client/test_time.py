@@ -64,11 +64,11 @@ def test_offer_dates_hold_offline_with_a_wrong_clock(coordinator, tmp_path, wall
 
 @pytest.mark.parametrize("wall_error_s", WALL_ERRORS_S)
 def test_restarted_store_keeps_uploading_after_a_clock_jump(store, wall_error_s):
-    store.release_increment()
+    store.upload_increment()
     store.client.close()
     store.clock.monotonic_s, store.clock.wall_error_s = 0.0, wall_error_s
     store.start_client()
-    store.release_increment()
+    store.upload_increment()
     assert store.status.acknowledged_sequence == 2
 
 

@@ -13,8 +13,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fedbandit import StoreClient
-from fedbandit.client.budget.audit import read_releases
-from fedbandit.client.budget.releases import Release, ReleaseState
+from fedbandit.client.budget.audit import read_increments
+from fedbandit.client.budget.sealed_increments import IncrementState, SealedIncrement
 from fedbandit.coordinator.operator_changes.changes import SetStoreToken
 from fedbandit.coordinator.state.commands import Reserve
 from fedbandit.privacy.noise import NoisePool
@@ -45,11 +45,11 @@ def test_increment_is_reserved_uploaded_and_acknowledged(store, coordinator):
     store.serve_customers(5, redeemed=False)
     store.run_for(32)
     (increment,) = store.link.list_increments()
-    (release,) = read_releases(store.directory)
+    (sealed,) = read_increments(store.directory)
     assert list_paths(store) == [RESERVE_PATH, UPLOAD_PATH]
     assert (increment.decision_counts, list(increment.unpack_values())) == ((4,), [(4, 3)])
-    assert release.state is ReleaseState.ACKNOWLEDGED
-    assert store.client.select_offer().view_version >= release.acknowledgement.merged_version
+    assert sealed.state is IncrementState.ACKNOWLEDGED
+    assert store.client.select_offer().view_version >= sealed.acknowledgement.merged_version
     assert store.status.lifetime_cost == coordinator.account.lifetime_cost == INCREMENT_COST
 
 
@@ -66,14 +66,14 @@ def test_default_planner_uploads_on_demand(coordinator, tmp_path):
 def test_lost_replies_and_a_crash_change_neither_bytes_nor_cost(coordinator, tmp_path, path):
     store = Store(coordinator, tmp_path, sampler=NoisePool().add_noise)
     store.link.lost_reply_paths = {path}
-    store.release_increment()
+    store.upload_increment()
     assert store.status.pending_sequence == 1
     assert "the reply was lost" in store.status.last_error
     store.link.lost_reply_paths = set()
     request_count = len(store.link.exchanges)
     store.restart_after_crash()
     assert [exchange.path for exchange in store.link.exchanges[request_count:]] == [RESERVE_PATH, UPLOAD_PATH]
-    assert set(store.link.list_sent_bytes()) == {read_releases(tmp_path)[0].sealed_bytes}
+    assert set(store.link.list_sent_bytes()) == {read_increments(tmp_path)[0].sealed_bytes}
     assert (store.status.acknowledged_sequence, store.status.last_error) == (1, None)
     assert store.status.lifetime_cost == coordinator.account.lifetime_cost == INCREMENT_COST
 
@@ -101,7 +101,7 @@ def test_store_waits_for_the_coordinators_longer_interval(coordinator, tmp_path)
 
 def test_payload_outlives_a_revoked_token(store, coordinator):
     store.link.lost_reply_paths = {RESERVE_PATH}
-    store.release_increment()
+    store.upload_increment()
     store.link.lost_reply_paths = set()
     coordinator.apply_change(SetStoreToken(STORE_ID, None))
     store.run_for(60)
@@ -121,7 +121,7 @@ def test_restored_store_adopts_the_ledger_and_drops_its_evidence(store, coordina
     restored.skip_time(601)
     assert restored.link.list_sent_bytes() == []
     assert restored.status.lifetime_cost == INCREMENT_COST
-    restored.release_increment()
+    restored.upload_increment()
     assert [increment.sequence for increment in restored.link.list_increments()] == [2]
 
 
@@ -133,8 +133,8 @@ def test_clone_never_reveals_its_second_noise(store, coordinator, tmp_path):
     clone = Store(coordinator, tmp_path / "clone", seed=1, client_class=SnapshotClient)
     store.run_for(32)
     clone.run_for(2)
-    (release,) = read_releases(clone.directory)
-    assert (release.state, release.granted_epoch) == (ReleaseState.REFUSED, 0)
+    (sealed,) = read_increments(clone.directory)
+    assert (sealed.state, sealed.granted_epoch) == (IncrementState.REFUSED, 0)
     assert "conflict" in clone.status.last_error
     assert clone.link.list_sent_bytes() == []
     assert coordinator.account.merged_count == 1
@@ -156,7 +156,7 @@ def test_copy_of_a_stores_memory_reuses_no_draw(coordinator, tmp_path):
     copies = [start_copy(seed) for seed in range(2)]
     for copy in copies:
         copy.skip_time(61)
-        copy.release_increment()
+        copy.upload_increment()
     first, second = (list(copy.link.list_increments()[0].unpack_values()) for copy in copies)
     assert first != [(4, 4)]
     assert second == [(4, 4)]
@@ -164,9 +164,9 @@ def test_copy_of_a_stores_memory_reuses_no_draw(coordinator, tmp_path):
 
 def test_wiped_store_regains_no_budget(store, coordinator, tmp_path):
     for _ in range(5):
-        store.release_increment()
+        store.upload_increment()
     wiped = Store(coordinator, tmp_path / "wiped", seed=1)
-    wiped.release_increment()
+    wiped.upload_increment()
     assert wiped.status.lifetime_cost == 5 * INCREMENT_COST
     assert list_paths(wiped) == []
 
@@ -176,11 +176,11 @@ def test_wiped_store_regains_no_budget(store, coordinator, tmp_path):
 def test_new_epoch_recovers_what_the_backup_lacked(store, coordinator, kept_count, has_pending):
     backups = [coordinator.create_backup()]
     for _ in range(3):
-        store.release_increment()
+        store.upload_increment()
         backups.append(coordinator.create_backup())
     if has_pending:
         store.link.lost_reply_paths = {RESERVE_PATH}
-        store.release_increment()
+        store.upload_increment()
         store.link.lost_reply_paths = set()
     coordinator.restore_backup(backups[kept_count])
 
@@ -198,7 +198,7 @@ def test_new_epoch_recovers_what_the_backup_lacked(store, coordinator, kept_coun
 
 def test_view_of_a_new_epoch_is_rejected_until_the_resends_finish(store, coordinator):
     backup = coordinator.create_backup()
-    store.release_increment()
+    store.upload_increment()
     coordinator.restore_backup(backup)
     store.link.lost_reply_paths = {RESEND_PATH}
     store.run_for(70)
@@ -214,25 +214,25 @@ def create_store_with_long_history(directory, increment_count):
     backup = coordinator.create_backup()
     store = Store(coordinator, directory, config=create_config(privacy=PrivacyConfig(epsilon=100.0)))
     for _ in range(increment_count):
-        store.release_increment()
+        store.upload_increment()
     return store, backup
 
 
-def count_releases_in_memory():
+def count_increments_in_memory():
     gc.collect()
-    return sum(type(each) is Release for each in gc.get_objects())
+    return sum(type(each) is SealedIncrement for each in gc.get_objects())
 
 
 def test_long_history_stays_on_disk_and_is_resent_in_few_requests(tmp_path):
-    initial_count, counts = count_releases_in_memory(), []
+    initial_count, counts = count_increments_in_memory(), []
     store, backup = create_store_with_long_history(tmp_path, 150)
-    assert count_releases_in_memory() == initial_count
+    assert count_increments_in_memory() == initial_count
     store.restart_after_crash()
-    assert (count_releases_in_memory(), store.status.acknowledged_sequence) == (initial_count, 150)
+    assert (count_increments_in_memory(), store.status.acknowledged_sequence) == (initial_count, 150)
 
     store.coordinator.restore_backup(backup)
     store.link.exchanges.clear()
-    store.link.rewrite_reply = lambda path, *reply: counts.append(count_releases_in_memory() - initial_count) or reply
+    store.link.rewrite_reply = lambda path, *reply: counts.append(count_increments_in_memory() - initial_count) or reply
     store.run_for(62)
     assert list_paths(store) == [RESEND_PATH] * 5
     assert max(counts) <= 64
@@ -257,7 +257,7 @@ def test_second_restore_during_resends_loses_nothing(tmp_path):
 
 def test_new_epoch_on_a_full_disk_keeps_the_resends(store, coordinator):
     backup = coordinator.create_backup()
-    store.release_increment()
+    store.upload_increment()
     coordinator.restore_backup(backup)
     with fail_writes():
         store.serve_customers(1)
@@ -267,9 +267,9 @@ def test_new_epoch_on_a_full_disk_keeps_the_resends(store, coordinator):
     assert (store.status.view_version.epoch, coordinator.account.merged_count) == (2, 1)
 
 
-def test_new_epoch_is_not_adopted_while_the_releases_are_unreadable(store, coordinator):
+def test_new_epoch_is_not_adopted_while_the_increments_are_unreadable(store, coordinator):
     backup = coordinator.create_backup()
-    store.release_increment()
+    store.upload_increment()
     with closing(sqlite3.connect(store.directory / "store.sqlite3")) as connection, connection:
         connection.execute("UPDATE releases SET checksum = checksum + 1")
     coordinator.restore_backup(backup)
@@ -280,7 +280,7 @@ def test_new_epoch_is_not_adopted_while_the_releases_are_unreadable(store, coord
 
 def test_refused_resend_is_reported_and_is_sent_to_the_next_epoch(store, coordinator):
     backup = coordinator.create_backup()
-    store.release_increment()
+    store.upload_increment()
     coordinator.restore_backup(backup)
     coordinator.apply_command(Reserve(STORE_ID, hash_token(TOKEN), 1, bytes(32), INCREMENT_COST, 0, 0, True))
     store.run_for(130)
@@ -295,7 +295,7 @@ def test_refused_resend_is_reported_and_is_sent_to_the_next_epoch(store, coordin
 
 def test_stale_view_is_rejected_and_the_next_replica_is_asked(store, coordinator):
     stale_reply = coordinator.answer_request(VIEW_PATH, store.link.exchanges[0].body)
-    store.release_increment()
+    store.upload_increment()
     version = store.status.view_version
     store.link.rewrite_reply = lambda *reply: stale_reply
     store.run_for(70)
@@ -310,7 +310,7 @@ def test_view_without_an_acknowledged_increment_is_rejected(store):
         reply = decode_message(body, ViewReply)
         return status, encode_message(replace(reply, ledger=replace(reply.ledger, merged_sequence=0)))
 
-    store.release_increment()
+    store.upload_increment()
     version = store.status.view_version
     store.link.rewrite_reply = drop_increment
     store.run_for(70)
@@ -318,14 +318,14 @@ def test_view_without_an_acknowledged_increment_is_rejected(store):
     assert "lacks the acknowledged sequence 1" in store.status.last_error
 
 
-def test_grant_for_other_bytes_releases_nothing(store):
+def test_grant_for_other_bytes_uploads_nothing(store):
     def change_digest(path, status, body):
         if path == RESERVE_PATH:
             body = encode_message(replace(decode_message(body, Grant), digest=bytes(32)))
         return status, body
 
     store.link.rewrite_reply = change_digest
-    store.release_increment()
+    store.upload_increment()
     assert store.link.list_sent_bytes() == []
 
 
@@ -337,7 +337,7 @@ def test_acknowledgement_is_not_taken_without_a_usable_view(store):
         return status, body
 
     store.link.rewrite_reply = break_view
-    store.release_increment()
+    store.upload_increment()
     assert (store.status.pending_sequence, store.status.acknowledged_sequence) == (1, 0)
 
 
@@ -351,6 +351,6 @@ def test_damaged_reply_never_raises_or_lowers_the_charges(tmp_path_factory, path
     store = Store(coordinator, tmp_path_factory.mktemp("state"))
     coordinator.publish_demand()
     store.link.rewrite_reply = change_byte
-    store.release_increment()
+    store.upload_increment()
     assert store.status.lifetime_cost >= coordinator.account.lifetime_cost
     store.client.close()

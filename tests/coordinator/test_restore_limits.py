@@ -12,7 +12,7 @@ from tests.aggregator.test_cohorts import upload_masked
 from tests.aggregator.test_restores import create_parties, merge_increments, set_checkpoint_interval
 from tests.client.harness import Coordinator, ManualClock, SnapshotClient, Store
 from tests.client.test_budget import spend_budget
-from tests.client.test_customer_filter import list_sums, open_store, release_round
+from tests.client.test_customer_filter import list_sums, open_store, upload_round
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 
@@ -39,9 +39,9 @@ def test_snapshot_spends_nothing_if_no_copy_of_the_settings_shows_later_grants(t
 
 def test_store_without_its_state_directory_shares_new_customers(tmp_path):
     lost = open_store(tmp_path / "lost")
-    release_round(lost)
+    upload_round(lost)
     store = open_store(tmp_path / "new", lost.coordinator)
-    release_round(store)
+    upload_round(store)
     assert list_sums(store) == [0]
 
 

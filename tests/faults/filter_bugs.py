@@ -23,18 +23,18 @@ def skip_keyless_charges(monkeypatch):
 
 def commit_charges_after_the_seal(monkeypatch):
     """The keys' row reaches the disk only with the acknowledgement."""
-    seal_increment, settle_release = Uploader.seal_increment, Uploader.settle_release
+    seal_increment, settle_increment = Uploader.seal_increment, Uploader.settle_increment
 
     def seal_without_keys(self, *arguments):
         seal_increment(self, *arguments)
         self.delayed_rows = self._unsaved.tables.pop(Table.KEY_CHARGES, {})
 
-    def settle_with_keys(self, release):
+    def settle_with_keys(self, sealed):
         self._unsaved.tables[Table.KEY_CHARGES].update(getattr(self, "delayed_rows", {}))
-        settle_release(self, release)
+        settle_increment(self, sealed)
 
     monkeypatch.setattr(Uploader, "seal_increment", seal_without_keys)
-    monkeypatch.setattr(Uploader, "settle_release", settle_with_keys)
+    monkeypatch.setattr(Uploader, "settle_increment", settle_with_keys)
 
 
 def charge_foreign_grants_as_keyless(monkeypatch):

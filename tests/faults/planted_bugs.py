@@ -33,14 +33,14 @@ class RedrawingUploader(Uploader):
 
     _last_sent_sequence = 0
 
-    def build_request(self, release, known):
-        request = super().build_request(release, known)
+    def build_request(self, sealed, known):
+        request = super().build_request(sealed, known)
         if not isinstance(request, UploadRequest):
             return request
-        if release.sequence != self._last_sent_sequence:
-            self._last_sent_sequence = release.sequence
+        if sealed.sequence != self._last_sent_sequence:
+            self._last_sent_sequence = sealed.sequence
             return request
-        increment = decode_message(release.sealed_bytes, Increment)
+        increment = decode_message(sealed.sealed_bytes, Increment)
         counts, sums = (
             NoisePool().add_noise(increment.decision_counts, increment.count_cost),
             [s for _, s in increment.unpack_values()],

@@ -54,7 +54,7 @@ def drop_resends(monkeypatch):
 
 
 def drop_the_pending_increment_of_a_copy(monkeypatch):
-    monkeypatch.setattr(Uploader, "mark_as_copy", lambda self: self.refuse_release(self.pending, "planted", 0.0))
+    monkeypatch.setattr(Uploader, "mark_as_copy", lambda self: self.refuse_increment(self.pending, "planted", 0.0))
 
 
 def end_the_budget_at_any_foreign_grant(monkeypatch):

@@ -263,7 +263,7 @@ class StoreClient:
             return self._engine.run_step(self._handle_wait)
 
     def close(self) -> None:
-        """Abandon any request, save the state and release the state directory. A pending increment stays pending.
+        """Abandon any request, save the state and unlock the state directory. A pending increment stays pending.
 
         Raises `StorageError` if the state cannot be written. A normal exit calls it too, and a signal handler may.
         """
@@ -273,7 +273,7 @@ class StoreClient:
             self._is_closed = self._writer.is_closing = True
             self._wakeup.interrupt_wait()
             if not self._dependencies.is_threaded:
-                self._save_and_release()
+                self._save_and_unlock()
             # The background thread saves, where no signal interrupts it. A lock could deadlock in a nested call.
             end_s = time.monotonic() + CLOSE_TIMEOUT_S
             while not self._is_finished and time.monotonic() < end_s:
@@ -281,7 +281,7 @@ class StoreClient:
         self._has_close_returned = True
         self._process.cancel_exit_hook()
         if not self._is_finished:
-            raise StorageError(f"the background thread has not saved and released the state in {CLOSE_TIMEOUT_S:.0f} s")
+            raise StorageError(f"the background thread has not saved and unlocked the state in {CLOSE_TIMEOUT_S:.0f} s")
         if self._close_error is not None:
             raise self._close_error
         if (decision_log := self._dependencies.decision_log) is not None and decision_log.error is not None:
@@ -312,7 +312,7 @@ class StoreClient:
         self._engine.persist_during_request()
         return self._sync_request_count
 
-    def _save_and_release(self) -> None:
+    def _save_and_unlock(self) -> None:
         try:
             with self._step_lock, closing(self._writer):
                 self._dependencies.transport.close()
@@ -325,7 +325,7 @@ class StoreClient:
 
     def _run_thread(self) -> None:
         self._run_steps()
-        self._save_and_release()
+        self._save_and_unlock()
 
     def _run_steps(self) -> None:
         clock = self._dependencies.clock

@@ -28,13 +28,13 @@ def command(config_path: Path, json_path: Path | None) -> None:
         ["sequence", "state", "cost", "shared decisions", "keyless", "offers"],
         [
             (
-                release.sequence,
-                release.state,
-                release.cost,
-                sum(offer.decision_count for offer in release.offers),
-                release.keyless_count,
-                ", ".join(offer.offer_id for offer in release.offers),
+                sealed.sequence,
+                sealed.state,
+                sealed.cost,
+                sum(offer.decision_count for offer in sealed.offers),
+                sealed.keyless_count,
+                ", ".join(offer.offer_id for offer in sealed.offers),
             )
-            for release in report.releases
+            for sealed in report.increments
         ],
     )

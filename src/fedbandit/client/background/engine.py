@@ -2,7 +2,7 @@
 
 Invariants:
 - While the commit of a seal or of a reply is outstanding, only views are requested, and they only withhold offers.
-- Each commit holds a snapshot of the whole state, so a shared decision leaves the unreleased set in the transaction
+- Each commit holds a snapshot of the whole state, so a shared decision leaves the unsealed set in the transaction
   that seals it. Snapshots are taken on a fixed grid, after replies, and before a padding that delays the grid, so the
   set of decisions that survives a crash depends on no outcome.
 - Before a network operation, whether a step refreshes or saves the learner, checkpoints or commits is
@@ -22,7 +22,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedbandit.client.budget.accountant import Accountant
-from fedbandit.client.budget.releases import ReleaseTable
+from fedbandit.client.budget.sealed_increments import IncrementTable
 from fedbandit.client.budget.sealing import build_increment, load_mask
 from fedbandit.client.decisions.decider import Decider
 from fedbandit.client.decisions.decision_log import DecisionLog
@@ -102,7 +102,7 @@ class Engine:
     def __init__(
         self, config: StoreConfig, dependencies: Dependencies, saved: Records, database: StateWriter | StorageError
     ) -> None:
-        """`database` is the error if the state is unreadable. Then only recalls are saved, and nothing is released."""
+        """`database` is the error if the state is unreadable. Then only recalls are saved, and nothing is uploaded."""
         saved_store_id = saved.decode_section(Section.STORE_ID, str)
         if saved_store_id not in (None, config.store_id):
             raise ConfigurationError(
@@ -114,7 +114,7 @@ class Engine:
         self._sampler = dependencies.create_sampler()
         self._clock = clock = dependencies.clock
         self._database = None if isinstance(database, StorageError) else database
-        self._storage_error = f"{database}; nothing is saved or released" if self._database is None else None
+        self._storage_error = f"{database}; nothing is saved or uploaded" if self._database is None else None
         self._write_error: StorageError | None = None
         self._instance_id = secrets.token_hex(8)
         self._started_count = self._written_count = self._synced_count = 0
@@ -141,8 +141,8 @@ class Engine:
         self._saved_poll_state: tuple[object, object] | None = None
         self._saved_grant_state: tuple[int, int] | None = None
         self._accountant = Accountant(config.privacy, saved, self._unsaved)
-        releases = ReleaseTable(self._database, self._unsaved)
-        self._uploader = dependencies.uploader_class(config, self._accountant, releases, saved, self._unsaved)
+        increments = IncrementTable(self._database, self._unsaved)
+        self._uploader = dependencies.uploader_class(config, self._accountant, increments, saved, self._unsaved)
         self._acknowledged_sequence = self._uploader.acknowledged_sequence
         """As of the view that decisions use."""
         is_original = dependencies.copy_detector.verify_marker(saved)
@@ -226,7 +226,7 @@ class Engine:
         next_step_s = min(self._get_next_request_s(), self._next_persist_s)
         if self._is_disconnection_due(now_s):
             next_step_s = now_s
-        if self.decider.unreleased_count and self._get_earliest_seal_s() <= now_s:
+        if self.decider.unsealed_count and self._get_earliest_seal_s() <= now_s:
             next_step_s = min(next_step_s, now_s + max(PLAN_INTERVAL_S, MIN_PLAN_INTERVAL_REAL_S * self._clock.scale))
         return max(next_step_s, self.padding_end_s) - end_s
 
@@ -291,7 +291,7 @@ class Engine:
             decision_count=traffic.checkout_count,
             shared_decision_count=traffic.shared_decision_count,
             keyless_shared_decision_count=traffic.keyless_shared_decision_count,
-            unreleased_decision_count=self.decider.unreleased_count,
+            unreleased_decision_count=self.decider.unsealed_count,
             late_redemption_count=self.decider.late_redemption_count,
             last_error="; ".join(filter(None, errors)) or None,
             storage_error=storage_error,
@@ -424,7 +424,7 @@ class Engine:
                 )
             except StorageError as error:
                 self._write_error, self._checkpoint_error = error, None
-                self._storage_error = f"{error}; no increment is released until a write succeeds"
+                self._storage_error = f"{error}; no increment is uploaded until a write succeeds"
                 return
             self._storage_error = self._write_error = None
             self._saved_grant_state = grant_state
@@ -478,8 +478,8 @@ class Engine:
         return self.exchanger.get_next_request_s(can_upload=not self._is_commit_outstanding())
 
     def _get_earliest_seal_s(self) -> float:
-        can_release = self.synchronizer.is_online and self._storage_error is None
-        return self._uploader.next_seal_s if can_release else math.inf
+        can_seal = self.synchronizer.is_online and self._storage_error is None
+        return self._uploader.next_seal_s if can_seal else math.inf
 
     def _exchange_request(self, now_s: float, on_wait: Callable[[], int | None]) -> float:
         """Return the time at which the reply arrived, the request failed, or it was left with the replica."""
@@ -496,7 +496,7 @@ class Engine:
             return
         (status, body), change_count = result.reply, self._unsaved.change_count
         self.synchronizer.handle_reply(request, status, body, now_s)
-        if self._dependencies.recall_poller is not None and request.release is None:
+        if self._dependencies.recall_poller is not None and request.sealed is None:
             self._dependencies.recall_poller.record_download(now_s)
         self._recall_offers()
         has_changes = self._unsaved.change_count != change_count  # Earlier rows can be outcomes from a disk wait.

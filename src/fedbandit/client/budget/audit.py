@@ -1,11 +1,11 @@
-"""Reads a store's releases and budget for a privacy audit. It works while the store runs, and changes no record."""
+"""Reads a store's increments and budget for a privacy audit. It works while the store runs, and changes no record."""
 
 from pathlib import Path
 
 import msgspec
 
 from fedbandit.client.budget.accountant import Accountant
-from fedbandit.client.budget.releases import Release, ReleaseState
+from fedbandit.client.budget.sealed_increments import IncrementState, SealedIncrement
 from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.storage.overflow_file import read_saved_records
 from fedbandit.client.storage.records import Records, Table
@@ -22,12 +22,12 @@ class AuditedOffer(msgspec.Struct, frozen=True):
     decision_count: int
     noised_count: int
     noised_sum: int
-    """In a masked release, both values include the mask."""
+    """In a masked increment, both values include the mask."""
 
 
-class AuditedRelease(msgspec.Struct, frozen=True, kw_only=True):
+class AuditedIncrement(msgspec.Struct, frozen=True, kw_only=True):
     sequence: int
-    state: ReleaseState
+    state: IncrementState
     may_have_left_store: bool
     sealed_at_s: float
     period_index: int
@@ -65,53 +65,54 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     common_cost: int
     """The part of `period_cost` that counts against every customer, because its customers are unknown."""
     charged_key_count: int
-    releases: list[AuditedRelease]
+    increments: list[AuditedIncrement] = msgspec.field(name="releases")
+    """Format version 3 of the JSON report has that key."""
 
 
-def read_releases(state_directory: Path) -> list[Release]:
+def read_increments(state_directory: Path) -> list[SealedIncrement]:
     """Return every increment that the store has sealed, in ascending order of sequence number."""
-    return list(read_saved_records(state_directory, [Table.RELEASES]).decode_rows(Table.RELEASES, Release))
+    return list(read_saved_records(state_directory, [Table.INCREMENTS]).decode_rows(Table.INCREMENTS, SealedIncrement))
 
 
 def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditReport:
     path = state_directory / FILE_NAME
     if not path.exists():
         raise StorageError(f"{path} does not exist, so store {config.store_id} has never run with this state directory")
-    records = read_saved_records(state_directory, [Table.SECTIONS, Table.RELEASES, Table.KEY_CHARGES])
+    records = read_saved_records(state_directory, [Table.SECTIONS, Table.INCREMENTS, Table.KEY_CHARGES])
     accountant = Accountant(config.privacy, records, Records())
-    releases = [_describe_release(release) for release in records.decode_rows(Table.RELEASES, Release)]
+    increments = [_describe_increment(sealed) for sealed in records.decode_rows(Table.INCREMENTS, SealedIncrement)]
     return AuditReport(
         store_id=config.store_id,
         privacy=config.privacy,
         lifetime_cost=accountant.lifetime_cost,
         lifetime_epsilon=convert_to_epsilon(accountant.lifetime_customer_cost),
-        adopted_cost=accountant.lifetime_cost - sum(release.cost for release in releases),
+        adopted_cost=accountant.lifetime_cost - sum(sealed.cost for sealed in increments),
         period_cost=accountant.period_cost,
         period_limit=accountant.period_limit,
         remaining_cost=accountant.keyless_budget_left,
         common_cost=accountant.common_cost,
         charged_key_count=accountant.keys.key_count,
-        releases=releases,
+        increments=increments,
     )
 
 
-def _describe_release(release: Release) -> AuditedRelease:
-    increment = decode_message(release.sealed_bytes, Increment)
+def _describe_increment(sealed: SealedIncrement) -> AuditedIncrement:
+    increment = decode_message(sealed.sealed_bytes, Increment)
     rows = zip(increment.offer_ids, increment.decision_counts, increment.unpack_values(), strict=True)
-    return AuditedRelease(
-        sequence=release.sequence,
-        state=release.state,
-        may_have_left_store=release.granted_epoch > 0,
-        sealed_at_s=release.sealed_at_s,
-        period_index=release.period_index,
-        cost=release.cost,
+    return AuditedIncrement(
+        sequence=sealed.sequence,
+        state=sealed.state,
+        may_have_left_store=sealed.granted_epoch > 0,
+        sealed_at_s=sealed.sealed_at_s,
+        period_index=sealed.period_index,
+        cost=sealed.cost,
         keyless_count=increment.keyless_count,
         is_masked=bool(increment.envelope),
         count_noise_variance=float(compute_noise_variance(increment.count_cost)),
         sum_noise_variance=float(compute_noise_variance(increment.sum_cost)),
         offers=[AuditedOffer(offer_id, decision_count, *values) for offer_id, decision_count, values in rows],
-        merged_version=None if release.acknowledgement is None else release.acknowledgement.merged_version,
-        refusal=release.refusal,
-        sha256=release.digest.hex(),
-        sealed_bytes=release.sealed_bytes,
+        merged_version=None if sealed.acknowledgement is None else sealed.acknowledgement.merged_version,
+        refusal=sealed.refusal,
+        sha256=sealed.digest.hex(),
+        sealed_bytes=sealed.sealed_bytes,
     )

@@ -91,7 +91,7 @@ class Decider:
         self._kept = KeptOutcomes(saved)
         self._last_checkouts = LastCheckouts(saved)
         self.max_receipt_offer_count = 1
-        self._shared = SharedDecisions(saved, is_unreleased=is_original)
+        self._shared = SharedDecisions(saved, is_unsealed=is_original)
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
             planner.cancel_plan()
 
@@ -104,7 +104,7 @@ class Decider:
         return self._planner.can_download_early
 
     @property
-    def unreleased_count(self) -> int:
+    def unsealed_count(self) -> int:
         return len(self._shared)
 
     @property
@@ -288,7 +288,7 @@ class Decider:
     def advance_plan(
         self, now_s: float, earliest_seal_s: float, *, can_save: bool, report_lag_s: float = 0.0
     ) -> tuple[Seal, list[SharedDecision]] | None:
-        """If the planner returns a `Seal`, remove every unreleased shared decision, and return both."""
+        """If the planner returns a `Seal`, remove every unsealed shared decision, and return both."""
         with self._lock:
             offset_s = self._timeline.campaign_offset_s
             status = SharingStatus(
@@ -314,7 +314,7 @@ class Decider:
             return None if isinstance(action, Discard) else (action, decisions)
 
     def discard_evidence(self) -> None:
-        """Make every unreleased shared decision local-only."""
+        """Make every unsealed shared decision local-only."""
         with self._lock:
             self._shared.take_decisions()
             self._planner.cancel_plan()

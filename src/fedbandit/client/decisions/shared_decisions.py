@@ -1,4 +1,4 @@
-"""The shared decisions that no increment has released yet.
+"""The shared decisions that no increment includes yet.
 
 Neighbour relation: two histories with the same checkouts and customer keys, which differ in one customer's
 eligibility and outcomes.
@@ -52,10 +52,10 @@ class SharedDecisions:
     With it, an increment holds at most one checkout of a daily visitor.
     """
 
-    def __init__(self, saved: Records, *, is_unreleased: bool) -> None:
-        """Without `is_unreleased`, another copy of `saved` may have released its decisions, so they are deleted."""
+    def __init__(self, saved: Records, *, is_unsealed: bool) -> None:
+        """Without `is_unsealed`, another copy of `saved` may have sealed its decisions, so they are deleted."""
         self._start_increment()
-        if is_unreleased:
+        if is_unsealed:
             for decision in saved.decode_rows(Table.SHARED_DECISIONS, SharedDecision):
                 self.add_decision(decision, -math.inf)  # The downtime is unknown, so it ends the keyless span.
         self._unsaved_indexes.clear()

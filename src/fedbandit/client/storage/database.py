@@ -74,7 +74,7 @@ class Database:
         self._was_locked_at_start = self._lock_descriptor is not None
 
     def load_records(self) -> Records:
-        """Return every table but `Table.RELEASES`, which only grows, and is read with `read_rows`."""
+        """Return every table but `Table.INCREMENTS`, which only grows, and is read with `read_rows`."""
         with reader.convert_read_errors(self._path):
             if not self._was_locked_at_start:
                 with suppress(OSError):
@@ -86,7 +86,7 @@ class Database:
             if self._was_locked_at_start and self._connection is None:
                 self._log_link.recover_log()
             mode = reader.select_owner_mode(self._path)
-            records = reader.read_tables(self._path, set(Table) - {Table.RELEASES}, mode)
+            records = reader.read_tables(self._path, set(Table) - {Table.INCREMENTS}, mode)
             self._committed_number = records.snapshot_number
         return records
 

@@ -24,7 +24,7 @@ T = TypeVar("T")
 FORMAT_VERSION = 4
 TABLES_BY_VERSION = {
     0: (),
-    3: (Table.SECTIONS, Table.DECISION_BLOCKS, Table.SHARED_DECISIONS, Table.RELEASES),
+    3: (Table.SECTIONS, Table.DECISION_BLOCKS, Table.SHARED_DECISIONS, Table.INCREMENTS),
     FORMAT_VERSION: tuple(Table),
 }
 """Version 0 is a new file. The first write upgrades a file to `FORMAT_VERSION`."""

@@ -14,7 +14,8 @@ class Table(enum.StrEnum):
     SECTIONS = "sections"
     DECISION_BLOCKS = "decision_blocks"
     SHARED_DECISIONS = "shared_decisions"
-    RELEASES = "releases"
+    INCREMENTS = "releases"
+    """The name in existing files."""
     KEPT_OUTCOMES = "kept_outcomes"
     KEY_CHARGES = "key_charges"
 

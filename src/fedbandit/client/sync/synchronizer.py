@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 from fedbandit.client.budget.accountant import Accountant
-from fedbandit.client.budget.releases import Release, ReleaseState
+from fedbandit.client.budget.sealed_increments import IncrementState, SealedIncrement
 from fedbandit.client.offers.views import DecodedView, LatestCatalogue, decode_view, save_view
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.client.sync.download_schedule import DownloadSchedule
@@ -55,7 +55,7 @@ class Request:
     timeout_s: float
     """In real seconds."""
     sent_s: float
-    release: Release | None
+    sealed: SealedIncrement | None
     hold_s: float
     """The part of `timeout_s` for which the replica may hold an upload."""
     download_hold: messages.Hold | None = None
@@ -64,7 +64,7 @@ class Request:
 
 @dataclass(slots=True)
 class _UploadFailure:
-    """Consecutive failures of the requests about one release."""
+    """Consecutive failures of the requests about one increment."""
 
     sequence: int
     start_s: float
@@ -129,27 +129,27 @@ class Synchronizer:
     def build_request(self, now_s: float, *, can_upload: bool) -> Request:
         self.schedule.start_request()
         known = KnownSections() if self.view is None else self.view.known
-        release = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
-        hold = self.schedule.build_hold(now_s) if release is None and self.is_online else None
+        sealed = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
+        hold = self.schedule.build_hold(now_s) if sealed is None and self.is_online else None
         if not self._is_grant_unused and now_s >= max(self._download_deadline_s, self.schedule.next_request_s):
-            release = None
+            sealed = None
         self._is_grant_unused = False
         message: messages.Message
-        if release is None:
+        if sealed is None:
             self._download_deadline_s = math.inf
             path, is_exhausted = messages.VIEW_PATH, self._is_budget_exhausted()
             message = messages.ViewRequest(self._store_id, known, VERSION, hold, is_exhausted)
         else:
             deadline_s = now_s + MAX_DOWNLOAD_DELAY_REAL_S * self._timeline.clock.scale
             self._download_deadline_s = min(self._download_deadline_s, deadline_s)
-            message = self._uploader.build_request(release, known)
+            message = self._uploader.build_request(sealed, known)
             path = _PATHS[type(message)]
         failover, can_be_held = self._failover, self._is_masking and path == messages.UPLOAD_PATH
         hold_s = self._timeline.clock.to_real_s(messages.PENDING_HOLD_S) if can_be_held else 0.0
         body = encode_message(message)
-        is_heartbeat = hold is not None and release is None and self.schedule.is_heartbeat(hold.timeout_s, now_s)
+        is_heartbeat = hold is not None and sealed is None and self.schedule.is_heartbeat(hold.timeout_s, now_s)
         timeout_s = failover.timeout_s + hold_s
-        return Request(failover.replica_url, path, body, timeout_s, now_s, release, hold_s, hold, is_heartbeat)
+        return Request(failover.replica_url, path, body, timeout_s, now_s, sealed, hold_s, hold, is_heartbeat)
 
     def handle_reply(self, request: Request, status: int, body: bytes, now_s: float) -> None:
         held_s = 0.0
@@ -157,17 +157,17 @@ class Synchronizer:
             if status != HTTPStatus.OK:
                 self._handle_refusal(request, _decode_refusal(status, body), now_s)
                 return
-            if request.release is None:
+            if request.sealed is None:
                 reply = decode_message(body, messages.ViewReply)
                 if request.download_hold is not None:
                     held_s = min(reply.held_s * self._timeline.clock.scale, now_s - request.sent_s)
                 self._handle_view_reply(request, reply, len(body), held_s, now_s)
             elif request.path == messages.RESERVE_PATH:
-                self._handle_grant(request.release, decode_message(body, messages.Grant), now_s)
+                self._handle_grant(request.sealed, decode_message(body, messages.Grant), now_s)
             elif request.path == messages.RESEND_PATH:
                 self._handle_resend_reply(request, decode_message(body, messages.ResendReply), now_s)
             else:
-                self._handle_upload_reply(request, request.release, decode_message(body, messages.UploadReply), now_s)
+                self._handle_upload_reply(request, request.sealed, decode_message(body, messages.UploadReply), now_s)
         except (ProtocolError, StorageError) as error:
             self.handle_failure(request, str(error), now_s)
         else:
@@ -183,21 +183,21 @@ class Synchronizer:
         self._backoff_end_s = now_s + delay_real_s * clock.scale
         self.is_online = False
         self._report_error(request, reason)
-        if request.release is not None:
-            self._record_upload_failure(request.release, now_s, retry_after_real_s)
+        if request.sealed is not None:
+            self._record_upload_failure(request.sealed, now_s, retry_after_real_s)
 
-    def _record_upload_failure(self, release: Release, now_s: float, retry_after_real_s: float) -> None:
+    def _record_upload_failure(self, sealed: SealedIncrement, now_s: float, retry_after_real_s: float) -> None:
         """If only uploads fail, they need a backoff of their own, because each download resets the common one."""
         clock = self._timeline.clock
-        failure = self._upload_failure = self._get_upload_failure() or _UploadFailure(release.sequence, now_s)
+        failure = self._upload_failure = self._get_upload_failure() or _UploadFailure(sealed.sequence, now_s)
         if failure.has_download_succeeded:
             delay_real_s = self._failover.get_backoff_limit_s(clock.to_real_s(now_s - failure.start_s))
             self._next_upload_s = now_s + max(delay_real_s, retry_after_real_s) * clock.scale
         failure.error, failure.has_download_succeeded = self.last_error, False
 
     def _get_upload_failure(self) -> _UploadFailure | None:
-        failure, release = self._upload_failure, self._uploader.current
-        return failure if failure and release and failure.sequence == release.sequence else None
+        failure, sealed = self._upload_failure, self._uploader.current
+        return failure if failure and sealed and failure.sequence == sealed.sequence else None
 
     def _decode_view(self, view: View, confirmed_s: float) -> DecodedView:
         """Call it before anything else that can reject the reply, so that its recalls apply regardless."""
@@ -232,24 +232,24 @@ class Synchronizer:
         if hold is not None and self.view is view and is_unchanged:
             self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
 
-    def _handle_grant(self, release: Release, grant: messages.Grant, now_s: float) -> None:
-        release.check_answer(grant)
+    def _handle_grant(self, sealed: SealedIncrement, grant: messages.Grant, now_s: float) -> None:
+        sealed.check_answer(grant)
         self._observe_ledger(grant.version, grant.ledger)
         self._uploader.clear_deferred_cost()
-        if release.state is ReleaseState.SEALED and self._accountant.is_overdrawn:
-            self._refuse_release(release, "the charges exceed a customer's budget", now_s)
+        if sealed.state is IncrementState.SEALED and self._accountant.is_overdrawn:
+            self._refuse_increment(sealed, "the charges exceed a customer's budget", now_s)
         else:
-            self._uploader.accept_grant(release, now_s)
+            self._uploader.accept_grant(sealed, now_s)
             self._is_grant_unused = True
 
     def _handle_upload_reply(
-        self, request: Request, release: Release, reply: messages.UploadReply, now_s: float
+        self, request: Request, sealed: SealedIncrement, reply: messages.UploadReply, now_s: float
     ) -> None:
         view = self._decode_view(reply.view, request.sent_s)
-        release.check_answer(reply.acknowledgement)
+        sealed.check_answer(reply.acknowledgement)
         _check_view_includes(reply.acknowledgement, reply.view, reply.ledger)
         self._observe_ledger(reply.view.version, reply.ledger)
-        self._uploader.accept_acknowledgement(release, reply.acknowledgement)
+        self._uploader.accept_acknowledgement(sealed, reply.acknowledgement)
         self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
 
     def _handle_resend_reply(self, request: Request, reply: messages.ResendReply, now_s: float) -> None:
@@ -258,27 +258,27 @@ class Synchronizer:
         digests = {*acknowledgements, *reply.superseded_digests}
         for acknowledgement in reply.acknowledgements:
             _check_view_includes(acknowledgement, reply.view, reply.ledger)
-        releases = [each for each in self._uploader.resends[:MAX_INCREMENTS_PER_RESEND] if each.digest in digests]
-        if not releases:
+        increments = [each for each in self._uploader.resends[:MAX_INCREMENTS_PER_RESEND] if each.digest in digests]
+        if not increments:
             raise ProtocolError("the reply is about none of the increments that were sent again")
         self._observe_ledger(reply.view.version, reply.ledger)
-        for release in releases:
-            if release.digest in acknowledgements:
-                release.check_answer(acknowledgements[release.digest])
-                self._uploader.accept_acknowledgement(release, acknowledgements[release.digest])
+        for sealed in increments:
+            if sealed.digest in acknowledgements:
+                sealed.check_answer(acknowledgements[sealed.digest])
+                self._uploader.accept_acknowledgement(sealed, acknowledgements[sealed.digest])
             else:  # The backup that the new epoch started from already had it.
-                self._uploader.settle_release(release)
+                self._uploader.settle_increment(sealed)
         self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
 
     def _handle_refusal(self, request: Request, refusal: Refusal, now_s: float) -> None:
-        release, reason = request.release, f"{refusal.code.value}: {refusal.message}"
+        sealed, reason = request.sealed, f"{refusal.code.value}: {refusal.message}"
         retry_after_s = min(refusal.retry_after_s or 0.0, MAX_RETRY_AFTER_S)
-        if release is None or refusal.version is None or refusal.ledger is None:
+        if sealed is None or refusal.version is None or refusal.ledger is None:
             self.handle_failure(request, reason, now_s, retry_after_s)
             return
         self._observe_ledger(refusal.version, refusal.ledger)
         if refusal.code in _FINAL_CODES:
-            self._refuse_release(release, reason, now_s)
+            self._refuse_increment(sealed, reason, now_s)
         elif refusal.code is RefusalCode.PENDING:
             self._failover.reset_backoff()
             retry_after_s = min(retry_after_s, MAX_BACKOFF_S * self._timeline.clock.scale)
@@ -296,10 +296,10 @@ class Synchronizer:
             self._uploader.revoke_grant()
             self.handle_failure(request, reason, now_s, retry_after_s)
 
-    def _refuse_release(self, release: Release, reason: str, now_s: float) -> None:
-        self._uploader.refuse_release(release, reason[:MAX_ERROR_LENGTH], now_s)
-        self.last_error = f"sequence {release.sequence} was refused: {release.refusal}"
-        # Another copy of this store may hold the same shared decisions, and release them under this sequence.
+    def _refuse_increment(self, sealed: SealedIncrement, reason: str, now_s: float) -> None:
+        self._uploader.refuse_increment(sealed, reason[:MAX_ERROR_LENGTH], now_s)
+        self.last_error = f"sequence {sealed.sequence} was refused: {sealed.refusal}"
+        # Another copy of this store may hold the same shared decisions, and seal them under this sequence.
         self._discard_evidence()
 
     def _check_version(self, version: ViewVersion) -> None:

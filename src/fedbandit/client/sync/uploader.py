@@ -16,7 +16,7 @@ from collections.abc import Collection
 import msgspec
 
 from fedbandit.client.budget.accountant import Accountant
-from fedbandit.client.budget.releases import Release, ReleaseState, ReleaseTable
+from fedbandit.client.budget.sealed_increments import IncrementState, IncrementTable, SealedIncrement
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment
@@ -62,32 +62,32 @@ class _Progress(msgspec.Struct, array_like=True):
 
 class Uploader:
     def __init__(
-        self, config: StoreConfig, accountant: Accountant, releases: ReleaseTable, saved: Records, unsaved: Records
+        self, config: StoreConfig, accountant: Accountant, increments: IncrementTable, saved: Records, unsaved: Records
     ) -> None:
         self._config = config
         self._accountant = accountant
-        self._releases = releases
+        self._increments = increments
         self._unsaved = unsaved
         self._progress = saved.decode_section(Section.UPLOADER, _Progress) or _Progress()
-        self.pending: Release | None = None
+        self.pending: SealedIncrement | None = None
         self.acknowledgement_count = 0
-        """Of the releases that any epoch acknowledged."""
+        """Of the increments that any epoch acknowledged."""
         self._highest_acknowledgement: Acknowledgement | None = None
-        for release in releases.iterate_releases(0):
-            self.acknowledgement_count += release.acknowledgement is not None
-            if release.acknowledgement is not None:
-                self._highest_acknowledgement = release.acknowledgement
-            elif release.state is not ReleaseState.REFUSED:
-                self.pending = release
+        for sealed in increments.iterate_increments(0):
+            self.acknowledgement_count += sealed.acknowledgement is not None
+            if sealed.acknowledgement is not None:
+                self._highest_acknowledgement = sealed.acknowledgement
+            elif sealed.state is not IncrementState.REFUSED:
+                self.pending = sealed
         if self._progress.explained_cost < 0:
             self._progress.explained_cost = accountant.lifetime_cost
             self._progress.explained_sequence = self._progress.last_sequence
-            if self.pending is not None and self.pending.state is ReleaseState.SEALED:  # No ledger has shown it yet.
+            if self.pending is not None and self.pending.state is IncrementState.SEALED:  # No ledger has shown it yet.
                 self._progress.explained_cost -= self.pending.cost
                 self._progress.explained_sequence = self.pending.sequence - 1
         self.resends = self._read_resends(self._progress.settled_sequence, self.epoch)
-        """The first of the acknowledged releases that the current epoch may lack. Empty only if there is none."""
-        self._granted: Release | None = None
+        """The first of the acknowledged increments that the current epoch may lack. Empty only if there is none."""
+        self._granted: SealedIncrement | None = None
         self._own_digest = b""
         """The latest grant that the ledger showed for this copy of the store."""
 
@@ -133,14 +133,14 @@ class Uploader:
         return self._progress.next_seal_s if self.current is None else math.inf
 
     @property
-    def current(self) -> Release | None:
-        """The release that the next request is about."""
+    def current(self) -> SealedIncrement | None:
+        """The increment that the next request is about."""
         return self.resends[0] if self.resends else self.pending
 
     def seal_increment(self, increment: Increment, key_hashes: Collection[int | None], campaign_s: float) -> None:
         """Charge and record `increment`. The caller commits durably before it calls `build_request`."""
         self._accountant.charge_increment(increment.cost, key_hashes)
-        self.pending = Release(
+        self.pending = SealedIncrement(
             increment.sequence,
             encode_message(increment),
             increment.cost,
@@ -149,22 +149,24 @@ class Uploader:
             has_keyless=increment.keyless_count > 0,
         )
         self._progress.last_sequence, self._progress.skips_sequences = increment.sequence, False
-        self._save_release(self.pending)
+        self._save_increment(self.pending)
 
-    def build_request(self, release: Release, known: KnownSections) -> ReserveRequest | UploadRequest | ResendRequest:
+    def build_request(
+        self, sealed: SealedIncrement, known: KnownSections
+    ) -> ReserveRequest | UploadRequest | ResendRequest:
         store_id = self._config.store_id
-        if release is not self.pending:
+        if sealed is not self.pending:
             return ResendRequest(store_id, self._list_next_resends(), known)
-        if release is self._granted:
-            return UploadRequest(store_id, release.sealed_bytes, known)
+        if sealed is self._granted:
+            return UploadRequest(store_id, sealed.sealed_bytes, known)
         return ReserveRequest(
             store_id,
-            release.sequence,
-            release.digest,
-            release.cost,
-            release.period_index,
-            release.granted_epoch,  # The coordinator may be in an epoch that this store has not seen yet.
-            release.has_keyless,
+            sealed.sequence,
+            sealed.digest,
+            sealed.cost,
+            sealed.period_index,
+            sealed.granted_epoch,  # The coordinator may be in an epoch that this store has not seen yet.
+            sealed.has_keyless,
         )
 
     def mark_as_copy(self) -> None:
@@ -179,13 +181,13 @@ class Uploader:
         self.mark_as_copy()
 
     def observe_ledger(self, version: ViewVersion, ledger: Ledger) -> bool:
-        """Adopt `version` and `ledger`. Return True if another copy may have released the shared decisions.
+        """Adopt `version` and `ledger`. Return True if another copy may have sealed the shared decisions.
 
-        Call it before any release is finished. If it raises `StorageError`, nothing is adopted.
+        Call it before any increment is finished. If it raises `StorageError`, nothing is adopted.
         """
         progress = self._progress
         is_new_epoch, is_restored = version.epoch > self.epoch, version.epoch > max(self.epoch, 1)
-        release = self._find_newly_granted_release(ledger)
+        sealed = self._find_newly_granted_increment(ledger)
         if is_new_epoch:
             has_gap = ledger.merged_count != ledger.merged_sequence
             settled_sequence = 0 if has_gap else ledger.merged_sequence
@@ -203,7 +205,7 @@ class Uploader:
             self._accountant.charge_foreign_grants(None)
         may_have_copy = progress.is_copy or self.epoch == 0 or progress.adopted_digest != b""
         progress.version, progress.is_copy = version, False
-        has_foreign_grant = self._charge_foreign_grants(ledger, release, may_lack_grants)
+        has_foreign_grant = self._charge_foreign_grants(ledger, sealed, may_lack_grants)
         has_lost_grant = self._charge_lost_grant(ledger)
         progress.skips_sequences |= has_lost_grant or (is_restored and may_have_copy)
         self._save_progress()
@@ -214,49 +216,49 @@ class Uploader:
         self._progress.deferred_cost = 0
         self._save_progress()
 
-    def accept_grant(self, release: Release, elapsed_s: float) -> None:
-        self._granted = release
-        if release.state is ReleaseState.SEALED:
-            release.state, release.granted_epoch = ReleaseState.GRANTED, self.epoch
+    def accept_grant(self, sealed: SealedIncrement, elapsed_s: float) -> None:
+        self._granted = sealed
+        if sealed.state is IncrementState.SEALED:
+            sealed.state, sealed.granted_epoch = IncrementState.GRANTED, self.epoch
             self._progress.next_seal_s = elapsed_s + self._config.upload_interval_s
-            self._save_release(release)
+            self._save_increment(sealed)
 
     def revoke_grant(self) -> None:
         self._granted = None
 
-    def accept_acknowledgement(self, release: Release, acknowledgement: Acknowledgement) -> None:
-        if release is self.pending and self.resends:
+    def accept_acknowledgement(self, sealed: SealedIncrement, acknowledgement: Acknowledgement) -> None:
+        if sealed is self.pending and self.resends:
             return  # The reply's view lacks earlier increments. The upload is repeated after them.
-        self.acknowledgement_count += release.acknowledgement is None
-        release.acknowledgement = acknowledgement
-        if release.sequence >= self.acknowledged_sequence:
+        self.acknowledgement_count += sealed.acknowledgement is None
+        sealed.acknowledgement = acknowledgement
+        if sealed.sequence >= self.acknowledged_sequence:
             self._highest_acknowledgement = acknowledgement
-        self.settle_release(release)
+        self.settle_increment(sealed)
 
-    def refuse_release(self, release: Release, reason: str, elapsed_s: float) -> None:
-        release.state, release.refusal, release.settled_epoch = ReleaseState.REFUSED, reason, self.epoch
+    def refuse_increment(self, sealed: SealedIncrement, reason: str, elapsed_s: float) -> None:
+        sealed.state, sealed.refusal, sealed.settled_epoch = IncrementState.REFUSED, reason, self.epoch
         self._progress.next_seal_s = elapsed_s + self._config.upload_interval_s
-        self._finish_release(release)
+        self._finish_increment(sealed)
 
-    def settle_release(self, release: Release) -> None:
-        """Record that the current epoch includes `release`."""
-        release.state, release.refusal, release.settled_epoch = ReleaseState.ACKNOWLEDGED, None, self.epoch
-        self._finish_release(release)
+    def settle_increment(self, sealed: SealedIncrement) -> None:
+        """Record that the current epoch includes `sealed`."""
+        sealed.state, sealed.refusal, sealed.settled_epoch = IncrementState.ACKNOWLEDGED, None, self.epoch
+        self._finish_increment(sealed)
 
-    def _find_newly_granted_release(self, ledger: Ledger) -> Release | None:
-        """Return this copy's release with the highest grant's sequence, unless a ledger has shown that grant."""
+    def _find_newly_granted_increment(self, ledger: Ledger) -> SealedIncrement | None:
+        """Return this copy's increment with the highest grant's sequence, unless a ledger has shown that grant."""
         if ledger.granted_digest in (b"", self._own_digest, self._progress.adopted_digest):
             return None
-        release = self.pending
-        if release is None or release.sequence != ledger.granted_sequence:
-            release = self._releases.find_release(ledger.granted_sequence)
-        return release
+        sealed = self.pending
+        if sealed is None or sealed.sequence != ledger.granted_sequence:
+            sealed = self._increments.find_increment(ledger.granted_sequence)
+        return sealed
 
-    def _charge_foreign_grants(self, ledger: Ledger, release: Release | None, may_lack_grants: bool) -> bool:
+    def _charge_foreign_grants(self, ledger: Ledger, sealed: SealedIncrement | None, may_lack_grants: bool) -> bool:
         """Return True if `ledger` shows a grant to another copy of this store that no earlier one showed."""
         progress = self._progress
-        own = release if release is not None and release.digest == ledger.granted_digest else None
-        is_reused = release is not None and own is None and release.granted_epoch > 0  # Only after a restore.
+        own = sealed if sealed is not None and sealed.digest == ledger.granted_digest else None
+        is_reused = sealed is not None and own is None and sealed.granted_epoch > 0  # Only after a restore.
         if own is not None:
             self._own_digest = own.digest
         is_new = ledger.granted_sequence > progress.explained_sequence
@@ -301,33 +303,33 @@ class Uploader:
         self._accountant.charge_foreign_grants(None)
         return True
 
-    def _finish_release(self, release: Release) -> None:
-        if release is self.pending:
+    def _finish_increment(self, sealed: SealedIncrement) -> None:
+        if sealed is self.pending:
             self.pending = None
             self._charge_deferred_cost()
-        self.resends = [each for each in self.resends if each.sequence != release.sequence]
+        self.resends = [each for each in self.resends if each.sequence != sealed.sequence]
         self._granted = None
-        self._save_release(release)
+        self._save_increment(sealed)
 
-    def _read_resends(self, after_sequence: int, epoch: int) -> list[Release]:
+    def _read_resends(self, after_sequence: int, epoch: int) -> list[SealedIncrement]:
         """Read those that the current reply can settle, and those of the next request."""
         resends = (
-            release
-            for release in self._releases.iterate_releases(after_sequence)
-            if release.acknowledgement is not None and release.settled_epoch < epoch
+            sealed
+            for sealed in self._increments.iterate_increments(after_sequence)
+            if sealed.acknowledgement is not None and sealed.settled_epoch < epoch
         )
         return list(itertools.islice(resends, 2 * MAX_INCREMENTS_PER_RESEND))
 
     def _list_next_resends(self) -> tuple[ResentIncrement, ...]:
-        releases = self.resends[:MAX_INCREMENTS_PER_RESEND]
-        byte_counts = itertools.accumulate(len(release.sealed_bytes) for release in releases)
+        increments = self.resends[:MAX_INCREMENTS_PER_RESEND]
+        byte_counts = itertools.accumulate(len(sealed.sealed_bytes) for sealed in increments)
         count = max(1, sum(byte_count <= MAX_RESEND_BYTES for byte_count in byte_counts))
         return tuple(
-            ResentIncrement(each.sealed_bytes, each.period_index, each.granted_epoch) for each in releases[:count]
+            ResentIncrement(each.sealed_bytes, each.period_index, each.granted_epoch) for each in increments[:count]
         )
 
-    def _save_release(self, release: Release) -> None:
-        self._releases.save_release(release)
+    def _save_increment(self, sealed: SealedIncrement) -> None:
+        self._increments.save_increment(sealed)
         self._save_progress()
 
     def _save_progress(self) -> None:

@@ -37,16 +37,16 @@ class SharingStatus:
     """Public facts about the store. None of them may depend on an outcome.
 
     Attributes:
-        shared_counts: The unreleased shared decisions by offer ID.
+        shared_counts: The unsealed shared decisions by offer ID.
         budget_left: The highest cost that a key without charges can pay, in nanoepsilon. 0 once a limit is reached.
         earliest_seal_s: Infinite while an increment is pending.
         keyless_budget_left: The same for checkouts without a key.
         min_cost: The store refuses a `Seal` that costs less.
-        last_decision_s: The time of the latest unreleased shared decision.
+        last_decision_s: The time of the latest unsealed shared decision.
         checkout_count: The checkouts since the previous status.
         keyless_count: Those that have no key and are not private.
         unspent_count: Those whose key could contribute.
-        accepts_keyless: False once the unreleased increment takes no more keyless decisions, as after a restart.
+        accepts_keyless: False once the unsealed increment takes no more keyless decisions, as after a restart.
         report_lag_s: Terminals may still hold reports from this long ago, so a seal is later by as much.
     """
 
@@ -67,7 +67,7 @@ class SharingStatus:
 
 @dataclass(frozen=True, slots=True)
 class Seal:
-    """Release the shared decisions of `offer_ids`, and make all other unreleased ones local-only."""
+    """Seal the shared decisions of `offer_ids`, and make all other unsealed ones local-only."""
 
     offer_ids: tuple[str, ...]
     count_cost: int
@@ -77,7 +77,7 @@ class Seal:
 
 @dataclass(frozen=True, slots=True)
 class Discard:
-    """Make all unreleased shared decisions local-only. It costs no budget."""
+    """Make all unsealed shared decisions local-only. It costs no budget."""
 
 
 class _SavedPanel(msgspec.Struct, frozen=True, array_like=True):

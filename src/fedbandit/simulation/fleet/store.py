@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedbandit.client.budget.audit import read_releases
+from fedbandit.client.budget.audit import read_increments
 from fedbandit.client.http.transport import Transport
 from fedbandit.client.store_client import StoreClient
 from fedbandit.client.sync.uploader import Uploader
@@ -95,7 +95,7 @@ class SimulatedStore:
             self._cursor.time_s = math.inf
             self._drain_uploads()
             self._publish_counters()
-        self._recorder.history.sealed = [release.sealed_bytes for release in read_releases(state_directory)]
+        self._recorder.history.sealed = [sealed.sealed_bytes for sealed in read_increments(state_directory)]
         return self._recorder.history
 
     def _serve_period(self, period: Period) -> None:

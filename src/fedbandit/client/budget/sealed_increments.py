@@ -15,14 +15,14 @@ from fedbandit.protocol.messages import Acknowledgement, Grant
 PAGE_ROW_COUNT = 128
 
 
-class ReleaseState(enum.StrEnum):
+class IncrementState(enum.StrEnum):
     SEALED = "sealed"
     GRANTED = "granted"
     ACKNOWLEDGED = "acknowledged"
     REFUSED = "refused"
 
 
-class Release(msgspec.Struct, array_like=True):
+class SealedIncrement(msgspec.Struct, array_like=True):
     """A sealed increment and its progress."""
 
     sequence: int
@@ -31,7 +31,7 @@ class Release(msgspec.Struct, array_like=True):
     period_index: int
     sealed_at_s: float
     """In campaign time."""
-    state: ReleaseState = ReleaseState.SEALED
+    state: IncrementState = IncrementState.SEALED
     granted_epoch: int = 0
     """The epoch of the first grant, or 0 if the bytes have not left the store."""
     settled_epoch: int = 0
@@ -49,28 +49,28 @@ class Release(msgspec.Struct, array_like=True):
             raise ProtocolError(f"the reply is about other bytes than those of sequence {self.sequence}")
 
 
-class ReleaseTable:
+class IncrementTable:
     """Reads include the changes that await a commit, and raise `StorageError` if the file is unreadable."""
 
     def __init__(self, database: StateWriter | None, unsaved: Records) -> None:
         self._database = database
         self._unsaved = unsaved
 
-    def save_release(self, release: Release) -> None:
-        self._unsaved.put_row(Table.RELEASES, release.sequence, release)
+    def save_increment(self, sealed: SealedIncrement) -> None:
+        self._unsaved.put_row(Table.INCREMENTS, sealed.sequence, sealed)
 
-    def find_release(self, sequence: int) -> Release | None:
+    def find_increment(self, sequence: int) -> SealedIncrement | None:
         page = self._read_page(sequence - 1, 1)
         return page[0] if page and page[0].sequence == sequence else None
 
-    def iterate_releases(self, after_sequence: int) -> Iterator[Release]:
+    def iterate_increments(self, after_sequence: int) -> Iterator[SealedIncrement]:
         """Yield them in ascending order of sequence number."""
         while page := self._read_page(after_sequence, PAGE_ROW_COUNT):
             yield from page
             after_sequence = page[-1].sequence
 
-    def _read_page(self, after_sequence: int, row_count: int) -> list[Release]:
-        rows = {} if self._database is None else self._database.read_rows(Table.RELEASES, after_sequence, row_count)
-        unsaved_rows = self._unsaved.tables.get(Table.RELEASES, {}).items()
+    def _read_page(self, after_sequence: int, row_count: int) -> list[SealedIncrement]:
+        rows = {} if self._database is None else self._database.read_rows(Table.INCREMENTS, after_sequence, row_count)
+        unsaved_rows = self._unsaved.tables.get(Table.INCREMENTS, {}).items()
         rows |= {sequence: body for sequence, body in unsaved_rows if sequence > after_sequence and body is not None}
-        return [decode_message(rows[sequence], Release) for sequence in sorted(rows)[:row_count]]
+        return [decode_message(rows[sequence], SealedIncrement) for sequence in sorted(rows)[:row_count]]
