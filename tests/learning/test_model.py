@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view import demand as lottery
 from fedbandit.learning.view.model import FORMAT_VERSION, decode_model, encode_model
+from fedbandit.learning.view.prior import DEFAULT_DELAY
 from fedbandit.learning.view.published import decode_published_model
 from fedbandit.protocol.errors import ProtocolError
 from tests.learning.samples import START_S, describe_chain, draw_evidence
@@ -65,6 +66,12 @@ def test_earlier_version_is_no_model_and_a_later_one_is_an_error():
     assert decode_published_model(msgspec.msgpack.encode([FORMAT_VERSION - 1, "other fields"])) is None
     with pytest.raises(ProtocolError):
         decode_published_model(msgspec.msgpack.encode([FORMAT_VERSION + 1, "other fields"]))
+
+
+def test_model_without_delay_columns_has_the_default_delays(model):
+    decoded = decode_model(msgspec.msgpack.encode(msgspec.msgpack.decode(encode_model(model))[:14]))
+    assert decoded.prior.log_path == pytest.approx(model.prior.log_path, abs=0.01)
+    assert all((getattr(decoded.prior, name) == value).all() for name, value in DEFAULT_DELAY.items())
 
 
 def test_offer_that_the_model_lacks_is_not_demanded(model):

@@ -16,7 +16,7 @@ from fedbandit.learning.estimation.fit import Fit, fit_chain
 from fedbandit.learning.estimation.rows import Rows, prepare_table, select_offers
 from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
 from fedbandit.learning.view.model import SegmentModel
-from fedbandit.learning.view.prior import Prior
+from fedbandit.learning.view.prior import Prior, create_default_delays
 from fedbandit.privacy.budget import compute_cohort_noise_factor
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
@@ -123,6 +123,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
             * dynamics.jump_hazard_per_day
             / constants.JUMP_HAZARD_PER_DAY,
             tail_share=max(structure.tail_share, constants.TAIL_SHARE * (1 - size_share) / 2),
+            **create_default_delays(len(store_variance)),
         )
         for segment in range(len(error))
     ]

@@ -1,6 +1,12 @@
-"""The distribution of the time from a decision to the report of its redemption: log-logistic, on a fixed grid.
+"""The censoring model that stores and chain share.
 
-Stores and chain share this prior. Offers whose outcome windows round to the same power of two share a distribution.
+n decisions of age a have Poisson(rate * n * F(a)) reported redemptions. F is the distribution of the time from a
+decision to its report, and it is uncertain: a Dirichlet process with a mean and a size c, so F(a) has the variance
+F (1 - F) / (c + 1). F is 1 from the outcome window on. Evidence whose window has closed therefore counts in full,
+and the information of open evidence is bounded by c however many decisions it has.
+
+A view gives each offer's mean as a log-logistic distribution that is truncated at the window, and c. A store adds the
+delays that it observes. Offers whose outcome windows round to the same power of two form a window class.
 """
 
 import numpy as np
@@ -27,6 +33,25 @@ def compute_reported_share(age_s: Number, log_median: Number, shape: Number) -> 
     """Return the share of redemptions that are reported within `age_s`."""
     share: Number = 1.0 / (1.0 + np.exp(shape * (log_median - np.log(np.maximum(age_s, MIN_DELAY_S)))))
     return share
+
+
+def compute_mean_share(
+    age_s: float | FloatArray, window_s: FloatArray, median_share: FloatArray, shape: FloatArray
+) -> FloatArray:
+    """Return the mean of F(`age_s`). `median_share` is the median before the truncation, over `window_s`.
+
+    It uses only the numpy subset that `simulation.simd` compiles.
+    """
+    relative_age = np.minimum(np.maximum(age_s, MIN_DELAY_S) / window_s, 1.0)
+    odds = np.exp(shape * np.log(median_share))
+    share: FloatArray = (1.0 + odds) / (1.0 + odds * np.exp(-shape * np.log(relative_age)))
+    return share
+
+
+def compute_relative_variance(share: FloatArray, size: float | FloatArray) -> FloatArray:
+    """Return the variance of F(a) over its squared mean `share`."""
+    variance: FloatArray = (1.0 - share) / (share * (size + 1.0))
+    return variance
 
 
 def get_delay_bins(delays_s: FloatArray) -> IntArray:

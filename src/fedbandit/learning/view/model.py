@@ -2,10 +2,13 @@
 
 Version 6 is a MessagePack array of scalars and zlib-compressed columns of integers. Every decoded value lies in
 a fixed range, so no view can make a posterior non-finite.
+
+Decoders ignore trailing elements, so the array grows by optional ones, and stores of release 0.3 still read it.
 """
 
 import math
 import zlib
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Annotated, Literal, NamedTuple
 
@@ -103,6 +106,11 @@ _SCALES = {
     "run_length": _Scale(1.0, demands.MAX_RUN_LENGTH, 0.1),
     "wait_s": _Scale(0.1, demands.MAX_WAIT_S, 0.1),
 }
+_DELAY_SCALES = {
+    "delay_median_share": _Scale(1e-8, 100.0, 0.1),
+    "delay_shape": _Scale(0.1, 8.0, 0.1),
+    "delay_size": _Scale(0.5, 1000.0, 0.3),
+}
 _Fraction = Annotated[float, Meta(ge=0, le=1)]
 
 
@@ -130,6 +138,28 @@ class _WireModel(msgspec.Struct, frozen=True, array_like=True):
     cycle_count: Annotated[int, Meta(ge=0, le=priors.MAX_CYCLE_COUNT)]
     columns: bytes
     """The offer numbers' differences, then each array of `_SCALES`, as 32-bit integers in byte planes."""
+    delay_columns: bytes = b""
+    """The same for `_DELAY_SCALES`. Release 0.3 wrote none."""
+
+
+def _compress_columns(columns: Iterable[IntArray]) -> bytes:
+    integers = np.concatenate([each.ravel() for each in columns])
+    zigzag = ((integers << 1) ^ (integers >> 63)).astype("<u4")
+    return zlib.compress(zigzag.view(np.uint8).reshape(-1, 4).T.tobytes())
+
+
+def _decompress_columns(data: bytes, shapes: dict[str, tuple[int, ...]]) -> dict[str, IntArray]:
+    ends = np.cumsum([math.prod(shape) for shape in shapes.values()])
+    byte_count = 4 * int(ends[-1])
+    try:
+        planes = zlib.decompressobj().decompress(data, byte_count + 1)
+    except zlib.error as error:
+        raise ProtocolError(f"invalid model: {error}") from error
+    if len(planes) != byte_count:
+        raise ProtocolError(f"invalid model: its columns do not have the {byte_count} bytes of {shapes}")
+    zigzag = np.frombuffer(planes, np.uint8).reshape(4, -1).T.copy().view("<u4").ravel().astype(np.int64)
+    parts = np.split((zigzag >> 1) ^ -(zigzag & 1), ends[:-1])
+    return {name: part.reshape(shape) for (name, shape), part in zip(shapes.items(), parts, strict=True)}
 
 
 def encode_model(model: SegmentModel) -> bytes:
@@ -140,8 +170,6 @@ def encode_model(model: SegmentModel) -> bytes:
         for name, scale in _SCALES.items()
     }
     codes["log_path"] = np.diff(codes["log_path"], axis=0, prepend=0)
-    integers = np.concatenate([np.diff(model.offer_numbers, prepend=0), *(each.ravel() for each in codes.values())])
-    zigzag = ((integers << 1) ^ (integers >> 63)).astype("<u4")
     wire_demands = [
         _WireDemand(
             float(each.panel_probability),
@@ -167,7 +195,8 @@ def encode_model(model: SegmentModel) -> bytes:
             len(model.offer_numbers),
             len(prior.loadings),
             len(prior.cycle_profile),
-            zlib.compress(zigzag.view(np.uint8).reshape(-1, 4).T.tobytes()),
+            _compress_columns([np.diff(model.offer_numbers, prepend=0), *codes.values()]),
+            _compress_columns(scale.quantize(getattr(prior, name)) for name, scale in _DELAY_SCALES.items()),
         )
     )
 
@@ -180,21 +209,15 @@ def decode_model(data: bytes) -> SegmentModel:
     shapes["log_path"], shapes["loadings"] = (len(epoch_start_s), count), (wire.factor_count, count)
     shapes["cycle_loadings"], shapes["cycle_profile"] = (wire.cycle_count, count), (wire.cycle_count, HOURS_PER_WEEK)
     shapes |= dict.fromkeys(demands.OFFER_FIELDS, (len(wire.demands), count))
-    ends = np.cumsum([math.prod(shape) for shape in shapes.values()])
-    byte_count = 4 * int(ends[-1])
-    try:
-        planes = zlib.decompressobj().decompress(wire.columns, byte_count + 1)
-    except zlib.error as error:
-        raise ProtocolError(f"invalid model: {error}") from error
-    if len(planes) != byte_count:
-        raise ProtocolError(f"invalid model: its columns do not have the {byte_count} bytes of {count} offers")
-    zigzag = np.frombuffer(planes, np.uint8).reshape(4, -1).T.copy().view("<u4").ravel().astype(np.int64)
-    parts = np.split((zigzag >> 1) ^ -(zigzag & 1), ends[:-1])
-    codes = {name: part.reshape(shape) for (name, shape), part in zip(shapes.items(), parts, strict=True)}
+    codes = _decompress_columns(wire.columns, shapes)
     offer_numbers, codes["log_path"] = codes["offer_numbers"].cumsum(), codes["log_path"].cumsum(axis=0)
     if (np.diff(offer_numbers, prepend=-1) <= 0).any() or (np.diff(epoch_start_s) < 0).any():
         raise ProtocolError("invalid model: offer_numbers or epoch_start_s is not ascending")
     arrays = {name: scale.restore(codes[name]) for name, scale in _SCALES.items()}
+    arrays |= priors.create_default_delays(count)
+    if wire.delay_columns:
+        codes = _decompress_columns(wire.delay_columns, dict.fromkeys(_DELAY_SCALES, (count,)))
+        arrays |= {name: scale.restore(codes[name]) for name, scale in _DELAY_SCALES.items()}
     columns = zip(wire.demands, *(arrays.pop(name) for name in demands.OFFER_FIELDS), strict=True)
     decoded_demands = tuple(Demand(*msgspec.structs.astuple(each), *rows) for each, *rows in columns)
     prior = Prior(

@@ -7,7 +7,7 @@ Every variance is that of a log rate, so 0.04 is a spread of about 20%. docs/lea
 """
 
 from dataclasses import dataclass, replace
-from typing import Self
+from typing import Any, Self
 
 import numpy as np
 
@@ -35,6 +35,8 @@ class Prior:
         loadings: One row per standard normal store factor, apart from the store's level.
         cycle_profile: One row per cycle, with one column per hour since a multiple of seven days in Unix time.
         cycle_loadings: One row per cycle.
+        delay_median_share, delay_shape: The mean distribution of the delays, for `delay.compute_mean_share`.
+        delay_size: The reports that this mean stands for in a store, for `delay.compute_relative_variance`.
         level_variance: The variance of the effect that is common to a store's offers.
         drift_variance_per_day: Of the change in a store's rates that the path does not show.
         level_drift_variance_per_day: The same for the change that is common to its offers.
@@ -54,6 +56,9 @@ class Prior:
     loadings: FloatArray
     cycle_profile: FloatArray
     cycle_loadings: FloatArray
+    delay_median_share: FloatArray
+    delay_shape: FloatArray
+    delay_size: FloatArray
     level_variance: float
     drift_variance_per_day: float
     level_drift_variance_per_day: float
@@ -71,6 +76,7 @@ class Prior:
         return replace(self, **{name: getattr(self, name)[..., offer_indexes] for name in OFFER_FIELDS})
 
 
+DEFAULT_DELAY = {"delay_median_share": constants.DELAY_WINDOW_SHARE, "delay_shape": 1.0, "delay_size": 1.0}
 OFFER_FIELDS = (
     "log_path",
     "mean_variance",
@@ -80,7 +86,13 @@ OFFER_FIELDS = (
     "outlier_probability",
     "loadings",
     "cycle_loadings",
+    *DEFAULT_DELAY,
 )
+
+
+def create_default_delays(offer_count: int) -> dict[str, Any]:
+    """Return the delay fields of a `Prior` without any evidence about delays."""
+    return {name: np.full(offer_count, value) for name, value in DEFAULT_DELAY.items()}
 
 
 def compute_tail_probability(log_ratio: FloatArray, variance: FloatArray) -> FloatArray:
@@ -122,4 +134,5 @@ def create_default_prior(values: FloatArray, prior_rates: FloatArray, time_s: fl
         rise_hazard_per_day=constants.STORE.rise_hazard_per_day,
         tail_share=constants.TAIL_SHARE,
         is_from_view=False,
+        **create_default_delays(len(values)),
     )
