@@ -1,58 +1,88 @@
-import msgspec
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 from click.testing import CliRunner
 
-from benchmarks.regret import report
-from benchmarks.regret.__main__ import LEARNERS, main, plan_runs
-from benchmarks.regret.runs import Record, Run, RunError, execute_in_subprocess, read_records
-from benchmarks.regret.studies import CONDITIONS, RELEASE, STUDIES
+from benchmarks.regret import report, worker
+from benchmarks.regret.__main__ import main
+from benchmarks.regret.baselines import read_baselines
+from benchmarks.regret.runs import Result, Run, RunError, execute_run, read_result, write_result
+from benchmarks.regret.suites import GROUPS, SUITES, Case, select_cases
 from fedbandit.simulation.engine import Settings
-
-FIGURE_NAMES = {ratio.figure for study in STUDIES.values() for ratio in study.ratios}
-
-
-def create_record(run, figure):
-    return Record(run, dict.fromkeys(FIGURE_NAMES, figure))
+from fedbandit.simulation.scenarios import generate_workload
+from fedbandit.simulation.workload import save_workload
 
 
-def test_each_run_is_planned_once_and_the_longest_come_first():
-    planned = plan_runs([*STUDIES, "standard"], LEARNERS, range(6), range(1))
-    assert len(planned) == len(set(planned))
-    assert (planned[0].workload, planned[-1].workload) == ("half-year", "small-chain")
-    assert {run.condition for run in planned} == set(CONDITIONS)
-    assert len({Settings(**arguments) for arguments in CONDITIONS.values()}) == len(CONDITIONS)
+@pytest.fixture(autouse=True)
+def use_empty_cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("FEDBANDIT_REGRET_CACHE", str(tmp_path / "results"))
 
 
-def test_delay_study_runs_the_selected_learners_on_chains_with_real_traffic():
-    planned = plan_runs(["delay"], ["federated"], range(6, 12), range(1))
-    assert set(planned) == {Run("random-chain", seed, "federated", "2-day delay") for seed in (6, 7, 8, 9)}
+def create_result(regret):
+    return Result({"regret": regret, "value_lost_percent": 1.0})
+
+
+def test_suites_have_valid_settings_and_no_report_seeds():
+    cases = [case for name in (*SUITES, *GROUPS) for case in select_cases(name)]
+    assert {Settings(**case.settings).redemption_delay_s for case in cases} == {0, 2 * 86_400, 4 * 86_400}
+    assert {case.seed for case in cases if case.seed >= 1000} == {7012}
+    assert set(select_cases("quick")) - set(select_cases("tuning")) <= set(select_cases("chains"))
+
+
+def test_a_selector_names_workloads_and_seeds():
+    assert list(select_cases("standard:week:0-1,5")) == [Case("standard", "week", seed) for seed in (0, 1, 5)]
+    assert [case.seed for case in select_cases("late-chains:6-11")] == [6, 7, 8, 9]
+
+
+@pytest.mark.parametrize("arguments", [["unknown"], ["hard:week"], ["hard", "-l", "federated,epsilon"]])
+def test_malformed_arguments_are_usage_errors(arguments):
+    assert CliRunner().invoke(main, arguments).exit_code == 2
 
 
 def test_a_failed_run_is_named():
-    with pytest.raises(RunError, match=r"(?s)learner='unknown'.*unknown learner"):
-        execute_in_subprocess(Run("small-chain", 0, "unknown"))
+    with pytest.raises(RunError, match=r"(?s)small-chain:0 unknown .*unknown learner"):
+        execute_run(Run(Case("small-chains", "small-chain", 0), "unknown"))
 
 
-def test_a_study_resumes_with_the_runs_that_have_no_record(tmp_path):
-    *finished, missing = plan_runs(["small-chains"], LEARNERS, range(2), range(1))
-    path = tmp_path / "records.jsonl"
-    path.write_bytes(msgspec.json.Encoder().encode_lines([Record(run, {}) for run in finished]))
-    assert CliRunner().invoke(main, ["run", str(path), "--study", "small-chains", "--chains", "0", "2"]).exit_code == 0
-    records = read_records(path)
-    assert [record.run for record in records] == [*finished, missing]
-    assert all(records[-1].figures[name] > 0 for name in FIGURE_NAMES)
+def test_only_runs_without_a_cached_result_are_simulated():
+    cached, missing = (Run(case, "pooled-ucb") for case in select_cases("small-chains:0-1"))
+    write_result(cached, create_result(123.0))
+    assert CliRunner().invoke(main, ["small-chains:0-1", "-l", "pooled-ucb"]).exit_code == 0
+    assert read_result(cached) == create_result(123.0)
+    assert read_result(missing).figures["regret"] == pytest.approx(read_result(missing).curve[-1])
+    assert read_result(Run(missing.case, "pooled-ucb,seed=1")) is None
 
 
-def test_report_has_the_mean_median_and_worst_ratio_and_a_verdict():
-    records = [create_record(Run("small-chain", seed, "local-only"), 2.0) for seed in range(4)]
-    records += [create_record(Run("small-chain", seed, "federated"), figure) for seed, figure in enumerate((1, 54, 4))]
-    tables = report.format_tables(records, has_details=True)
-    assert "| federated / local-only | 3 | 3.000 | 2.000 | 27.000 | small-chain 1 | median ≤ 1.05 MISSED |" in tables
-    assert "| small-chain 0 | 0.50 |" in tables and "random-chain" not in tables
+def test_an_option_replaces_a_field_of_a_named_tuple(monkeypatch):
+    constants = SimpleNamespace(LIMITS=np.linalg.eigh([[1.0]]))
+    monkeypatch.setattr(worker, "constants", constants, raising=False)
+    worker.override_constant("benchmarks.regret.worker.constants.LIMITS.eigenvalues", 5)
+    assert constants.LIMITS.eigenvalues == 5
+    with pytest.raises(AttributeError, match="MISSPELLED"):
+        worker.override_constant("simulation.engine.MISSPELLED", 1)
 
 
-def test_report_divides_by_the_recorded_release():
-    release = {record.run: record.figures["regret"] for record in report.read_release_records()}
-    regret = release[Run("random-chain", 21, "federated", RELEASE)]
-    tables = report.format_tables([create_record(Run("random-chain", 21, "federated"), regret / 2)])
-    assert "federated (release) | 1 | 0.500 | 0.500 | 0.500 | random-chain 21 | mean ≤ 0.7 met |" in tables
+def test_sampled_private_decisions_estimate_the_whole_chains_regret(tmp_path):
+    save_workload(generate_workload("launch-day", 1500), path := tmp_path / "workload.npz")
+    full, sampled = (worker.simulate_job(path, "local-only", {"end_s": 600}, {}, size) for size in (0, 500))
+    assert sampled["figures"]["regret"] != full["figures"]["regret"]
+    assert sampled["figures"]["regret"] == pytest.approx(full["figures"]["regret"], rel=0.05)
+
+
+def test_ratios_divide_by_the_best_reference_on_each_case():
+    cases = list(select_cases("hard:1-3"))
+    regrets = {"federated": [2, 16, 5], "centralized": [1, 4], "centralized@0.3.0": [3, 2]}
+    results = {
+        Run(case, learner): create_result(regret)
+        for learner, each in regrets.items()
+        for case, regret in zip(cases, each, strict=False)
+    }
+    assert "| 4.00 ±2.77 (8.00) n=2 > 1.35 |" in report.format_table(results.get, cases, ["federated"])
+
+
+def test_report_divides_by_the_recorded_baselines():
+    case = Case("chains", "random-chain", 1021)
+    regret = read_baselines()[Run(case, "centralized@0.1.0")].figures["regret"]
+    write_result(Run(case, "federated"), create_result(2 * regret))
+    assert " 2.00 " in CliRunner().invoke(main, ["chains:1021", "--cached"]).output

@@ -1,101 +1,98 @@
 """`python -m benchmarks.regret`."""
 
+import functools
 import os
-from collections.abc import Collection, Iterable
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 import click
-import msgspec
 
 from benchmarks.regret import report
-from benchmarks.regret.runs import Run, RunError, execute_in_subprocess, get_day_count, read_records
-from benchmarks.regret.studies import STUDIES, TARGET_STUDIES
-from fedbandit.simulation.scenarios import SMALL_CHAIN_NAME
-
-LEARNERS = sorted({variant.learner for study in STUDIES.values() for variant in study.list_variants()})
-INDEX_AND_COUNT = (click.IntRange(min=0), click.IntRange(min=1))
+from benchmarks.regret.baselines import find_result, record_baselines
+from benchmarks.regret.runs import Result, Run, RunError, execute_run, read_result, write_result
+from benchmarks.regret.sources import copy_source
+from benchmarks.regret.suites import GROUPS, SUITES, select_cases
 
 
-def plan_runs(
-    studies: Iterable[str], learners: Collection[str], chain_seeds: range, scenario_seeds: range
-) -> list[Run]:
-    """Return each run once, longest first, so that all processes finish at about the same time."""
-    planned = dict.fromkeys(
-        Run(*case, *variant)
-        for study in map(STUDIES.get, studies)
-        for case in study.list_cases(chain_seeds, scenario_seeds)
-        for variant in study.list_variants()
-        if variant.learner in learners
-    )
-    return sorted(planned, key=get_day_count, reverse=True)
+def _compute_result(run: Run) -> Result:
+    """Another process that shares the cache may have finished `run` since it was planned."""
+    if (result := read_result(run)) is None:
+        write_result(run, result := execute_run(run))
+    return result
 
 
-@click.group(context_settings={"show_default": True})
-def main() -> None:
-    """Simulate the learners on the built-in workloads, and compare their regret with the targets."""
-
-
-@main.command("run")
-@click.argument("records_path", type=click.Path(dir_okay=False, path_type=Path))
-@click.option("--study", "studies", type=click.Choice(STUDIES), multiple=True, default=list(TARGET_STUDIES))
-@click.option(
-    "--learner", "learners", type=click.Choice(LEARNERS), metavar="NAME", multiple=True, help="[default: all]"
-)
-@click.option("--chains", type=INDEX_AND_COUNT, metavar="FIRST COUNT", default=(0, 48), help="Tune only on 0 to 999.")
-@click.option("--seeds", type=INDEX_AND_COUNT, metavar="FIRST COUNT", default=(0, 3), help="Of the other workloads.")
-@click.option("--processes", "process_count", type=click.IntRange(min=1), default=os.cpu_count())
-@click.option(
-    "--shard", type=INDEX_AND_COUNT, metavar="INDEX COUNT", default=(0, 1), help="This machine's part of the runs."
-)
-def run_studies(
-    records_path: Path,
-    studies: tuple[str, ...],
-    learners: tuple[str, ...],
-    chains: tuple[int, int],
-    seeds: tuple[int, int],
-    process_count: int,
-    shard: tuple[int, int],
-) -> None:
-    """Append one line to RECORDS_PATH for each run that it lacks. Each run is a process with one thread.
-
-    An interrupted call loses only the runs in progress. A run that fails is reported, and the others continue.
-    """
-    planned = plan_runs(studies, learners or LEARNERS, range(chains[0], sum(chains)), range(seeds[0], sum(seeds)))
-    finished = {record.run for record in read_records(records_path)}
-    missing = [run for run in planned[shard[0] :: shard[1]] if run not in finished]
-    if len(missing) > 1:
-        execute_in_subprocess(Run(SMALL_CHAIN_NAME, 0, "local-only"))  # Fills numba's cache for the other processes.
+def execute_runs(runs: Sequence[Run], process_count: int) -> int:
+    """Cache the results of `runs`, and return the number that failed. An interruption loses only those in progress."""
+    for revision in {run.revision for run in runs}:
+        copy_source(revision)
     failure_count, executor = 0, ThreadPoolExecutor(process_count)
     try:
-        futures = [executor.submit(execute_in_subprocess, run) for run in missing]
+        futures = {executor.submit(_compute_result, run): run for run in runs}
         for number, future in enumerate(as_completed(futures), 1):
             try:
-                record = future.result()
+                figures = future.result().figures
+                text = (
+                    f"{futures[future]} regret {figures['regret']:.4g}, {figures['value_lost_percent']:.3g}% lost, "
+                    f"{figures['cpu_time_s']:.0f} s"
+                )
             except RunError as error:
-                failure_count += 1
-                click.echo(f"{number} of {len(missing)}: {error}", err=True)
-            else:
-                with records_path.open("ab") as file:
-                    file.write(msgspec.json.encode(record) + b"\n")
-                regret, cpu_time_s = record.figures["regret"], record.figures["cpu_time_s"]
-                click.echo(f"{number} of {len(missing)}: {record.run} {regret:.1f} in {cpu_time_s:.0f} s")
+                failure_count, text = failure_count + 1, str(error)
+            click.echo(f"{number} of {len(runs)}: {text}", err=True)
     finally:
         executor.shutdown(cancel_futures=True)
+    return failure_count
+
+
+@click.command(epilog=f"Suites: {', '.join(SUITES)}.\n\nGroups: {', '.join(GROUPS)}.")
+@click.argument("selectors", nargs=-1, required=True)
+@click.option("--learner", "-l", "learners", multiple=True, default=["federated"], show_default=True)
+@click.option("--processes", "-j", "process_count", type=click.IntRange(min=1), help="[default: one per core]")
+@click.option("--details", "has_details", is_flag=True, help="Also print a row for each case.")
+@click.option("--figure", "figure_names", multiple=True, help="Also print this statistic of the learner.")
+@click.option("--cached", "is_cached_only", is_flag=True, help="Simulate nothing.")
+@click.option("--record", "is_recorded", is_flag=True, help="Add the results of revisions to baselines.csv.")
+@click.option(
+    "--profile", "profile_path", type=click.Path(path_type=Path), help="Run only the first case, in cProfile."
+)
+def main(
+    selectors: tuple[str, ...],
+    learners: tuple[str, ...],
+    process_count: int | None,
+    has_details: bool,
+    figure_names: tuple[str, ...],
+    is_cached_only: bool,
+    is_recorded: bool,
+    profile_path: Path | None,
+) -> None:
+    """Simulate each learner on the selected cases, unless the result is cached, and print its regret and ratios.
+
+    A ratio is printed as its geometric mean, the standard error, and the worst case in parentheses.
+
+    \b
+    A selector is a suite, or GROUP[:WORKLOAD][:SEEDS]:
+        quick   hard   chains:0-11,20   standard:week:0   files:chain.npz   late-files:chain.npz:0-2
+    A learner is NAME[@RELEASE_OR_COMMIT][,OPTION=VALUE...]. Without a revision it is the working tree's:
+        local-only@0.3.0   experiments.prototype:create_learner   federated,epsilon=100,seed=1
+        federated,learning.constants.DEFAULT_RATE=0.02   federated,sample=0
+    An option is a field of the simulator's Settings, a module's constant, or `sample`: the number of stores whose
+    private decisions are simulated, with 0 for all. Its default is 1000 for federated and local-only.
+    """
+    try:
+        cases = list(dict.fromkeys(case for selector in selectors for case in select_cases(selector)))
+        runs = [Run(case, learner) for case in cases for learner in dict.fromkeys(learners)]
+        missing = [] if is_cached_only else [run for run in runs if find_result(run) is None]
+    except (ValueError, SyntaxError) as error:
+        raise click.UsageError(str(error)) from error
+    if profile_path:
+        click.echo(execute_run(runs[0], profile_path).figures)
+        return
+    failure_count = execute_runs(missing, process_count or len(os.sched_getaffinity(0)))
+    if is_recorded:
+        record_baselines({run: result for run in runs if run.is_reproducible and (result := find_result(run))})
+    click.echo(report.format_table(functools.cache(find_result), cases, learners, has_details, figure_names))
     if failure_count:
         raise click.ClickException(f"{failure_count} of {len(missing)} runs failed")
-
-
-@main.command("report")
-@click.argument("records_paths", type=click.Path(exists=True, path_type=Path), nargs=-1, required=True)
-@click.option("--details", "has_details", is_flag=True, help="Also print the ratios of each workload and seed.")
-@click.option("--plot", "plot_path", type=click.Path(path_type=Path), help="Plot the study `standard`.")
-def print_report(records_paths: tuple[Path, ...], has_details: bool, plot_path: Path | None) -> None:
-    """Print each ratio over all seeds in RECORDS_PATHS. One to the release needs seeds that release.csv has."""
-    records = [record for path in records_paths for record in read_records(path)]
-    click.echo(report.format_tables(records, has_details))
-    if plot_path:
-        report.save_plot(records, plot_path)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,8 @@
-"""Bandit libraries as learners, with one independent model per store. A reward is the redeemed value."""
+"""Bandit libraries as learners, with one independent model per store. A reward is the redeemed value.
 
-import functools
+They are slow, so run them on the group `eight-stores`, as `--learner benchmarks.regret.peers:create_river_learner`.
+"""
+
 import random
 
 import numpy as np
@@ -65,15 +67,13 @@ class PeerLearner(Learner):
             step.serve_offers(np.full(len(counts), store), np.arange(len(counts)), counts)  # Accounts for the regret.
 
 
-PEERS = {
-    **{f"river {delta}": functools.partial(PeerLearner, RiverPolicy, delta) for delta in (0.07, 0.1, 0.15)},
-    **{
-        f"vowpal-wabbit {arguments}": functools.partial(PeerLearner, VowpalWabbitPolicy, arguments)
-        for arguments in (
-            "--epsilon 0.1 -l 0.01",
-            "--epsilon 0.1 --cb_type dm -l 0.2",
-            "--epsilon 0.05 --first 3000 -l 0.003",
-        )
-    },
-}
-"""By library and setting."""
+RIVER_DELTA = 0.1
+VOWPAL_WABBIT_ARGUMENTS = "--epsilon 0.1 -l 0.01"
+
+
+def create_river_learner(campaign: Campaign, settings: Settings) -> Learner:
+    return PeerLearner(RiverPolicy, RIVER_DELTA, campaign, settings)
+
+
+def create_vowpal_wabbit_learner(campaign: Campaign, settings: Settings) -> Learner:
+    return PeerLearner(VowpalWabbitPolicy, VOWPAL_WABBIT_ARGUMENTS, campaign, settings)

@@ -1,97 +1,90 @@
-"""Markdown tables and a plot from the records of the runs. A table lists only what has records."""
+"""Tables of each learner's regret, and of its ratios to the baselines and to the first learner."""
 
-import csv
-from collections.abc import Iterable, Iterator, Sequence
-from pathlib import Path
-from statistics import geometric_mean, median
+import itertools
+import math
+from collections.abc import Callable, Iterator, Sequence
+from statistics import fmean, geometric_mean, stdev
 
-import numpy as np
+from benchmarks.regret.runs import Result, Run
+from benchmarks.regret.suites import GROUPS, Case
 
-from benchmarks.regret.runs import Record, Run
-from benchmarks.regret.studies import RELEASE, STUDIES, Ratio, Study
-from fedbandit.simulation.scenarios import STANDARD_SCENARIOS
-
-RELEASE_PATH = Path(__file__).with_name("release.csv")
-"""Results of `fedbandit simulate` at commit ce64bd3, with its defaults."""
-STATISTICS = {"mean": geometric_mean, "median": median, "worst": max}
-MIN_FIGURE = 1e-6
+REFERENCES = {
+    "federated@0.3.0": ["federated@0.3.0"],
+    "local-only@0.3.0": ["local-only@0.3.0"],
+    "best centralized": ["centralized@0.1.0", "centralized@0.3.0", "centralized"],
+}
+"""By column, the learners whose lowest regret on each case is the denominator."""
+MIN_REGRET = 1e-6
 """Two learners without regret have a ratio of 1."""
-Rows = Iterator[Sequence[object]]
+ResultFinder = Callable[[Run], Result | None]
 
 
-def read_release_records() -> Iterator[Record]:
-    for row in csv.DictReader(RELEASE_PATH.read_text().splitlines()):
-        run = Run(row.pop("workload"), int(row.pop("seed")), row.pop("learner"), RELEASE)
-        yield Record(run, {name: float(value) for name, value in row.items()})
+def compute_ratios(
+    find_result: ResultFinder, cases: Sequence[Case], learner: str, references: Sequence[str]
+) -> list[float]:
+    """Return the ratio on each of `cases` for which `learner` and one of `references` have results."""
+
+    def find_regrets(case: Case, learners: Sequence[str]) -> list[float]:
+        results = (find_result(Run(case, each)) for each in learners)
+        return [max(result.figures["regret"], MIN_REGRET) for result in results if result]
+
+    pairs = ((find_regrets(case, [learner]), find_regrets(case, references)) for case in cases)
+    return [numerator[0] / min(denominators) for numerator, denominators in pairs if numerator and denominators]
 
 
-def compute_ratios(figures: dict[Run, dict[str, float]], study: Study, ratio: Ratio) -> dict[str, float]:
-    """Return the ratio for each workload and seed of `study` that has both records."""
-    ratios = {}
-    for workload, seed in sorted({(run.workload, run.seed) for run in figures if run.workload in study.workloads}):
-        pair = [figures.get(Run(workload, seed, *variant)) for variant in (ratio.numerator, ratio.denominator)]
-        if study.includes_seed(seed) and all(pair):
-            numerator, denominator = (max(item[ratio.figure], MIN_FIGURE) for item in pair)
-            ratios[f"{workload} {seed}"] = numerator / denominator
-    return ratios
+def format_ratios(ratios: Sequence[float], case_count: int, target: float | None = None) -> str:
+    """Return the geometric mean, its standard error, the worst ratio, and the number of ratios if some are missing."""
+    if not ratios:
+        return ""
+    mean = geometric_mean(ratios)
+    text = f"{mean:.2f}"
+    if len(ratios) > 1:
+        text += f" ±{mean * stdev(map(math.log, ratios)) / math.sqrt(len(ratios)):.2f} ({max(ratios):.2f})"
+    if len(ratios) < case_count:
+        text += f" n={len(ratios)}"
+    return text if target is None else f"{text} {'≤' if mean <= target else '>'} {target:g}"
 
 
-def _format_title(ratio: Ratio) -> str:
-    return f"{ratio.numerator} / {ratio.denominator}" + ("" if ratio.figure == "regret" else f", {ratio.figure}")
+def _list_rows(
+    find_result: ResultFinder,
+    sections: Sequence[tuple[str, Sequence[Case]]],
+    learners: Sequence[str],
+    figure_names: Sequence[str],
+) -> Iterator[list[str]]:
+    references = REFERENCES | ({"first learner": learners[:1]} if len(learners) > 1 else {})
+    figure_names = ["regret", "value_lost_percent", *figure_names, "cpu_time_s"]
+    yield ["cases", "learner", "runs", *figure_names, *(f"/ {name}" for name in references)]
+    for (title, cases), learner in itertools.product(sections, learners):
+        results = [result for case in cases if (result := find_result(Run(case, learner)))]
+        figures = ([each.figures[name] for each in results if name in each.figures] for name in figure_names)
+        targets = GROUPS[title].targets if title in GROUPS and learner.startswith("federated") else {}
+        ratios = (
+            format_ratios(compute_ratios(find_result, cases, learner, others), len(results), targets.get(name))
+            for name, others in references.items()
+        )
+        if results:
+            yield [
+                title,
+                learner,
+                str(len(results)),
+                *(f"{fmean(each):.4g}" if each else "" for each in figures),
+                *ratios,
+            ]
 
 
-def list_summary_rows(figures: dict[Run, dict[str, float]]) -> Rows:
-    yield ["Study", "Ratio", "Runs", "Geometric mean", "Median", "Worst", "Worst on", "Target"]
-    for name, study in STUDIES.items():
-        for ratio in study.ratios:
-            if ratios := compute_ratios(figures, study, ratio):
-                values = {statistic: compute(ratios.values()) for statistic, compute in STATISTICS.items()}
-                verdicts = (
-                    f"{statistic} ≤ {limit:g} {'met' if values[statistic] <= limit else 'MISSED'}"
-                    for statistic, limit in ratio.targets.items()
-                )
-                cells = (f"{value:.3f}" for value in values.values())
-                yield [
-                    name,
-                    _format_title(ratio),
-                    len(ratios),
-                    *cells,
-                    max(ratios, key=ratios.get),
-                    ", ".join(verdicts),
-                ]
-
-
-def list_detail_rows(figures: dict[Run, dict[str, float]], name: str) -> Rows:
-    study = STUDIES[name]
-    columns = [compute_ratios(figures, study, ratio) for ratio in study.ratios]
-    yield [name, *map(_format_title, study.ratios)]
-    for case in dict.fromkeys(case for column in columns for case in column):
-        yield [case, *(f"{column[case]:.2f}" if case in column else "" for column in columns)]
-
-
-def format_tables(records: Iterable[Record], has_details: bool = False) -> str:
-    figures = {record.run: record.figures for record in (*read_release_records(), *records)}
-    details = [list_detail_rows(figures, name) for name in STUDIES] if has_details else []
-    return "\n\n".join(
-        "\n".join(f"| {' | '.join(map(str, row))} |" for row in [header, ["---"] * len(header), *rows])
-        for header, *rows in (*details, list_summary_rows(figures))
-        if rows
-    )
-
-
-def save_plot(records: Sequence[Record], path: Path) -> None:
-    """Plot the mean regret over time on each standard workload."""
-    from matplotlib.figure import Figure
-
-    figure = Figure(figsize=(11, 5), layout="constrained")
-    *panels, legend_panel = figure.subplots(2, 4).flat
-    for panel, (workload, scenario) in zip(panels, STANDARD_SCENARIOS.items(), strict=True):
-        for learner in ("local-only", "federated", "centralized"):
-            if curves := [item.curve for item in records if item.run == Run(workload, item.run.seed, learner)]:
-                panel.plot(np.linspace(0, scenario.day_count, len(curves[0])), np.mean(curves, axis=0), label=learner)
-        panel.set(title=workload, xlabel="days")
-        panel.spines[["top", "right"]].set_visible(False)
-    figure.supylabel("regret per store")
-    legend_panel.legend(*panels[0].get_legend_handles_labels(), loc="center", frameon=False)
-    legend_panel.axis("off")
-    figure.savefig(path, dpi=80)
+def format_table(
+    find_result: ResultFinder,
+    cases: Sequence[Case],
+    learners: Sequence[str],
+    has_details: bool = False,
+    figure_names: Sequence[str] = (),
+) -> str:
+    """Return a Markdown table with each learner's means in each group, and with `has_details` in each case."""
+    groups = dict.fromkeys(case.group for case in cases)
+    sections = [(str(case), [case]) for case in cases] if has_details else []
+    sections += [(group, [case for case in cases if case.group == group]) for group in groups]
+    sections += [("all", cases)] if len(groups) > 1 else []
+    header, *rows = _list_rows(find_result, sections, learners, figure_names)
+    widths = [max(map(len, column)) for column in zip(header, *rows, strict=True)]
+    rows = [header, ["-" * width for width in widths], *rows]
+    return "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows)

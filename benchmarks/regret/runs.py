@@ -1,88 +1,99 @@
-"""One simulation and its record. `python -m benchmarks.regret.runs RUN_JSON` prints the record."""
+"""A learner on a case: its process, and its cached result."""
 
+import ast
+import hashlib
 import os
 import subprocess
 import sys
-import time
+import tempfile
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
-from benchmarks.regret.peers import PEERS
-from benchmarks.regret.studies import CONDITIONS
-from fedbandit.protocol.clock import DAY_S, HOUR_S
-from fedbandit.simulation.engine import Settings, run_learner, summarize_regret
-from fedbandit.simulation.learners import load_learner_factory
-from fedbandit.simulation.random_chains import get_checkouts_and_days
-from fedbandit.simulation.scenarios import RANDOM_CHAIN_NAME, SCENARIOS, generate_workload
+from benchmarks.regret.sources import LOCAL_CACHE_DIRECTORY, copy_source, identify_source
+from benchmarks.regret.suites import Case, hash_file
+from fedbandit.simulation.workload import save_workload
 
-FIRST_STORE_COUNT = 8
-"""The libraries run on this many of the chain's first stores."""
-CURVE_POINT_COUNT = 60
-MONTH_S = 30 * DAY_S
-HALF_YEAR_STEP_S = HOUR_S
-
-
-class Run(msgspec.Struct, frozen=True):
-    workload: str
-    seed: int
-    """Of the workload. Checkouts and noise have the default seed of `fedbandit simulate`, as in release.csv."""
-    learner: str
-    condition: str = "default"
-
-
-class Record(msgspec.Struct, frozen=True):
-    run: Run
-    figures: dict[str, float]
-    curve: list[float] = []
-    """Regret per store at equal intervals."""
+WORKER_PATH = Path(__file__).with_name("worker.py")
+SAMPLED_LEARNERS = ("federated", "local-only")
+SAMPLE_SIZE = 1000
+"""The stores whose private decisions these learners simulate."""
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
 
 
 class RunError(Exception):
     pass
 
 
-def read_records(path: Path) -> list[Record]:
-    return msgspec.json.Decoder(Record).decode_lines(path.read_bytes()) if path.exists() else []
+class Result(msgspec.Struct, frozen=True):
+    figures: dict[str, float]
+    curve: list[float] = []
+    """Regret per store at equal intervals."""
 
 
-def get_day_count(run: Run) -> int:
-    """Return the campaign's length, on which the time of a run mostly depends. A small chain counts as 0."""
-    if run.workload == RANDOM_CHAIN_NAME:
-        return get_checkouts_and_days(run.seed)[1]
-    return SCENARIOS[run.workload].day_count if run.workload in SCENARIOS else 0
+class Run(msgspec.Struct, frozen=True):
+    case: Case
+    learner: str
+    """`NAME[@REVISION][,OPTION=VALUE...]`."""
+
+    def __str__(self) -> str:
+        return f"{self.case} {self.learner}"
+
+    @property
+    def revision(self) -> str:
+        return self.learner.split(",")[0].partition("@")[2]
+
+    @property
+    def is_reproducible(self) -> bool:
+        """Whether the result is independent of the working tree, in which only `centralized` is frozen."""
+        return not self.case.is_file and (bool(self.revision) or self.learner == "centralized")
+
+    def build_job(self) -> dict[str, object]:
+        """Return the worker's arguments apart from the workload. Raise `ValueError` for a malformed option."""
+        head, *pairs = self.learner.split(",")
+        name = head.partition("@")[0]
+        options = {key: ast.literal_eval(value) for key, value in (pair.split("=") for pair in pairs)}
+        sample_size = options.pop("sample", SAMPLE_SIZE if name in SAMPLED_LEARNERS else 0)
+        return {
+            "learner": name,
+            "settings": self.case.settings | {key: value for key, value in options.items() if "." not in key},
+            "constants": {key: value for key, value in options.items() if "." in key},
+            "sample_size": sample_size,
+        }
+
+    def get_result_path(self) -> Path:
+        """`FEDBANDIT_REGRET_CACHE` names a directory that several checkouts may share."""
+        content = hash_file(self.case.workload) if self.case.is_file else None
+        key = msgspec.json.encode(
+            [self.case, content, identify_source(self.revision), self.build_job()], order="sorted"
+        )
+        directory = Path(os.environ.get("FEDBANDIT_REGRET_CACHE", LOCAL_CACHE_DIRECTORY / "results"))
+        return directory / f"{hashlib.sha256(key).hexdigest()[:24]}.json"
 
 
-def execute_in_subprocess(run: Run) -> Record:
-    environment = os.environ | dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
-    command = [sys.executable, "-m", __name__, msgspec.json.encode(run).decode()]
-    process = subprocess.run(command, env=environment, cwd=Path(__file__).parents[2], capture_output=True, text=True)
-    if process.returncode:
+def read_result(run: Run) -> Result | None:
+    path = run.get_result_path()
+    return msgspec.json.decode(path.read_bytes(), type=Result) if path.exists() else None
+
+
+def write_result(run: Run, result: Result) -> None:
+    path = run.get_result_path()
+    path.parent.mkdir(parents=True, exist_ok=True)
+    temporary_path = path.with_suffix(f".{os.getpid()}")
+    temporary_path.write_bytes(msgspec.json.encode(result))
+    temporary_path.replace(path)
+
+
+def execute_run(run: Run, profile_path: Path | None = None) -> Result:
+    """Simulate `run` in a process with one thread."""
+    source = copy_source(run.revision)
+    environment = os.environ | dict.fromkeys(THREAD_VARIABLES, "1") | {"PYTHONPATH": f"{source / 'src'}:{source}"}
+    profiler = ["-m", "cProfile", "-o", str(profile_path)] if profile_path else []
+    with tempfile.NamedTemporaryFile(suffix=".npz") as file:
+        save_workload(run.case.create_workload(), Path(file.name))
+        job = msgspec.json.encode(run.build_job() | {"workload_path": file.name}).decode()
+        command = [sys.executable, "-P", *profiler, str(WORKER_PATH), job]
+        process = subprocess.run(command, env=environment, capture_output=True, text=True)
+    if process.returncode or not process.stdout:
         raise RunError(f"{run} exited with code {process.returncode}\n{process.stderr}")
-    return msgspec.json.decode(process.stdout.splitlines()[-1], type=Record)
-
-
-def simulate_run(run: Run) -> Record:
-    start_s = time.process_time()
-    workload = generate_workload(run.workload, seed=run.seed)
-    if run.learner in PEERS:
-        workload = workload.select_first_stores(FIRST_STORE_COUNT)
-    create_learner = PEERS.get(run.learner) or load_learner_factory(run.learner)
-    step = {"max_step_s": HALF_YEAR_STEP_S} if run.workload == "half-year" else {}
-    result = run_learner(workload, create_learner, Settings(**CONDITIONS[run.condition], **step))
-    times_s = [workload.duration_s - MONTH_S, *np.linspace(0, workload.duration_s, CURVE_POINT_COUNT + 1)]
-    month_ago, *curve = np.interp(times_s, result.curve_time_s, result.curve_regret_per_store).tolist()
-    summary = summarize_regret(result.regret, result.best_value)
-    figures = {
-        "regret": summary["regret_per_store"],
-        "worst decile": summary["worst_decile_value_lost_percent"],
-        "last month": curve[-1] - month_ago,
-        "first stores": result.regret[:FIRST_STORE_COUNT].mean(),
-        "cpu_time_s": time.process_time() - start_s,
-    }
-    return Record(run, {name: float(value) for name, value in (result.statistics | figures).items()}, curve)
-
-
-if __name__ == "__main__":
-    print(msgspec.json.encode(simulate_run(msgspec.json.decode(sys.argv[1], type=Run))).decode())
+    return msgspec.json.decode(process.stdout.splitlines()[-1], type=Result)

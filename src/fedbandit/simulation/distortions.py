@@ -60,3 +60,9 @@ def add_store_drift(workload: Workload, random_source: Generator) -> Workload:
     """Each store's rates follow their own random walks, while the chain's means stay the same."""
     steps = random_source.normal(0, 0.08, workload.redemption_rate.shape).astype(np.float32)
     return _replace_rates(workload, workload.redemption_rate * np.exp(steps.cumsum(axis=0)))
+
+
+def add_opposed_store_types(workload: Workload, random_source: Generator) -> Workload:
+    """Four unlabelled types of stores each assign the rates from 2% to 90% to the offers in their own random order."""
+    type_rates = random_source.permuted(np.tile(np.geomspace(0.02, MAX_RATE, workload.offer_count), (4, 1)), axis=1)
+    return _replace_rates(workload, type_rates[None, random_source.integers(4, size=workload.store_count)])

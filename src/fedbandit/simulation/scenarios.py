@@ -1,4 +1,4 @@
-"""Built-in workloads by name: random chains, and scenarios that draw their rates from a log-normal model."""
+"""Built-in workloads by name: random chains, retail chains, and scenarios with log-normal rates."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -9,11 +9,9 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation import distortions
 from fedbandit.simulation.random_chains import generate_random_chain
+from fedbandit.simulation.retail_chains import HOURLY_TRAFFIC, RETAIL_CHAINS, TIME_ZONE_COUNT, generate_retail_chain
 from fedbandit.simulation.workload import Workload, build_workload
 
-# Traffic relative to the peak for each hour, starting at 09:00 local time.
-_HOURLY_TRAFFIC = (0.4, 0.55, 0.7, 0.9, 0.8, 0.7, 0.75, 0.9, 1, 1, 0.8, 0.5, 0.25, *[0] * 9, 0.1, 0.25)
-_TIME_ZONE_COUNT = 3
 _FACTOR_COUNT = 3
 DEFAULT_STORE_COUNT = 12_000
 RANDOM_CHAIN_NAME = "random-chain"
@@ -74,8 +72,11 @@ SCENARIOS = {
     **STANDARD_SCENARIOS,
     **STRESS_SCENARIOS,
     "half-year": Scenario(180, 0.3, new_offers_per_day=1, value_sd=0.3, drift_sd=0.1, phase_count=60, seed_offset=31),
+    "four-types": Scenario(
+        3, 0.3, 8, segment_count=1, distort=distortions.add_opposed_store_types, store_count=100, seed_offset=33
+    ),
 }
-WORKLOAD_NAMES = (RANDOM_CHAIN_NAME, SMALL_CHAIN_NAME, *SCENARIOS)
+WORKLOAD_NAMES = (RANDOM_CHAIN_NAME, SMALL_CHAIN_NAME, *SCENARIOS, *RETAIL_CHAINS)
 
 
 def _draw_small_chain(seed: int) -> Scenario:
@@ -129,11 +130,13 @@ def _draw_outages(scenario: Scenario, store_count: int, random_source: np.random
 
 
 def generate_workload(name: str, store_count: int | None = None, seed: int = 0) -> Workload:
-    """Without `store_count`, a random or small chain draws its own, and a scenario has `DEFAULT_STORE_COUNT`."""
+    """Without `store_count`, a random or small chain draws its own, and any other workload has a fixed one."""
     if name not in WORKLOAD_NAMES:
         raise InputError(f"unknown workload {name!r}; the built-in workloads are {', '.join(WORKLOAD_NAMES)}")
     if name == RANDOM_CHAIN_NAME:
         return generate_random_chain(seed, store_count)[0]
+    if name in RETAIL_CHAINS:
+        return generate_retail_chain(RETAIL_CHAINS[name], seed, store_count)
     scenario = _draw_small_chain(seed) if name == SMALL_CHAIN_NAME else SCENARIOS[name]
     store_count = store_count or scenario.store_count
     random_source = np.random.default_rng(1000 * seed + scenario.seed_offset)
@@ -153,8 +156,8 @@ def generate_workload(name: str, store_count: int | None = None, seed: int = 0) 
             "offer_start_s": np.append(np.zeros(scenario.active_offer_count), replacement_s),
             "offer_end_s": np.append(replacement_s, np.full(scenario.active_offer_count, duration_s)),
             "peak_decisions_per_s": store_size / store_size.mean() * scenario.peak_decisions_per_s,
-            "traffic_profile": [np.roll(_HOURLY_TRAFFIC, shift) for shift in range(_TIME_ZONE_COUNT)],
-            "time_zone": np.arange(store_count) * _TIME_ZONE_COUNT // store_count,
+            "traffic_profile": [np.roll(HOURLY_TRAFFIC, shift) for shift in range(TIME_ZONE_COUNT)],
+            "time_zone": np.arange(store_count) * TIME_ZONE_COUNT // store_count,
             "outages": _draw_outages(scenario, store_count, random_source),
             "coordinator_outages": [(6 * HOUR_S, 6.25 * HOUR_S)],
             "offer_value": random_source.lognormal(0, scenario.value_sd, offer_count),

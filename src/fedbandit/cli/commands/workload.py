@@ -9,7 +9,7 @@ from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_STORE_COUNT
 from fedbandit.simulation.chain_effects import EFFECTS
 from fedbandit.simulation.random_chains import generate_random_chain
-from fedbandit.simulation.scenarios import DEFAULT_STORE_COUNT, RANDOM_CHAIN_NAME, WORKLOAD_NAMES, generate_workload
+from fedbandit.simulation.scenarios import RANDOM_CHAIN_NAME, WORKLOAD_NAMES, generate_workload
 from fedbandit.simulation.workload import save_workload
 
 
@@ -20,7 +20,7 @@ from fedbandit.simulation.workload import save_workload
     "--stores",
     "store_count",
     type=click.IntRange(1, MAX_STORE_COUNT),
-    help=f"[default: {DEFAULT_STORE_COUNT}; a random or small chain draws its own]",
+    help="[default: the workload's own]",
 )
 @click.option("--seed", type=click.IntRange(min=0), default=0, show_default=True)
 @click.option(
