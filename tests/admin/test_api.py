@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 from pathlib import Path
+from typing import get_args
 
 import pytest
 from hypothesis import given
@@ -14,6 +15,8 @@ from openapi_spec_validator import validate
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedbandit.coordinator.admin import schema
+from fedbandit.protocol.limits import Identifier, Version
+from fedbandit.protocol.store_config import HexKey
 from tests.admin.harness import run_chain, upload_evidence
 from tests.coordinator.live import ReplicaClient
 from tests.waiting import wait_until
@@ -55,6 +58,21 @@ def test_responses_match_the_openapi_description(chain):
             validator.validate(json.loads(body))
             checked_count += 1
     assert checked_count == 7
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="needs Node.js")
+@pytest.mark.parametrize("flags", ["", "u"])
+def test_javascript_and_the_replica_match_the_same_texts(chain, flags):
+    patterns = []
+    json.loads(json.dumps(get_openapi(chain)), object_hook=lambda node: patterns.append(node.get("pattern")))
+    patterns = sorted(set(patterns) - {None})
+    texts = ["0001", "Café 🍵", "A", "AZ", "0.3.0", "0" * 64, "0" * 65, "a\tb", "0001\n", "\n0001", "0" * 64 + "\n", ""]
+    script = """const [patterns, texts, flags] = JSON.parse(require("fs").readFileSync(0));
+        console.log(JSON.stringify(patterns.map(pattern => texts.map(text => RegExp(pattern, flags).test(text)))));"""
+    output = subprocess.check_output(["node", "-e", script], input=json.dumps([patterns, texts, flags]), text=True)
+    sources = [get_args(each)[1].pattern for each in (Identifier, Version, HexKey)]
+    expected = [[re.search(source, text) is not None for text in texts] for source in sources]
+    assert sorted(json.loads(output)) == sorted(expected)
 
 
 def test_each_route_opens_only_with_its_own_token(chain):

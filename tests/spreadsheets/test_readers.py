@@ -1,4 +1,3 @@
-import contextlib
 import csv
 import functools
 import io
@@ -323,10 +322,10 @@ def test_exported_ranking_sets_no_segments(read_text, segment):
     assert read_text("segments,rank,offer_id,name,value\ncity,1,tea,Tea,1\n")[0].segments == ("city",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row equals a valid one with a window of 80 s")
-def test_unquoted_decimal_comma_in_a_short_row_is_not_misread(read_text):
-    with contextlib.suppress(InputError):
-        assert read_text("offer_id,name,value,outcome_window_s\ntea,Tea,1,80\n")[0].value == 1.8
+def test_unquoted_decimal_comma_in_a_short_row_separates_two_cells(read_text):
+    header = "offer_id,name,value,outcome_window_s\n"
+    assert read_text(header + "tea,Tea,1,80\n") == [Offer("tea", name="Tea", value=1, outcome_window_s=80)]
+    assert read_text(header + 'tea,Tea,"1,80",\n') == [Offer("tea", name="Tea", value=1.8)]
 
 
 @pytest.mark.parametrize("segment", ["+24h", "-", "=a", "@home"])
@@ -388,10 +387,10 @@ def test_unquoted_comma_in_the_only_row_is_refused(read_text):
         assert read_text(header + row, read_stores) == {"1": "city"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row equals a valid one with a trailing comma")
-def test_unquoted_comma_without_a_space_in_the_only_row_is_not_misread(read_text):
-    with contextlib.suppress(InputError):
-        assert read_text("store_id,address,segment,note\n1,High St,Leeds,city,\n", read_stores) == {"1": "city"}
+def test_unquoted_comma_without_a_space_in_the_only_row_separates_two_cells(read_text):
+    header = "store_id,address,segment,note\n"
+    assert read_text(header + "1,High St,Leeds,city,\n", read_stores) == {"1": "Leeds"}
+    assert read_text(header + '1,"High St,Leeds",city,\n', read_stores) == {"1": "city"}
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""Options of the commands that read a CSV file."""
+"""Options of the commands that read a CSV file or a date."""
 
 import functools
 import zoneinfo
@@ -13,6 +13,7 @@ from fedbandit.spreadsheets.readers import CsvOptions
 from fedbandit.spreadsheets.time_cells import DATE_ORDERS
 
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+TIME_ZONE_VARIABLE = "FEDBANDIT_TIME_ZONE"
 
 
 def _load_time_zone(_context: click.Context, _parameter: click.Parameter, name: str) -> tzinfo:
@@ -28,13 +29,23 @@ encoding_option = click.option(
 decimal_mark_option = click.option(
     "--decimal-mark", type=click.Choice([".", ","]), help="Needed only for a value such as 1.234."
 )
-time_zone_option = click.option(
+_date_order_option = click.option(
+    "--date-order", type=click.Choice(DATE_ORDERS), help="Needed only for a date such as 01/02/2027."
+)
+_time_zone_option = click.option(
     "--time-zone",
     default="UTC",
     show_default=True,
+    envvar=TIME_ZONE_VARIABLE,
+    show_envvar=True,
     callback=_load_time_zone,
     help="IANA time zone of the dates and times that have no offset.",
 )
+
+
+def add_date_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Add the parameters `date_order` and `time_zone`. Every command that reads a date has them."""
+    return _date_order_option(_time_zone_option(command))
 
 
 def add_csv_options(command: Callable[..., None]) -> Callable[..., None]:
@@ -42,8 +53,7 @@ def add_csv_options(command: Callable[..., None]) -> Callable[..., None]:
 
     @encoding_option
     @decimal_mark_option
-    @click.option("--date-order", type=click.Choice(DATE_ORDERS), help="Needed only for a date such as 01/02/2027.")
-    @time_zone_option
+    @add_date_options
     @functools.wraps(command)
     def run_command(
         encoding: str, decimal_mark: str | None, date_order: str | None, time_zone: tzinfo, **arguments: Any

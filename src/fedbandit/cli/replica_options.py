@@ -1,5 +1,7 @@
 """Options of the commands that create a set of replicas."""
 
+import ipaddress
+import re
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
@@ -8,6 +10,29 @@ import click
 Command = TypeVar("Command", bound=Callable[..., Any])
 
 DEFAULT_REPLICA_COUNT = 3
+MAX_HOST_NAME_LENGTH = 253
+_HOST_NAME = re.compile(r"([a-z0-9][a-z0-9_-]{0,62}\.)*(?![0-9]+\Z|0x[0-9a-f]*\Z)[a-z0-9][a-z0-9_-]{0,62}")
+"""A resolver reads a name whose last label is a number as an IPv4 address."""
+
+
+def parse_host(text: str) -> str:
+    """Return the canonical form of a host that a client can connect to and a certificate can name."""
+    try:
+        address = ipaddress.ip_address(text)
+    except ValueError:
+        if len(text) <= MAX_HOST_NAME_LENGTH and text.isascii() and _HOST_NAME.fullmatch(text.lower()):
+            return text.lower()
+        raise ValueError(
+            f"{text[:300]!r} is neither a host name nor an IP address; give it without a scheme, port or final dot"
+        ) from None
+    if isinstance(address, ipaddress.IPv6Address):
+        if address.ipv4_mapped:
+            raise ValueError(f"{text!r} is an IPv4-mapped address; write it as {address.ipv4_mapped}")
+        if address.is_link_local:
+            raise ValueError(f"{text!r} is link-local, and no certificate can name its zone; use another address")
+    if address.is_unspecified or address.is_multicast or text == "255.255.255.255":
+        raise ValueError(f"{text!r} is not the address of one host, so no client can connect to it")
+    return str(address)
 
 
 def add_replica_options(default_port: int) -> Callable[[Command], Command]:
@@ -19,6 +44,8 @@ def add_replica_options(default_port: int) -> Callable[[Command], Command]:
         "--host",
         "hosts",
         multiple=True,
+        type=parse_host,
+        metavar="HOST",
         default=["127.0.0.1"],
         help="The name or IP address at which clients and the other replicas reach a replica. Repeat it for each.",
     )

@@ -80,11 +80,11 @@ def read_stores(path: Path, options: CsvOptions) -> dict[str, str]:
 def unify_segments(path: Path, segments: Mapping[str, str], existing: Collection[str] = ()) -> dict[str, str]:
     """Give segments that differ only in case, width or final punctuation one spelling, to pool their evidence.
 
-    A spelling in `existing` is preferred, and otherwise the most frequent one without a final delimiter.
+    A spelling without a final delimiter is preferred, then one in `existing`, and then the most frequent one.
     """
     spellings = [spelling for spelling, _ in Counter(segments.values()).most_common()]
-    spellings.sort(key=lambda spelling: spelling.endswith((",", ";", "|")))
-    preferred = {_normalize_segment(spelling): spelling for spelling in reversed([*sorted(existing), *spellings])}
+    candidates = sorted([*sorted(existing), *spellings], key=lambda spelling: spelling.endswith((",", ";", "|")))
+    preferred = {_normalize_segment(spelling): spelling for spelling in reversed(candidates)}
     replacements = {}
     for spelling in spellings:
         if spelling not in existing and (replacement := preferred[_normalize_segment(spelling)]) != spelling:
@@ -116,22 +116,24 @@ def read_offer_updates(
     return table.parse_rows(parser.parse_offer), parser.list_absent_fields(table.titles)
 
 
-def parse_offer_cells(cells: Mapping[str, str]) -> Offer:
+def parse_offer_cells(cells: Mapping[str, str], date_order: str | None = None, time_zone: tzinfo = UTC) -> Offer:
     """Parse one offer from the texts of command-line arguments, by column name."""
     if _AMBIGUOUS_COMMA.fullmatch(value := cells.get("value", "")):
         raise InputError(f"value {value!r} is ambiguous; write it without a comma, like 1.25 or 1250")
-    return _parse_arguments(cells, _OfferParser.parse_offer)
+    return _parse_arguments(cells, _OfferParser.parse_offer, date_order, time_zone)
 
 
-def parse_period(start: str, end: str) -> tuple[float, float | None]:
+def parse_period(start: str, end: str, date_order: str | None, time_zone: tzinfo) -> tuple[float, float | None]:
     """Parse two command-line arguments like an offer's dates. An empty one sets no limit."""
-    return _parse_arguments({"start": start, "end": end}, _OfferParser.parse_period)
+    return _parse_arguments({"start": start, "end": end}, _OfferParser.parse_period, date_order, time_zone)
 
 
-def _parse_arguments(cells: Mapping[str, str], parse_row: Callable[["_OfferParser", Row], T]) -> T:
-    row = Row(1, cells)
+def _parse_arguments(
+    cells: Mapping[str, str], parse_row: Callable[["_OfferParser", Row], T], date_order: str | None, time_zone: tzinfo
+) -> T:
+    row, options = Row(1, cells), CsvOptions(decimal_mark=".", date_order=date_order, time_zone=time_zone)
     try:
-        return parse_row(_OfferParser([row], CsvOptions(decimal_mark=".")), row)
+        return parse_row(_OfferParser([row], options), row)
     except ValueError as error:
         raise InputError(str(error)) from error
 

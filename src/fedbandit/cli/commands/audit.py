@@ -19,7 +19,7 @@ def command(config_path: Path, json_path: Path | None) -> None:
     if json_path == Path("-"):
         return
     click.echo(
-        f"Store {report.store_id}: lifetime epsilon {report.lifetime_epsilon:.4g}, "
+        f"Store {report.store_id}: lifetime epsilon {report.lifetime_epsilon:.16g}, "
         f"for each customer_key, or for one checkout per increment without a key.\n"
         f"This period: at most {report.period_cost} of {report.period_limit} nanoepsilon spent per customer, "
         f"{report.charged_key_count} keys charged, {report.remaining_cost} left for keyless checkouts."

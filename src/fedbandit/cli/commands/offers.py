@@ -1,6 +1,7 @@
 """fedbandit offers"""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
+from datetime import tzinfo
 from pathlib import Path
 
 import click
@@ -9,13 +10,16 @@ from msgspec.structs import replace
 from fedbandit.admin.offers import describe_offer, plan_import
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
-from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
+from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options, add_date_options
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import (
     describe_missing_estimate,
     format_duration,
     format_minute,
+    format_offer_value,
+    format_rate,
+    format_value,
     get_offer_state,
 )
 from fedbandit.coordinator.operator_changes.changes import (
@@ -28,6 +32,8 @@ from fedbandit.coordinator.operator_changes.changes import (
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offer_updates, read_offers
+
+_END_HELP = "A date without a time includes that whole day."
 
 _offer_ids_argument = click.argument(
     "offer_ids", metavar="OFFER_ID...", nargs=-1, required=True, type=parse_argument_id
@@ -105,15 +111,16 @@ def import_offers(
 @click.option("--name", required=True)
 @click.option("--value", required=True, metavar="AMOUNT", help="What one redemption earns.")
 @click.option("--start", default="", metavar="DATE", help="Such as 2027-03-01 or 2027-03-01T08:00+01:00; default: now.")
-@click.option("--end", default="", metavar="DATE", help="A date without a time includes that whole day, in UTC.")
+@click.option("--end", default="", metavar="DATE", help=_END_HELP)
 @click.option("--outcome-window", "outcome_window_s", default="30", show_default=True, help="Such as 30, 2h or 7d.")
 @click.option("--max-view-age", "max_view_age_s", default="", help="Withhold it in a store whose view is older: 12h.")
 @click.option("--segments", default="", help="Serve it only in these segments, separated by commas.")
 @click.option("--prior-rate", default="", metavar="RATE", help="The expected redemption rate, such as 4.5%.")
+@add_date_options
 @session_option
-def add_offer(session: AdminSession, **cells: str) -> None:
+def add_offer(session: AdminSession, date_order: str | None, time_zone: tzinfo, **cells: str) -> None:
     """Add one offer."""
-    offer = parse_offer_cells(cells)
+    offer = parse_offer_cells(cells, date_order, time_zone)
 
     def build_offers(listed: Sequence[Offer]) -> tuple[list[Offer], tuple[str, ...]]:
         if any(each.offer_id == offer.offer_id for each in listed):
@@ -137,6 +144,7 @@ def pause_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
 def resume_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
     """Show paused offers again."""
     _apply_change(session, UpdateOffers(offer_ids, is_paused=False))
+    _warn_about_unserved_offers(session, offer_ids)
 
 
 @command.command("retire")
@@ -159,22 +167,26 @@ def revalue_offer(offer_id: str, value: str, session: AdminSession) -> None:
 
 @command.command("set-campaign")
 @click.option("--start", default="", metavar="DATE", help="[default: unchanged]")
-@click.option("--end", required=True, metavar="DATE", help="A date without a time includes that whole day, in UTC.")
+@click.option("--end", required=True, metavar="DATE", help=_END_HELP)
+@add_date_options
 @session_option
-def set_campaign(start: str, end: str, session: AdminSession) -> None:
+def set_campaign(start: str, end: str, date_order: str | None, time_zone: tzinfo, session: AdminSession) -> None:
     """Set the period in which offers are served, and over which exploration and the privacy budget are planned."""
-    given_start_s, end_s = parse_period(start, end)
+    given_start_s, end_s = parse_period(start, end, date_order, time_zone)
     start_s = given_start_s
 
     def plan_change(_status: schema.ChainStatus) -> Change:
         nonlocal start_s
         start_s = given_start_s or session.client.get_catalogue().campaign_start_s
         if end_s is not None and end_s <= start_s:
-            raise InputError(f"--end {end} is not after the campaign's start, {format_minute(start_s)}")
+            raise InputError(f"--end {end} is not after the campaign's start, {format_minute(start_s, time_zone)}")
         return SetCampaign(start_s, end_s, limits_offers=True)
 
     session.run_transaction(plan_change)
-    click.echo(f"The campaign runs from {format_minute(start_s)} to {format_minute(end_s) if end_s else 'no end'}.")
+    end_text = "without an end" if end_s is None else f"to {format_minute(end_s, time_zone)}"
+    click.echo(f"The campaign runs from {format_minute(start_s, time_zone)} {end_text}.")
+    if end_s is not None and end_s <= session.client.get_status().time_s:
+        click.echo("Warning: that end has passed, so no offer is served.", err=True)
 
 
 def _report_offers(rows: list[dict[str, object]], json_path: Path | None) -> None:
@@ -188,12 +200,13 @@ def _format_estimate(item: schema.OfferEstimate) -> list[object]:
         item.segment or "(chain)",
         item.rank if item.state == "active" else item.state,
         item.offer_id,
-        item.value,
+        format_offer_value(item.value),
     ]
-    if item.evidence_age_s is None:
+    rate, lower, upper, value = item.rate, item.rate_lower, item.rate_upper, item.expected_value
+    if item.evidence_age_s is None or rate is None or lower is None or upper is None or value is None:
         return [*cells, None, None, None, describe_missing_estimate(item)]
-    interval = f"{item.rate_lower:.2%} to {item.rate_upper:.2%}"
-    return [*cells, f"{item.rate:.2%}", interval, f"{item.expected_value:.4f}", format_duration(item.evidence_age_s)]
+    interval = f"{format_rate(lower)} to {format_rate(upper)}"
+    return [*cells, format_rate(rate), interval, format_value(value), format_duration(item.evidence_age_s)]
 
 
 def _upsert_offers(
@@ -203,20 +216,41 @@ def _upsert_offers(
     retires_others: bool,
 ) -> None:
     """`build_offers` gets the listed offers, and returns those to add or replace with their `copied_fields`."""
+    differences: list[tuple[str, str, str]] = []
 
     def plan_change() -> Change:
+        nonlocal differences
         catalogue = session.client.get_catalogue()
         offers, copied_fields = build_offers(catalogue.offers)
         plan = plan_import(offers, catalogue, retires_others=retires_others)
-        if plan.differences:
-            print_table(("action", "offer_id", "detail"), plan.differences)
+        differences = plan.differences
         return replace(plan.change, copied_fields=copied_fields)
 
     if is_dry_run:
         summary = session.client.submit_change(plan_change(), is_dry_run=True)
+    else:
+        summary = session.run_transaction(lambda _: plan_change())
+    if differences:
+        print_table(("action", "offer_id", "detail"), differences)
+    if is_dry_run:
         click.echo(f"Dry run, nothing was changed. Offers: {_format_summary(summary)}.")
     else:
-        _report_change(session, session.run_transaction(lambda _: plan_change()))
+        _report_change(session, summary)
+        _warn_about_unserved_offers(session, {offer_id for action, offer_id, _ in differences if action == "add"})
+
+
+def _warn_about_unserved_offers(session: AdminSession, offer_ids: Collection[str]) -> None:
+    if not offer_ids:
+        return
+    time_s, catalogue = session.client.get_status().time_s, session.client.get_catalogue()
+    offers = [offer for offer in catalogue.offers if offer.offer_id in offer_ids]
+    unserved = [each for each in offers if get_offer_state(each, catalogue, time_s) in ("ended", "outside-campaign")]
+    if unserved:
+        click.echo(
+            f"Warning: {len(unserved):,} offers, such as {unserved[0].offer_id!r}, are not served, because they have "
+            "ended or lie outside the campaign; see `offers list`.",
+            err=True,
+        )
 
 
 def _apply_change(session: AdminSession, change: Change) -> None:

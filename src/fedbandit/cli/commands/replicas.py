@@ -11,6 +11,7 @@ from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.recovery_options import add_recovery_options, changes_option, print_recovery, replica_argument
+from fedbandit.cli.replica_options import parse_host
 from fedbandit.server.config import load_replica_config
 
 _COPY_ADVICE = "Copy each other replica's replica.toml to its host. It reads the new members without a restart."
@@ -28,7 +29,7 @@ def command() -> None:
 
 @command.command("replace")
 @click.argument("name")
-@click.option("--host", help="The new name or IP address.  [default: unchanged]")
+@click.option("--host", type=parse_host, metavar="HOST", help="The new name or IP address.  [default: unchanged]")
 @_port_option
 @session_option
 def replace_replica(name: str, host: str | None, port: int | None, session: AdminSession) -> None:
@@ -39,7 +40,15 @@ def replace_replica(name: str, host: str | None, port: int | None, session: Admi
 
 
 @command.command("add")
-@click.option("--host", "hosts", multiple=True, required=True, help="A new replica's name or IP address. Give two.")
+@click.option(
+    "--host",
+    "hosts",
+    multiple=True,
+    required=True,
+    type=parse_host,
+    metavar="HOST",
+    help="A new replica's name or IP address. Give two.",
+)
 @_port_option
 @session_option
 def add_replicas(hosts: tuple[str, ...], port: int | None, session: AdminSession) -> None:

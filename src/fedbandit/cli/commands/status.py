@@ -14,7 +14,13 @@ from fedbandit.cli.output import json_option, write_json
 from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.cli.replica_health import DEGRADED_EXIT_CODE, exit_if_degraded, print_replicas, wait_option
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.admin.formatting import format_budget_forecast, format_duration, format_minute, format_range
+from fedbandit.coordinator.admin.formatting import (
+    format_budget_forecast,
+    format_duration,
+    format_minute,
+    format_range,
+    format_share,
+)
 
 
 @click.command()
@@ -72,7 +78,7 @@ def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
         f"{stores.excluded_count:,} excluded",
         "Last contact": _format_counts(stores.counts_by_last_contact),
         "Outdated": f"{stores.outdated_catalogue_count:,} stores have not confirmed the current offers",
-        "Budget left": f"{budget.left_fraction:.0%}; {_format_counts(budget.store_counts_by_left)}",
+        "Budget left": f"{format_share(budget.left_fraction)}; {_format_counts(budget.store_counts_by_left)}",
         "Forecast": format_budget_forecast(budget, chain.time_s),
         "Dashboard": replica_url.rstrip("/") + schema.DASHBOARD_PATH,
     }

@@ -62,10 +62,10 @@ def import_stores(
         unified = unify_segments(csv_path, segments, {record.segment for record in enrolled})
         plan = stores.plan_import(unified, enrolled)
         populated = {*unified.values(), *(record.segment for record in enrolled if record.store_id not in unified)}
-        _print_changes(plan)
         return stores.prepare_import(session, plan, is_dry_run=is_dry_run)
 
     session.run_transaction(plan_change)
+    _print_changes(plan)
     click.echo(
         f"{'Dry run, nothing was changed. ' if is_dry_run else ''}Stores: {len(plan.added):,} added, "
         f"{len(plan.moved):,} moved, {plan.unchanged_count:,} unchanged, {len(plan.absent_ids):,} not in the file."
@@ -174,8 +174,8 @@ def confirm_new_stores(store_ids: tuple[str, ...], confirms_all: bool, session: 
     if bool(store_ids) == confirms_all:
         raise InputError("give either store IDs or --all")
     store_ids = store_ids or tuple(record.store_id for record in session.client.get_stores(condition="unconfirmed"))
-    session.apply_change(ConfirmNewStores(store_ids))
-    click.echo(f"Confirmed {len(store_ids):,} stores as new.")
+    summary = session.apply_change(ConfirmNewStores(store_ids))
+    click.echo(f"Confirmed {summary.updated_count:,} stores as new; {summary.unchanged_count:,} were already.")
 
 
 @command.command("rotate-token")
@@ -250,7 +250,7 @@ def include_store(store_id: str, session: AdminSession) -> None:
 
 def _get_stores(session: AdminSession, store_ids: Sequence[str]) -> list[schema.StoreRecord]:
     """Return every store if `store_ids` is empty."""
-    return list(map(session.client.get_store, store_ids)) or session.client.get_stores()
+    return list(map(session.client.get_store, dict.fromkeys(store_ids))) or session.client.get_stores()
 
 
 def _print_changes(plan: stores.StoreImport) -> None:

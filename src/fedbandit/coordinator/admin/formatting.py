@@ -1,6 +1,8 @@
 """Values as `fedbandit status` and the dashboard show them."""
 
-from datetime import UTC, datetime
+import math
+from datetime import UTC, datetime, tzinfo
+from decimal import Decimal
 
 from fedbandit.coordinator.admin.schema import BudgetSummary, Condition, OfferEstimate, StoreRecord
 from fedbandit.protocol.catalogue import Catalogue, Offer
@@ -33,8 +35,8 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
         "client": record.client_version or "-",
         "offers": "current" if record.has_current_catalogue else "outdated",
         "increments": record.merged_count,
-        "of the period's limit": f"{record.period_increment_count / record.max_increment_count:.0%}",
-        "keyless budget spent": f"{record.period_cost / max(1, record.period_limit):.0%}",
+        "of the period's limit": format_share(record.period_increment_count / record.max_increment_count),
+        "keyless budget spent": format_share(record.period_cost / max(1, record.period_limit)),
         "state": ", ".join(name for name, is_set in flags.items() if is_set) or "active",
     }
 
@@ -44,9 +46,30 @@ def describe_missing_estimate(estimate: OfferEstimate) -> str:
     return "no usable evidence yet" if estimate.increment_count else "no evidence yet"
 
 
+def format_number(number: float, min_decimal_count: int) -> str:
+    """Add decimals until two digits are significant, so that only 0 prints as 0."""
+    leading_exponent = math.floor(math.log10(abs(number))) if number and math.isfinite(number) else 1
+    return f"{number:,.{max(min_decimal_count, 1 - leading_exponent)}f}"
+
+
 def format_value(value: float) -> str:
-    """An amount per checkout is usually a fraction of the currency's minor unit."""
-    return f"{value:,.0f}" if value >= 100 else f"{value:.2f}" if value >= 1 else f"{value:.4f}"
+    """Format an estimated amount. One per checkout is usually a fraction of the currency's minor unit."""
+    return format_number(value, 0 if abs(value) >= 100 else 2 if abs(value) >= 1 else 4)
+
+
+def format_offer_value(value: float) -> str:
+    """Format an amount that the operator has entered, with all of its digits."""
+    exact = Decimal(repr(value))
+    return f"{exact:,.2f}" if exact == round(exact, 2) else f"{exact:,f}"
+
+
+def format_rate(rate: float) -> str:
+    return f"{format_number(100 * rate, 2)}%"
+
+
+def format_share(share: float) -> str:
+    """Only none and all print as 0% and 100%."""
+    return "<1%" if 0 < share < 0.01 else ">99%" if 0.99 < share < 1 else f"{share:.0%}"
 
 
 def format_probability(probability: float) -> str:
@@ -71,8 +94,10 @@ def format_duration(duration_s: float) -> str:
     return f"{max(0.0, duration_s):.0f} s"
 
 
-def format_minute(time_s: float) -> str:
-    return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%d %H:%M UTC")
+def format_minute(time_s: float, time_zone: tzinfo = UTC) -> str:
+    """With another `time_zone`, UTC follows in parentheses."""
+    text = datetime.fromtimestamp(time_s, time_zone).strftime("%Y-%m-%d %H:%M")
+    return f"{text} UTC" if time_zone is UTC else f"{text} {time_zone} ({format_minute(time_s)})"
 
 
 def format_budget_forecast(budget: BudgetSummary, time_s: float) -> str:

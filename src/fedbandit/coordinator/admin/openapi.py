@@ -1,6 +1,7 @@
 """Generates the OpenAPI description from the types that the replica encodes and decodes."""
 
 import importlib.metadata
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -19,6 +20,8 @@ _TOKEN_DESCRIPTIONS = {
     "viewerToken": "The output of `fedbandit token viewer`, or the admin token, also as a Basic password.",
     "metricsToken": "The output of `fedbandit token metrics`.",
 }
+_ESCAPE = re.compile(r"\\.")
+_ECMA_ANCHORS = {r"\A": "^", r"\Z": "$"}
 _DESCRIPTION = (
     "Any replica takes any request. Bodies under /v3 are MessagePack arrays with fields by position; "
     "a field described as base64 is raw binary there."
@@ -62,12 +65,24 @@ def build_document(operations: Sequence[Operation]) -> dict[str, Any]:
         for name, description in _TOKEN_DESCRIPTIONS.items()
     }
     version = importlib.metadata.version("fedbandit")
-    return {
+    document = {
         "openapi": "3.1.0",
         "info": {"title": "fedbandit coordinator", "version": version, "description": _DESCRIPTION},
         "paths": paths,
         "components": {"schemas": schemas, "securitySchemes": security_schemes},
     }
+    _convert_patterns(document)
+    return document
+
+
+def _convert_patterns(node: object) -> None:
+    """Replace Python's anchors in every `pattern`, because JSON Schema uses the syntax of ECMA-262."""
+    if isinstance(node, dict):
+        if isinstance(node.get("pattern"), str):
+            node["pattern"] = _ESCAPE.sub(lambda match: _ECMA_ANCHORS.get(match[0], match[0]), node["pattern"])
+        node = list(node.values())
+    for child in node if isinstance(node, list) else ():
+        _convert_patterns(child)
 
 
 def _describe_operation(operation: Operation, schemas: dict[str, Any]) -> dict[str, Any]:
