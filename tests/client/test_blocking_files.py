@@ -13,7 +13,7 @@ from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult, StoreClient
 from fedbandit.client import store_client
-from fedbandit.client.background import engine
+from fedbandit.client.background import commits, components, engine
 from fedbandit.client.budget.audit import read_increments
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import read_kept_outcomes
@@ -190,7 +190,7 @@ def test_step_that_does_not_complete_is_reported_and_close_raises(open_client, g
             return super().run_step()
 
     client = open_client(BlockedClient)
-    monkeypatch.setattr(engine, "MAX_SAVE_DELAY_REAL_S", 0.5)
+    monkeypatch.setattr(commits, "MAX_SAVE_DELAY_REAL_S", 0.5)
     monkeypatch.setattr(store_client, "CLOSE_TIMEOUT_S", 0.5)
     gate.block_next_call()
     wait_until(lambda: "has saved nothing" in (client.get_status().storage_error or ""))
@@ -200,7 +200,7 @@ def test_step_that_does_not_complete_is_reported_and_close_raises(open_client, g
 
 @pytest.mark.parametrize("has_reader", [False, True], ids=["no reader", "reader exits"])
 def test_decision_log_on_a_pipe_stops_nothing(open_client, coordinator, tmp_path, monkeypatch, has_reader):
-    monkeypatch.setattr(engine, "DECISION_LOG_CLOSE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(commits, "DECISION_LOG_CLOSE_TIMEOUT_S", 0.1)
     os.mkfifo(path := tmp_path / "log")
     reader = os.open(path, os.O_RDONLY | os.O_NONBLOCK) if has_reader else None
     client = open_client(decision_log_path=path)
@@ -240,7 +240,7 @@ def test_store_starts_although_its_blocklist_hangs(open_client, gate, monkeypatc
 
     reload_file, test_thread = blocklist.Blocklist.reload_file, threading.current_thread()
     monkeypatch.setattr(blocklist.Blocklist, "reload_file", reload_slowly)
-    monkeypatch.setattr(engine, "BLOCKLIST_START_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(components, "BLOCKLIST_START_TIMEOUT_S", 0.1)
     gate.opened.clear()
     client = open_client()
     assert client.select_offer().offer_id is None

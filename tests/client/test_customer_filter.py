@@ -331,7 +331,7 @@ def test_grant_below_an_own_sequence_number_is_charged_before_the_upload(coordin
     """The ledger's highest grant is the store's own, so only the ledger's cost shows the other copy's."""
     coordinator.apply_change(SetBudgets((STORE_ID,), period_limit=BUDGET))
     store, clone = (open_store(tmp_path / name, coordinator, seed=len(name)) for name in ("state", "the-clone"))
-    store.client._engine._uploader._progress.last_sequence = 1  # As after a refusal.
+    store.client._engine.store.uploader._progress.last_sequence = 1  # As after a refusal.
     serve_round(store)
     store.clock.advance_time(31)
     store.client.run_step()
@@ -380,7 +380,7 @@ def test_private_checkout_of_a_terminal_takes_no_shared_decision(store):
 
 def test_keys_are_stored_only_as_hashes_that_expire_with_the_period(tmp_path):
     store = open_store(tmp_path, Coordinator(ManualClock(), renewal_ms=RENEWAL_MS), config=RENEWING_CONFIG)
-    key_hash = store.client._engine._accountant.keys.hash_key("regular").to_bytes(4, "little")
+    key_hash = store.client._engine.store.accountant.keys.hash_key("regular").to_bytes(4, "little")
     upload_round(store)
     for is_renewed in (False, True):
         store.client.close()

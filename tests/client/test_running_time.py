@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from fedbandit import StoreClient
-from fedbandit.client.background.engine import STEP_PADDING_REAL_S, VIEW_PADDING_REAL_S
+from fedbandit.client.background.padding import STEP_PADDING_REAL_S, VIEW_PADDING_REAL_S
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.client.decisions.open_decisions import BLOCK_ENTRY_COUNT
 from fedbandit.client.storage.database import FILE_NAME, Database

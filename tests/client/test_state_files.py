@@ -16,7 +16,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult
-from fedbandit.client.background.engine import CHECKPOINT_INTERVAL_REAL_S
+from fedbandit.client.background.commits import CHECKPOINT_INTERVAL_REAL_S
 from fedbandit.client.budget.audit import read_increments
 from fedbandit.client.storage import database_reader
 from fedbandit.client.storage.database import FILE_NAME, Database

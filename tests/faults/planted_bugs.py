@@ -251,7 +251,7 @@ def _block_decisions_between_requests() -> None:
         count = self.get_status().acknowledged_sequence
         if count % 10 == 5 and count not in blocked_counts:
             blocked_counts.add(count)
-            with self.decider._lock:
+            with self.store.decider._lock:
                 time.sleep(3)
         return run_step(self, *arguments)
 

@@ -44,8 +44,8 @@ def stop_downloads_after_new_offer() -> None:
     get_next_request_s = Engine._get_next_request_s
 
     def get_next_request_or_never_s(self) -> float:
-        view = self.decider.view
-        is_lost = view is not None and len(view.catalogue.offers) > len(self._config.catalogue.offers)
+        view = self.store.decider.view
+        is_lost = view is not None and len(view.catalogue.offers) > len(self.store.config.catalogue.offers)
         return math.inf if is_lost else get_next_request_s(self)
 
     Engine._get_next_request_s = get_next_request_or_never_s

@@ -14,7 +14,8 @@ from typing import Any, Self
 import numpy as np
 
 from fedbandit.client.arguments import ClosedError, check_checkout, check_offer_count, check_outcome
-from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S, Dependencies, Engine
+from fedbandit.client.background.components import Components, Dependencies
+from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S, Engine
 from fedbandit.client.background.wakeup import Wakeup
 from fedbandit.client.decisions.decider import Decider
 from fedbandit.client.decisions.decision_log import DecisionLog
@@ -113,12 +114,12 @@ class StoreClient:
         copy_detector = self._dependencies.copy_detector
         self._writer = StateWriter(config, state_directory, self._database, copy_detector, is_threaded=has_workers)
         try:
-            self._engine = self._load_engine(config, state_directory)
+            self._engine = Engine(self._load_components(config, state_directory))
         except BaseException:
             self._writer.close()
             raise
         self.state_directory = state_directory.absolute()
-        self._decider: Decider = self._engine.decider
+        self._decider: Decider = self._engine.store.decider
         self._process = ProcessHooks()
         self._sync_request_count = 0
         self._is_closed = self._is_finished = self._has_close_returned = False
@@ -259,7 +260,7 @@ class StoreClient:
                 raise ClosedError
             if self._sync_request_count:
                 self._sync_request_count = 0
-                self._engine.exchanger.cancel_waits()
+                self._engine.store.exchanger.cancel_waits()
             return self._engine.run_step(self._handle_wait)
 
     def close(self) -> None:
@@ -295,16 +296,18 @@ class StoreClient:
     ) -> None:
         self.close()
 
-    def _load_engine(self, config: StoreConfig, state_directory: Path) -> Engine:
+    def _load_components(self, config: StoreConfig, state_directory: Path) -> Components:
         try:
-            with self._writer.disable_timeout():  # The engine reads more of the state while it is constructed.
-                return retry_read(lambda: Engine(config, self._dependencies, self._writer.load_records(), self._writer))
+            with self._writer.disable_timeout():  # The uploader reads more of the state while it is constructed.
+                return retry_read(
+                    lambda: Components(config, self._dependencies, self._writer.load_records(), self._writer)
+                )
         except StorageError as error:
             storage_error = error
         except ProtocolError as error:
             storage_error = StorageError(f"{state_directory / FILE_NAME} is damaged: {error}")
         logger.error("%s", storage_error)
-        return Engine(config, self._dependencies, Records(), storage_error)
+        return Components(config, self._dependencies, Records(), storage_error)
 
     def _handle_wait(self) -> int:
         if self._is_closed:
@@ -337,7 +340,7 @@ class StoreClient:
                 return
             except Exception as error:  # The thread must survive, or the store would never persist or sync again.
                 logger.exception("a background step failed")
-                self._engine.synchronizer.last_error = f"internal error: {error!r}"
+                self._engine.store.synchronizer.last_error = f"internal error: {error!r}"
                 end_s = clock.get_monotonic_s()
                 delay_s = find_next_slot_s(start_s, PERSIST_INTERVAL_REAL_S * clock.scale, end_s) - end_s
             self._wakeup.wait(clock.to_real_s(delay_s), self._engine.reply_descriptor)
