@@ -208,15 +208,3 @@ def test_store_must_confirm_its_catalogue_again_after_a_restore():
     assert list_records(coordinator)[0].has_current_catalogue
     coordinator.restore_backup(coordinator.create_backup())
     assert not list_records(coordinator)[0].has_current_catalogue
-
-
-def test_file_of_a_store_on_release_0_1_has_only_the_fields_of_that_release(tmp_path):
-    offers = (Offer("tea", prior_rate=0.1, max_view_age_s=3_600),)
-    with run_chain(tmp_path / "chain", offers=offers) as chain:
-        chain.admin.submit_change(SetHoldout(("001",)))
-        ReplicaClient(chain.deployment).download("001")
-        wait_until(lambda: chain.admin.get_store("001").client_version == "0.1.0")
-        chain.run_command("stores", "rotate-tokens")
-    texts = [chain.get_store_path(store_id).read_text() for store_id in ("001", "002")]
-    assert not any(name in texts[0] for name in ("prior_rate", "max_view_age_s", "is_holdout"))
-    assert all(name in texts[1] for name in ("prior_rate", "max_view_age_s"))

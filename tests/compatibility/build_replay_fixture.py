@@ -10,7 +10,6 @@ import random
 import sys
 from pathlib import Path
 
-import msgspec
 from fedbandit.coordinator.commands import Tick
 from fedbandit.coordinator.evidence import view_rows
 from fedbandit.coordinator.store_api import PARSERS, answer_request
@@ -20,22 +19,13 @@ from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.server.http import hash_token
 from tests.aggregator.harness import MASK, InMemoryAggregator, InMemoryDriver
+from tests.compatibility.state_description import describe_state
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
 
 HISTORY_COUNT = 12
 EPOCH_COUNT = 3
 STEP_COUNT = 120
 OFFER_IDS = ("tea", "coffee", "cocoa", "milk")
-
-
-def describe_state(state):
-    """Return the replicated state in MessagePack's plain types."""
-    derived_names = {"segments", "flushed_evidence", "row_buffer", "store_catalogues"}
-    rows = view_rows(bytes(state.evidence))
-    fields = {name: value for name, value in msgspec.structs.asdict(state).items() if name not in derived_names}
-    fields["evidence"] = {name: rows[name].tolist() for name in rows.dtype.names}
-    fields["segments"] = {name: (state.get_totals(name), item.checksum) for name, item in state.segments.items()}
-    return msgspec.msgpack.decode(encode_message(fields))
 
 
 class RecordingCoordinator(InMemoryCoordinator):
@@ -113,7 +103,8 @@ def record_epochs(seed):
                     coordinator.apply(Tick(choose("xyz"), 3, time_ms, ("a",), coordinator.state.catalogue_revision))
                 case "cohorts":
                     InMemoryDriver(coordinator, aggregator).run_steps()
-        yield {"genesis": genesis, "batches": [*coordinator.batches], "state": describe_state(coordinator.state)}
+        state = describe_state(coordinator.state, view_rows)
+        yield {"genesis": genesis, "batches": [*coordinator.batches], "state": state}
         coordinator.restore_backup(backup)
 
 

@@ -106,7 +106,8 @@ def test_forced_start_reads_the_released_log(released_chain):
 def test_restore_repeats_the_released_changes_and_stores_resend(released_chain):
     chain, early, final = released_chain, released_chain.expected["early"], released_chain.expected["final"]
     arguments = (chain.cluster.config_paths[0], "--changes", chain.directory / "changes.sqlite")
-    chain.run_command("backup", "restore", chain.directory / "early.backup", *arguments)
+    numbers = ",".join(map(str, range(1, 20)))
+    chain.run_command("backup", "restore", chain.directory / "early.backup", *arguments, "--applied-changes", numbers)
     with chain.cluster:
         check_values(chain.admin.get_totals().totals, early["totals"])
         check_values(chain.admin.get_catalogue(), final["catalogue"])

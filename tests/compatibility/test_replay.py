@@ -6,9 +6,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from fedbandit.coordinator.state.evidence import view_rows
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
-from tests.compatibility.build_replay_fixture import describe_state
+from tests.compatibility.state_description import describe_state
 
 EPOCHS = msgspec.msgpack.decode(lzma.decompress(Path(__file__).with_name("logs-0.2.0.msgpack.xz").read_bytes()))
 
@@ -36,6 +37,6 @@ def test_released_log_replays_to_the_released_state(index):
         machine.apply_batch(position, encoded_commands)
         if position % 50 == 0:
             machine = CoordinatorMachine(decode_state(encode_state(machine.state)))
-    actual = remove_new_fields(describe_state(machine.state), epoch["state"])
+    actual = remove_new_fields(describe_state(machine.state, view_rows), epoch["state"])
     for name, expected in epoch["state"].items():
         assert actual[name] == expected, name

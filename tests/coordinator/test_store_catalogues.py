@@ -18,13 +18,11 @@ from fedbandit.coordinator.state.commands import Tick
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
-from fedbandit.protocol.view import KnownSections
 from tests.coordinator.harness import START_S, InMemoryCoordinator
 
 
 def list_active_offers(coordinator, store_id, time_s=START_S):
-    catalogue = decode_message(coordinator.download(store_id).view.catalogue, Catalogue)
+    catalogue = decode_message(coordinator.download(store_id).view.catalogue, Catalogue).limit_substitutes(time_s)
     return [offer.offer_id for offer in catalogue.offers if offer.is_active(time_s)]
 
 
@@ -78,21 +76,11 @@ def test_holdout_serves_its_offers_until_it_ends():
     assert len(list_active_offers(coordinator, "a")) == 3
 
 
-def test_store_of_the_release_gets_only_the_fields_that_it_knows():
-    coordinator = InMemoryCoordinator()
-    coordinator.apply_change(UpsertOffers((Offer("tea", segments=("rural",), prior_rate=0.1, max_view_age_s=60),)))
-    coordinator.apply_change(SetCampaign(0, None, limits_offers=True))
-    coordinator.apply_change(SetHoldout(("a",)))
-    section = coordinator.state.get_store_catalogue(coordinator.state.accounts["a"], is_released_format=True)
-    catalogue = msgspec.msgpack.decode(section.encoded)
-    assert catalogue.keys() <= {"offers", "campaign_start_s", "campaign_end_s"}
-    assert catalogue["offers"][0].keys() <= {"offer_id", "start_s", "is_paused"}
-
-
 @pytest.mark.parametrize("fields", [None, {"is_paused": True}, {"segments": ("rural",)}, {"end_s": 100.0}])
 def test_holdout_serves_the_other_offers_once_its_own_is_unavailable(fields):
     def list_active_ids(offers, time_s):
-        catalogue = Catalogue((*offers, Offer("coffee"), Offer("cocoa", is_paused=True))).specialize("city", ("tea",))
+        catalogue = Catalogue((*offers, Offer("coffee"), Offer("cocoa", is_paused=True)))
+        catalogue = catalogue.limit_to_store("city", ("tea",)).limit_substitutes(0)
         return [offer.offer_id for offer in catalogue.offers if offer.is_active(time_s)]
 
     assert list_active_ids([Offer("tea", end_s=100.0)], 99) == list_active_ids([Offer("tea")], 100) == ["tea"]
@@ -108,29 +96,17 @@ def test_holdout_serves_the_other_offers_exactly_while_no_fixed_offer_is_active(
         coordinator.apply_change(UpsertOffers((Offer(offer_id, start_s=start_s, end_s=end_s),)))
     for _ in range(20):
         section = coordinator.state.get_store_catalogue(coordinator.state.accounts["a"])
-        offers = msgspec.msgpack.decode(section.encoded, type=Catalogue).offers
+        offers = msgspec.msgpack.decode(section.encoded, type=Catalogue).limit_substitutes(coordinator.time_s).offers
         active_ids = [offer.offer_id for offer in offers if offer.is_active(coordinator.time_s)]
         assert active_ids == ["coffee"] or (active_ids and "coffee" not in active_ids)
         coordinator.advance_time(1)
 
 
-@pytest.mark.parametrize(("version", "expected"), [("0.1.0", None), ("0.2.0", None), ("0.3.0", ["tea"])])
-def test_fixed_offer_ids_go_only_to_versions_that_decode_them(version, expected):
-    coordinator = InMemoryCoordinator()
-    coordinator.apply_change(SetHoldout(("a",), ("tea",)))
-    reply = coordinator.call(VIEW_PATH, ViewRequest("a", KnownSections(), version))
-    assert msgspec.msgpack.decode(reply.view.catalogue).get("fixed_offer_ids") == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those releases know one period per offer")
-@pytest.mark.parametrize("is_released_format", [False, True])
-def test_offline_holdout_on_an_old_release_serves_other_offers_before_and_after_its_fixed_one(is_released_format):
+def test_offline_holdout_serves_other_offers_before_and_after_its_fixed_one():
     coordinator = InMemoryCoordinator()
     coordinator.apply_change(SetHoldout(("a",), ("tea",)))
     coordinator.apply_change(UpsertOffers((Offer("tea", start_s=START_S + 10, end_s=START_S + 20),)))
-    section = coordinator.state.get_store_catalogue(coordinator.state.accounts["a"], is_released_format)
-    offers = decode_message(section.encoded, Catalogue).offers
-    active_ids = [[each.offer_id for each in offers if each.is_active(START_S + delay_s)] for delay_s in (5, 15, 25)]
+    active_ids = [list_active_offers(coordinator, "a", START_S + delay_s) for delay_s in (5, 15, 25)]
     assert active_ids == [["coffee", "cocoa"], ["tea"], ["coffee", "cocoa"]]
 
 

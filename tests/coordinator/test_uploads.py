@@ -10,13 +10,11 @@ from fedbandit.coordinator.operator_changes.changes import (
 )
 from fedbandit.coordinator.serving.store_api import parse_upload_request
 from fedbandit.coordinator.state import evidence, uploads
-from fedbandit.coordinator.state.coordinator_state import Section
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.increment import compute_digest
-from fedbandit.protocol.messages import Grant, Ledger, UploadReply, UploadRequest, ViewRequest
-from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.messages import Grant, UploadReply, UploadRequest
+from fedbandit.protocol.refusals import RefusalCode
 from fedbandit.protocol.view import Checksum, KnownSections, compute_checksum, compute_tag
 from tests.coordinator.harness import BUDGET, INTERVAL_S, START_S, InMemoryCoordinator, Sealed, seal_increment
 
@@ -274,22 +272,11 @@ def test_change_of_renewal_continues_the_current_period():
     assert coordinator.exchange(seal_increment("a", 2, cost=BUDGET), period_index=11).ledger.period_index == 11
 
 
-def test_outdated_store_gets_offers_and_its_acknowledgement_but_no_model():
-    def call_outdated_path(name, request, reply_type):
-        return decode_message(coordinator.post(f"/v2/{name}", "a", encode_message(request))[1], reply_type)
-
-    coordinator = InMemoryCoordinator()
-    coordinator.state.segments["city"].estimates = Section.from_bytes(b"new")
-    (_, _, catalogue, estimates, *_), *_ = call_outdated_path("view", ViewRequest("a", KnownSections()), list)
-    assert decode_message(estimates, list) == [0, [[]] * 5, b""]
-    known = KnownSections(compute_tag(catalogue), b"old")
-    assert "upgrade fedbandit" in call_outdated_path("view", ViewRequest("a", known), Refusal).message
-    fields = decode_message(seal_increment("a", 1).sealed_bytes, list)
-    sealed_bytes = encode_message([2, *fields[1:13]])
-    call_outdated_path("reserve", ["a", 1, compute_digest(sealed_bytes), 100, 0, 0], Grant)
-    _, view, ledger = call_outdated_path("upload", UploadRequest("a", sealed_bytes, known), tuple[list, list, Ledger])
+def test_increment_of_format_2_is_merged_as_keyless():
+    coordinator, sealed = InMemoryCoordinator(), seal_increment("a", 1)
+    fields = decode_message(sealed.sealed_bytes, list)
+    ledger = coordinator.exchange(Sealed("a", 1, sealed.cost, encode_message([2, *fields[1:13]]))).ledger
     assert (ledger.period_cost, ledger.merged_count) == (100, 1)
-    assert view[3:] == [None, [[]] * 5, 0]  # That release ignores further fields.
 
 
 def test_view_includes_the_increments_of_a_store_that_has_moved():

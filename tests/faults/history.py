@@ -7,12 +7,9 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 
-import msgspec
-
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.messages import (
-    OUTDATED_PATH_PREFIX,
     RESEND_PATH,
     RESERVE_PATH,
     UPLOAD_PATH,
@@ -30,7 +27,6 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion
 from tests.faults import events
 
-PATH_PREFIX = "/v3/"
 MESSAGE_TYPES = {
     VIEW_PATH: (ViewRequest, ViewReply),
     RESERVE_PATH: (ReserveRequest, Grant),
@@ -49,8 +45,6 @@ class Exchange:
     returned: events.CallReturned | None = None
     bare_status: int | None = None
     """The status of a response without a body. Like a timeout, it decides nothing."""
-    is_outdated: bool = False
-    """Whether release 0.1.0 sent the request."""
 
     @property
     def store_id(self) -> str:
@@ -122,19 +116,15 @@ class History:
                     process = ProcessRecord(event)
                     self.processes.append(process)
                 case events.RequestSent():
-                    sent = msgspec.structs.replace(event, path=event.path.replace(OUTDATED_PATH_PREFIX, PATH_PREFIX))
-                    request = decode_message(event.body, MESSAGE_TYPES[sent.path][0])
-                    exchanges[event.exchange_id] = Exchange(process.header, sent, request, is_outdated=sent != event)
+                    request = decode_message(event.body, MESSAGE_TYPES[event.path][0])
+                    exchanges[event.exchange_id] = Exchange(process.header, event, request)
                     process.exchanges.append(exchanges[event.exchange_id])
                 case events.ReplyReceived(body=b""):
                     exchanges[event.exchange_id].bare_status = event.status
                 case events.ReplyReceived():
                     exchange = exchanges[event.exchange_id]
                     reply_type = MESSAGE_TYPES[exchange.sent.path][1] if event.status == 200 else Refusal
-                    exchange.reply, exchange.received_s = (
-                        self._decode_reply(exchange, event.body, reply_type),
-                        event.time_s,
-                    )
+                    exchange.reply, exchange.received_s = decode_message(event.body, reply_type), event.time_s
                 case events.CallReturned():
                     exchanges[event.exchange_id].returned = event
                 case events.DecisionMade():
@@ -147,9 +137,6 @@ class History:
                     process.errors.append(event)
                 case _:
                     self.add_harness_event(event)
-
-    def _decode_reply(self, exchange: Exchange, body: bytes, reply_type: type):
-        return decode_message(body, reply_type)
 
     def add_harness_event(self, event: events.Event) -> None:
         self._harness_events[type(event)].append(event)

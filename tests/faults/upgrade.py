@@ -1,4 +1,4 @@
-"""python -m tests.faults.upgrade: upgrades the replicas and then the stores from release 0.1.0 or 0.2.0, under load.
+"""python -m tests.faults.upgrade: upgrades the replicas and then the stores from release 0.3.0, under load.
 
 The release's own harness runs the stores until they are killed for their upgrade. Every checker reads the history of
 both harnesses. As in the changelog's steps, an aggregator is upgraded first, and the operator with the replicas.
@@ -26,9 +26,8 @@ from fedbandit.server.deployment import find_replica_configs
 from tests.faults import chain, events, sandbox
 from tests.faults.cluster import REPOSITORY_DIRECTORY
 from tests.faults.fault import System
-from tests.faults.history import History
+from tests.faults.history import History, list_event_files
 from tests.faults.operator_faults import record_state
-from tests.faults.released_history import ReleasedHistory
 from tests.faults.report import build_report, publish_report
 from tests.faults.run import FAULTS, LOAD_FAULT_NAMES, RunOptions, inject_faults, start_stores
 from tests.faults.schedule import RECOVERY_TIMEOUT_S
@@ -50,6 +49,10 @@ operator_faults._change_offer = change_offer_until_upgrade
 main()
 """
 """The release's operator runs until the lock file has content."""
+
+
+def read_history(*directories: Path) -> History:
+    return History(events.read_events(path) for path in list_event_files(*directories))
 
 
 def start_python(checkout: Path, *arguments, **options) -> subprocess.Popen:
@@ -89,7 +92,7 @@ def wait_for_uploads(history_directory: Path, is_distributed: bool) -> None:
 
     def has_uploads() -> bool:
         time.sleep(1)
-        history = ReleasedHistory([history_directory], upgrade_s=0)
+        history = read_history(history_directory)
         return count_phase_releases(history, is_distributed, [start_s])[1] > 0
 
     wait_until(has_uploads, RECOVERY_TIMEOUT_S)
@@ -166,14 +169,14 @@ def main(release_checkout: Path, store_count: int, seed: int, duration_s: float,
         if old_load.poll() is not None:
             raise click.ClickException(f"the release's load ended early, with exit code {old_load.returncode}")
         kill_load(old_load)
-        stores = list(ReleasedHistory([old_history], upgrade_s).stores.values())
+        stores = list(read_history(old_history).stores.values())
         new_history.mkdir()
         shutil.copy(old_history / "controls", new_history)  # The plan IDs continue.
         load = Load(chain.load_coordinator_config(deployment).clock, must_survive_power_loss=True)
         store_upgrade_s = time.time()
         with start_stores(deployment, stores, load, state, new_history) as system:
             inject_faults(system, RunOptions(seed=seed + 1, duration_s=duration_s, fault_names=LOAD_FAULT_NAMES))
-    history = ReleasedHistory([old_history, new_history], upgrade_s)
+    history = read_history(old_history, new_history)
     counts = count_phase_releases(history, is_distributed, [aggregator_upgrade_s, upgrade_s, store_upgrade_s])
     print(f"{privacy_mode} increments in each phase: {counts}")
     sys.exit(publish_report(build_report(history), None) or not all(counts))

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReceipt, is_recall
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReceipt
 from fedbandit.coordinator.restore.change_record import ChangeRecord
 from fedbandit.coordinator.restore.settings import Settings, decode_settings
 from fedbandit.protocol.errors import ConfigurationError
@@ -105,23 +105,6 @@ def _confirm_change(connection: sqlite3.Connection, command_id: str, receipt: Ch
         connection.execute(statement, [receipt.epoch, receipt.number - 1, receipt.time_ms, command_id])
 
 
-def _mark_unapplied_changes(connection: sqlite3.Connection, epoch: int, change_count: int) -> None:
-    """Unconfirm the records of format 2 that were requested at `change_count`, which the cluster still has.
-
-    Only a position that is written to this file proves that, because no earlier release can add a record afterwards.
-    A position that precedes another record or a copy of the settings is stale or was rolled back, and proves nothing.
-    A recall stays confirmed, because a rollback by one change can be undetectable.
-    """
-    query = """SELECT rowid, change FROM changes
-        WHERE command_id IS NULL AND is_confirmed AND (epoch, change_count) = (:epoch, :change_count)
-        AND NOT EXISTS (SELECT 1 FROM changes WHERE (epoch, change_count) > (:epoch, :change_count))
-        AND NOT EXISTS (SELECT 1 FROM settings WHERE (change_epoch, change_number) > (:epoch, :change_count))"""
-    for row_id, encoded in connection.execute(query, {"epoch": epoch, "change_count": change_count}).fetchall():
-        with contextlib.suppress(msgspec.DecodeError):  # An invalid record must not block a new change.
-            if not is_recall(msgspec.json.decode(encoded, type=Change)):
-                connection.execute("UPDATE changes SET is_confirmed = 0 WHERE rowid = ?", [row_id])
-
-
 class ChangeRecords(_RecordFile):
     """Holds hashes of tokens, never tokens, so it may be copied to a replica's host."""
 
@@ -139,7 +122,6 @@ class ChangeRecords(_RecordFile):
         row = (position.epoch, position.number - 1, msgspec.json.encode(change), command_id)
         with self._open_transaction() as connection:
             connection.execute("INSERT INTO changes VALUES (?, ?, ?, ?, NULL, 0)", row)
-            _mark_unapplied_changes(connection, position.epoch, position.number - 1)
 
     def confirm_change(self, command_id: str, receipt: ChangeReceipt | None) -> None:
         with self._open_transaction() as connection:
@@ -179,8 +161,6 @@ class ChangeRecords(_RecordFile):
             condition = "(epoch, position) < (?, ?) AND (change_epoch, change_number) <= (?, ?)"
             connection.execute(f"DELETE FROM settings WHERE {condition}", key)
             connection.execute("INSERT OR IGNORE INTO settings VALUES (?, ?, ?, ?, ?)", [*key, content])
-            if settings.last_change.epoch == settings.version.epoch:  # A restore can have lost an epoch's last changes.
-                _mark_unapplied_changes(connection, *settings.last_change)
             for (command_id,) in connection.execute("SELECT command_id FROM changes WHERE NOT is_confirmed").fetchall():
                 if command_id in settings.change_receipts:
                     _confirm_change(connection, command_id, settings.change_receipts[command_id])

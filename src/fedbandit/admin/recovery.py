@@ -42,6 +42,8 @@ class RecoveryOptions:
     """The replicas that the operator knows to be stopped, although their hosts do not answer."""
     is_host_confirmed: bool = False
     min_epoch: int = 0
+    applied_numbers: Collection[int] | None = None
+    """See `RestoreSources`."""
 
 
 DEFAULT_OPTIONS = RecoveryOptions()
@@ -164,6 +166,7 @@ def _start_epoch(
         records=changes.list_changes(),
         known_epoch=max(options.min_epoch - 1, 0 if identity is None else identity.epoch),
         reporter=reporter,
+        applied_numbers=options.applied_numbers,
     )
     token_hash = None if options.admin_token is None else hash_token(options.admin_token)
     report = restore_state(state, sources, time.time(), token_hash)

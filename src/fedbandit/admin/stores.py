@@ -32,7 +32,6 @@ from fedbandit.coordinator.operator_changes.changes import (
     UpsertStores,
 )
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.messages import FIRST_CLIENT_VERSION
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.server.http import generate_token, hash_token
 
@@ -168,13 +167,8 @@ def _write_configs(
     chain_catalogue, status = session.client.get_catalogue(), session.client.get_status()
 
     @functools.cache
-    def build_catalogue(segment: str, is_holdout: bool, is_first_release: bool) -> Catalogue:
-        catalogue = chain_catalogue.specialize(segment, status.holdout_offer_ids if is_holdout else None, status.time_s)
-        if not is_first_release:
-            return catalogue
-        # The file's catalogue applies only before the first view, when `max_view_age_s` withholds an offer.
-        offers = (replace(offer, is_paused=True) if offer.max_view_age_s else offer for offer in catalogue.offers)
-        return replace(catalogue, offers=tuple(offers)).convert_for_first_release()
+    def build_catalogue(segment: str, is_holdout: bool) -> Catalogue:
+        return chain_catalogue.limit_to_store(segment, status.holdout_offer_ids if is_holdout else None)
 
     plain_configs: list[StoreConfig] = []
     edited_configs: list[StoreConfig] = []
@@ -183,7 +177,7 @@ def _write_configs(
         if (issued := issued_tokens.get(hashes[store.store_id])) is None:
             unknown_ids.append(store.store_id)
             continue
-        catalogue = build_catalogue(store.segment, store.is_holdout, _may_run_first_release(store))
+        catalogue = build_catalogue(store.segment, store.is_holdout)
         plain = build_store_config(session.client.config, store.store_id, issued.token, catalogue)
         plain = replace(plain, privacy=issued.privacy)
         path = get_store_config_path(session.stores_directory, store.store_id)
@@ -198,10 +192,3 @@ def _write_configs(
 
 def _get_token_hashes(stores: Sequence[StoreRecord]) -> dict[str, bytes]:
     return {store.store_id: bytes.fromhex(store.token_hash) for store in stores if store.token_hash is not None}
-
-
-def _may_run_first_release(store: StoreRecord) -> bool:
-    """A coordinator of that release recorded contacts without a version."""
-    if store.last_contact_s is None:
-        return store.enrolment_s is None
-    return store.client_version in (None, FIRST_CLIENT_VERSION)

@@ -14,6 +14,11 @@ from fedbandit.server.http import generate_token
 
 MAX_LISTED_ID_COUNT = 20
 
+
+def _parse_change_numbers(text: str) -> tuple[int, ...]:
+    return () if text == "none" else tuple(map(int, text.split(",")))
+
+
 replica_argument = click.argument("replica_path", metavar="REPLICA.toml", type=INPUT_FILE)
 changes_option = click.option(
     "--changes",
@@ -49,6 +54,13 @@ _OPTIONS = (
         type=click.IntRange(0, 2**52),
         default=0,
         help="Give one above the epoch in a store's last_error if that calls the replies older.",
+    ),
+    click.option(
+        "--applied-changes",
+        "applied_numbers",
+        metavar="N,...|none",
+        type=_parse_change_numbers,
+        help="If the command lists changes that release 0.1 or 0.2 recorded: the numbers of those that took effect.",
     ),
 )
 

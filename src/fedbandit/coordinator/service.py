@@ -22,11 +22,9 @@ from fedbandit.coordinator.serving import store_api
 from fedbandit.coordinator.serving.clock_reporter import ClockReporter
 from fedbandit.coordinator.serving.held_downloads import HeldDownloads
 from fedbandit.coordinator.serving.store_api import (
-    UPGRADE_RESPONSE,
     StoreRequest,
     answer_request,
     check_request,
-    select_catalogue,
 )
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.commands import ApplyChange, Merge
@@ -129,7 +127,7 @@ class Coordinator:
         """A reply can be lost, so only the store's next request confirms the catalogue in it."""
         state, known = self._machine.state, request.known
         if known is not None and (account := authenticate_store(state, request.store_id, request.token_hash)):
-            tag = select_catalogue(state, account, request).tag
+            tag = state.get_store_catalogue(account).tag
             self._clock_reporter.catalogue_tags[account.store_id] = tag if known.catalogue_tag == tag else b""
             if request.is_budget_exhausted is not None:
                 self._clock_reporter.exhaustion_flags[account.store_id] = request.is_budget_exhausted
@@ -141,12 +139,10 @@ class Coordinator:
             self.group_commit.enqueue(request.command, functools.partial(self._finish_request, request, respond))
             return
         self._record_store_report(request)
-        is_new_version = version is not None and version != state.get_client_version(store_id)
-        # Also after a refusal, which is what a store that needs an upgrade gets.
-        if version and is_new_version and authenticate_store(state, store_id, request.token_hash):
-            self._clock_reporter.new_client_versions[store_id] = version
-        if (response.status == 200 or response is UPGRADE_RESPONSE) and request.known is not None:
+        if response.status == 200 and request.known is not None:
             account = state.accounts[store_id]
+            if version is not None and version != state.get_client_version(store_id):
+                self._clock_reporter.new_client_versions[store_id] = version
             self._clock_reporter.contacted_store_ids.add(account.store_id)
             if account.previous_token_hash is not None and request.token_hash == account.token_hash:
                 self._clock_reporter.first_used_tokens[store_id] = request.token_hash

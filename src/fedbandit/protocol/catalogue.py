@@ -75,7 +75,7 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     is_holdout: bool = False
     """Only in a store's catalogue: the store selects uniformly among the active offers, and shares nothing."""
     fixed_offer_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = ()
-    """Only in a holdout's catalogue, for `limit_substitutes`. Releases up to 0.2.0 refuse it."""
+    """Only in a holdout's catalogue, for `limit_substitutes`."""
 
     def __post_init__(self) -> None:
         for offer_id, count in Counter(offer.offer_id for offer in self.offers).most_common(1):
@@ -89,9 +89,8 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
         offers = tuple(offer.limit_period(self.campaign_start_s, self.campaign_end_s) for offer in self.offers)
         return replace(self, offers=offers, limits_offers=False)
 
-    def specialize(self, segment: str, holdout_offer_ids: Collection[str] | None = None, time_s: float = 0.0) -> Self:
-        """Like `limit_to_store`, for a reader that refuses `fixed_offer_ids`."""
-        return self.limit_to_store(segment, holdout_offer_ids).limit_substitutes(time_s)
+    def specialize(self, segment: str) -> Self:
+        return self.limit_to_store(segment, None)
 
     def limit_to_store(self, segment: str, holdout_offer_ids: Collection[str] | None) -> Self:
         """Return what a store of `segment` receives. An offer that it must not serve is paused.
@@ -114,17 +113,6 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
             period = _find_uncovered_period(fixed_offers, time_s)
             offers = [each if each.offer_id in fixed_ids else each.limit_period(*period) for each in offers]
         return replace(self, offers=tuple(offers), fixed_offer_ids=())
-
-    def find_latest_start(self, offer_ids: Collection[str], time_s: float) -> float:
-        """Return the last time up to `time_s` at which the result of `specialize` for this holdout may have changed."""
-        ids = set(offer_ids)
-        starts_s = [self.campaign_start_s, *(offer.start_s for offer in self.offers if offer.offer_id in ids)]
-        return max((start_s for start_s in starts_s if start_s <= time_s), default=0.0)
-
-    def convert_for_first_release(self) -> Self:
-        """Return the result of `specialize` without the fields that release 0.1.0 refuses."""
-        offers = tuple(replace(offer, max_view_age_s=None, prior_rate=None) for offer in self.offers)
-        return replace(self, offers=offers, is_holdout=False)
 
 
 def _find_uncovered_period(offers: Iterable[Offer], time_s: float) -> tuple[float, float | None]:

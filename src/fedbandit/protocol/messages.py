@@ -27,12 +27,9 @@ VIEW_PATH = "/v3/view"
 RESERVE_PATH = "/v3/reserve"
 UPLOAD_PATH = "/v3/upload"
 RESEND_PATH = "/v3/resend"
-OUTDATED_PATH_PREFIX = "/v2/"
-"""Stores of version 0.1 use it. Their messages lack the appended fields, and they cannot decode the model."""
 
 PENDING_HOLD_S = 4.0
 """A replica may hold a masked upload this long for its cohort, which saves the store a second connection."""
-FIRST_CLIENT_VERSION = "0.1.0"
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -78,8 +75,7 @@ class Hold(Message, frozen=True):
 class ViewRequest(Message, frozen=True):
     store_id: Identifier
     known: KnownSections
-    client_version: Version = FIRST_CLIENT_VERSION
-    """That version does not send it."""
+    client_version: Version | None = None
     hold: Hold | None = None
     is_budget_exhausted: bool = False
     """As in the store's status. The ledger shows neither the customers' accounts nor the store's own limit."""

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from fedbandit.protocol.messages import VIEW_PATH, Grant, ReserveRequest
+from fedbandit.protocol.messages import Grant, ReserveRequest
 from fedbandit.protocol.refusals import RefusalCode
 from tests.faults import events
 from tests.faults.checkers.privacy import compute_cost_limit
@@ -48,10 +48,7 @@ def check_retries_are_not_refused(history: History) -> Iterator[str]:
             if is_after_grant and exchange.reply.ledger.granted_sequence <= grant.reply.sequence:
                 yield f"{exchange} got {exchange.refusal_code.value} after its grant at {grant.version}"
     for exchange in history.exchanges:
-        is_upgrade_notice = exchange.is_outdated and exchange.sent.path == VIEW_PATH
-        if exchange.refusal_code in _NEVER_EXPECTED_CODES and not (
-            is_upgrade_notice and exchange.refusal_code is RefusalCode.NOT_FOUND
-        ):
+        if exchange.refusal_code in _NEVER_EXPECTED_CODES:
             yield f"{exchange} got {exchange.refusal_code.value}: {exchange.reply.message}"
 
 

@@ -36,7 +36,7 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
         catalogue = sections_by_tag.get(known.catalogue_tag) if view.catalogue is None else view.catalogue
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
         is_deferred = hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is view.estimates is None
-        is_model_known = not is_deferred and view.checksum is not None
+        is_model_known = not is_deferred
         yield (
             exchange,
             CompleteView(view.time_s, catalogue, estimates, view.checksum, is_model_known, view.disputed_lag_s),
@@ -98,7 +98,7 @@ def check_one_version_has_one_view(history: History) -> Iterator[str]:
     """A version and a segment determine the bytes of the view on every replica."""
     first_seen = {}
     for exchange, view in complete_views(history):
-        key = (history.stores[exchange.store_id].segment, exchange.version, exchange.is_outdated, view.checksum is None)
+        key = (history.stores[exchange.store_id].segment, exchange.version)
         first_exchange, first_view = first_seen.setdefault(key, (exchange, view))
         if not first_view.is_model_known:
             first_seen[key] = (exchange, view)

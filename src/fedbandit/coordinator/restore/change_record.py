@@ -7,7 +7,7 @@ from fedbandit.coordinator.operator_changes.changes import Change, ChangePositio
 
 class ChangeRecord(NamedTuple):
     command_id: str | None
-    """None in format 2, whose records count as confirmed until the cluster's position disproves them."""
+    """None in format 2, which does not record whether a change took effect."""
     position: ChangePosition
     """The one in the receipt. Without `time_ms`, the earliest that the change can have."""
     time_ms: int | None

@@ -9,6 +9,7 @@ import secrets
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
 
+import msgspec
 from msgspec.structs import replace
 
 from fedbandit.coordinator.operator_changes import changes
@@ -34,6 +35,8 @@ class RestoreSources:
     """The highest that anything else names."""
     reporter: tuple[str, int] | None = None
     """This replica's name and the number of replicas, if `settings` has its own copy."""
+    applied_numbers: Container[int] | None = None
+    """The operator's answer to `_select_applied_records`."""
 
 
 @dataclass
@@ -63,7 +66,7 @@ def restore_state(
     last_change, change_counts = max(recovery.change_counts.items()), recovery.change_counts
     state.change_count, state.stripe_positions = last_change[1], {}  # No command was planned in this epoch yet.
     report.recovered_change_count = max(0, state.change_count - source_change_count)
-    for record in sorted(sources.records, key=lambda record: record.position):
+    for record in sorted(_select_applied_records(sources, last_change), key=lambda record: record.position):
         if record.command_id in state.change_outcomes:
             continue
         if record.position <= last_change:
@@ -83,6 +86,22 @@ def restore_state(
         if account.token_hash is None and (account.missing_count or account.store_id not in revoked_ids)
     ]
     return report
+
+
+def _select_applied_records(sources: RestoreSources, last_change: tuple[int, int]) -> list[ChangeRecord]:
+    """Format 2 of changes.sqlite recorded no outcome, so the operator says which of its later records took effect."""
+    records = dict(enumerate(sources.records, 1))
+    unknown = {number: each for number, each in records.items() if not each.command_id and each.position > last_change}
+    if unknown and sources.applied_numbers is None:
+        lines = (f"\n  {number}: {msgspec.json.encode(each.change).decode()[:200]}" for number, each in unknown.items())
+        raise InputError(
+            "release 0.1 or 0.2 recorded these changes after the newest copy of the settings, but not whether their "
+            f"commands were cancelled:{''.join(lines)}\nname those that took effect, as in "
+            f"--applied-changes {','.join(map(str, unknown))}, or give --applied-changes none"
+        )
+    for number in unknown:
+        records[number] = records[number]._replace(is_confirmed=number in (sources.applied_numbers or ()))
+    return list(records.values())
 
 
 def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRecord, report: RestoreReport) -> None:

@@ -1,6 +1,5 @@
 """The store API without I/O: parses a request into a command, and answers it from the state."""
 
-import functools
 import itertools
 from typing import Any
 
@@ -26,17 +25,6 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import Checksum, KnownSections, View, compute_checksum
 from fedbandit.server.http import RequestParser, Response, encode_refusal
 
-UPGRADE_REQUIRED = Refusal(
-    RefusalCode.NOT_FOUND,
-    "upgrade fedbandit in this store; until then it receives changes of the offers, but no estimates",
-    retry_after_s=120.0,
-)
-"""Answers an outdated store whose catalogue is current. The store shows it as `last_error`, and seals nothing."""
-UPGRADE_RESPONSE = encode_refusal(UPGRADE_REQUIRED)
-_VERSIONS_WITHOUT_FIXED_OFFERS = (messages.FIRST_CLIENT_VERSION, "0.2.0")
-_RELEASED_EMPTY_TOTALS = ((),) * 5
-_RELEASED_EMPTY_ESTIMATES = encode_message((0, _RELEASED_EMPTY_TOTALS, b""))
-
 
 class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     store_id: str
@@ -45,8 +33,6 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """None for a download."""
     known: KnownSections | None
     """None for a reservation, whose reply has no view."""
-    is_outdated: bool = False
-    """Whether the store cannot decode the model."""
     client_version: str | None = None
     """Only a download states it."""
     hold: messages.Hold | None = None
@@ -150,21 +136,12 @@ def _parse_increment(
     )
 
 
-def _parse_outdated_request(parse_request: RequestParser, token_hash: bytes, body: bytes) -> StoreRequest:
-    request: StoreRequest = parse_request(token_hash, body)
-    return msgspec.structs.replace(request, is_outdated=True, hold=None)
-
-
 PARSERS: dict[str, RequestParser] = {
     messages.VIEW_PATH: parse_view_request,
     messages.RESERVE_PATH: parse_reserve_request,
     messages.UPLOAD_PATH: parse_upload_request,
+    messages.RESEND_PATH: parse_resend_request,
 }
-PARSERS |= {
-    messages.OUTDATED_PATH_PREFIX + path.rpartition("/")[2]: functools.partial(_parse_outdated_request, parse_request)
-    for path, parse_request in PARSERS.items()
-}
-PARSERS[messages.RESEND_PATH] = parse_resend_request
 
 
 def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult | None:
@@ -182,21 +159,12 @@ def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult
     return None if authenticate_store(state, request.store_id, request.token_hash) else UNAUTHENTICATED
 
 
-def select_catalogue(state: CoordinatorState, account: Account, request: StoreRequest) -> Section:
-    """Return the catalogue in a format that the store decodes. An upload states no version, but its tag can show it."""
-    assert request.known is not None
-    section = state.get_store_catalogue(account, request.is_outdated, decodes_fixed_offers=True)
-    if request.client_version in (None, *_VERSIONS_WITHOUT_FIXED_OFFERS) and request.known.catalogue_tag != section.tag:
-        return state.get_store_catalogue(account, request.is_outdated)
-    return section
-
-
 def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float:
     """Return for how long, from its arrival, a download may wait unless the state changes."""
     account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
     if request.hold is None or account is None or known is None:
         return 0.0
-    if known.catalogue_tag != select_catalogue(state, account, request).tag:
+    if known.catalogue_tag != state.get_store_catalogue(account).tag:
         return 0.0
     if known.estimates_tag != _get_model(state, account).tag:
         return min(request.hold.estimates_delay_s, request.hold.timeout_s)
@@ -225,10 +193,7 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
         superseded_digests = tuple(itertools.compress(digests, map(_is_superseded, results)))
         reply = messages.ResendReply(acknowledgements, superseded_digests, _build_view(state, account, request), ledger)
     else:
-        view = _build_view(state, account, request)
-        if request.is_outdated and view.catalogue is None:
-            return UPGRADE_RESPONSE
-        reply = messages.ViewReply(view, ledger, request.held_s)
+        reply = messages.ViewReply(_build_view(state, account, request), ledger, request.held_s)
     return Response(200, encode_message(reply))
 
 
@@ -248,15 +213,13 @@ def _get_model(state: CoordinatorState, account: Account) -> Section:
 def _build_view(state: CoordinatorState, account: Account, request: StoreRequest) -> View:
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
-    catalogue = select_catalogue(state, account, request)
+    catalogue = state.get_store_catalogue(account)
     model = _get_model(state, account)
     is_deferred = request.defers_estimates and known.catalogue_tag == catalogue.tag
     estimates = None if is_deferred or known.estimates_tag == model.tag else model.encoded
     checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
     for name in account.past_segments:
         checksum = state.segments[name].checksum.add(Checksum(*checksum))
-    if request.is_outdated:  # It keeps the model that it has.
-        estimates, checksum = None if known.estimates_tag else _RELEASED_EMPTY_ESTIMATES, _RELEASED_EMPTY_TOTALS
     return View(
         state.version,
         state.logged_time.time_ms / 1000,

@@ -38,18 +38,6 @@ class Section:
 
 EMPTY_ESTIMATES = Section.from_bytes(b"")
 MAX_SEQUENCE_BOUND = 2**30
-_FOUR_ENTRY_MAP_HEADER = b"\x84"
-
-
-def _encode_released_catalogue(catalogue: Catalogue, epoch: int) -> bytes:
-    """Release 0.1.0 refuses unknown fields, and gets a view, which shows it a new epoch, only with a new catalogue.
-
-    The MessagePack map therefore starts with `epoch` under a key that it repeats. The last value of a key counts.
-    """
-    offers = catalogue.convert_for_first_release().offers
-    start_s, end_s = catalogue.campaign_start_s, catalogue.campaign_end_s
-    items = ("campaign_end_s", epoch % 2**31, "offers", offers, "campaign_start_s", start_s, "campaign_end_s", end_s)
-    return _FOUR_ENTRY_MAP_HEADER + b"".join(map(encode_message, items))
 
 
 def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> None:
@@ -254,7 +242,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
     row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
     """The rows that `flushed_evidence` and the segments' `flushed_totals` lack. The checksums include them."""
-    store_catalogues: dict[tuple[str, bool, bool, int, float | None], Section] = {}
+    store_catalogues: dict[tuple[str, bool], Section] = {}
     """The cache of `get_store_catalogue`."""
 
     @property
@@ -307,20 +295,12 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         """Whether the aggregator may hold batches that an earlier epoch merged, and this one has not."""
         return self.aggregation.replayed_epoch < self.version.epoch
 
-    def get_store_catalogue(
-        self, account: Account, is_released_format: bool = False, decodes_fixed_offers: bool = False
-    ) -> Section:
-        fixed_ids = self.holdout_offer_ids if account.is_holdout else None
-        needs_periods = is_released_format or not decodes_fixed_offers
-        start_s = (
-            self.catalogue.find_latest_start(fixed_ids, self.time_ms / 1000) if fixed_ids and needs_periods else None
-        )
-        key = (account.segment, account.is_holdout, is_released_format, self.version.epoch, start_s)
+    def get_store_catalogue(self, account: Account) -> Section:
+        key = (account.segment, account.is_holdout)
         if key not in self.store_catalogues:
+            fixed_ids = self.holdout_offer_ids if account.is_holdout else None
             catalogue = self.catalogue.limit_to_store(account.segment, fixed_ids)
-            catalogue = catalogue if start_s is None else catalogue.limit_substitutes(start_s)
-            encoded = _encode_released_catalogue(catalogue, key[3]) if is_released_format else encode_message(catalogue)
-            self.store_catalogues[key] = Section.from_bytes(encoded)
+            self.store_catalogues[key] = Section.from_bytes(encode_message(catalogue))
         return self.store_catalogues[key]
 
     def has_current_catalogue(self, account: Account) -> bool:
@@ -329,11 +309,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             return False
         if (tag := contact.catalogue_tag) is None:
             return contact.catalogue_revision == self.catalogue_revision
-        return bool(tag) and (
-            tag == self.get_store_catalogue(account).tag
-            or tag == self.get_store_catalogue(account, True).tag
-            or tag == self.get_store_catalogue(account, decodes_fixed_offers=True).tag
-        )
+        return tag == self.get_store_catalogue(account).tag
 
     def list_populated_segments(self) -> list[str]:
         return [name for name, segment in self.segments.items() if segment.store_count]
