@@ -17,16 +17,31 @@ class ClosedError(FedbanditError):
         super().__init__("the client is closed")
 
 
+class Checkout(msgspec.Struct, gc=False):
+    """The checked arguments of one checkout, which `StoreClient.select_offer` describes."""
+
+    eligible_offer_ids: Collection[str] | None
+    """With constant-time look-up."""
+    customer_key: str | None
+    is_private: bool
+    checkout_id: str | None
+
+
 def check_checkout(
-    eligible_offer_ids: Collection[str] | None, customer_key: str | None, is_private: bool
-) -> Collection[str] | None:
-    """Return `eligible_offer_ids` as a collection with constant-time look-up."""
+    eligible_offer_ids: Collection[str] | None,
+    customer_key: str | None,
+    is_private: bool,
+    checkout_id: str | None = None,
+) -> Checkout:
     if customer_key is not None and not (isinstance(customer_key, str) and customer_key):
         raise InputError("customer_key must be a non-empty string or None")
     if is_private not in (True, False):
         raise InputError(f"is_private must be True or False, not {is_private!r:.100}")
-    if eligible_offer_ids is None:
-        return None
+    offer_ids = None if eligible_offer_ids is None else _check_offer_ids(eligible_offer_ids)
+    return Checkout(offer_ids, customer_key, is_private, checkout_id)
+
+
+def _check_offer_ids(eligible_offer_ids: Collection[str]) -> Collection[str]:
     try:
         if not isinstance(eligible_offer_ids, str | bytes):
             is_set = isinstance(eligible_offer_ids, set | frozenset)

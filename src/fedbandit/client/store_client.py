@@ -13,7 +13,7 @@ from typing import Any, Self
 
 import numpy as np
 
-from fedbandit.client.arguments import ClosedError, check_checkout, check_offer_count, check_outcome
+from fedbandit.client.arguments import Checkout, ClosedError, check_checkout, check_offer_count, check_outcome
 from fedbandit.client.background.components import Components, Dependencies
 from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S, Engine
 from fedbandit.client.background.wakeup import Wakeup
@@ -156,8 +156,7 @@ class StoreClient:
             checkout_id: A terminal's ID of the checkout, which the agent passes for `withdraw_checkout`.
         """
         self._process.check_owner()
-        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
-        return self._decider.select_offer(eligible_offer_ids, customer_key, is_private, checkout_id)
+        return self._decider.select_offer(check_checkout(eligible_offer_ids, customer_key, is_private, checkout_id))
 
     def select_offers(
         self,
@@ -172,22 +171,20 @@ class StoreClient:
 
         Print them in the order returned. `count` must depend on no outcome and no eligibility.
         """
-        decisions = self.decide_receipt(count, eligible_offer_ids, customer_key, is_private, checkout_id)
+        decisions = self.decide_receipt(
+            count, check_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
+        )
         return [decision for decision in decisions if decision.offer_id is not None]
 
-    def decide_receipt(
-        self,
-        count: int,
-        eligible_offer_ids: Collection[str] | None,
-        customer_key: str | None,
-        is_private: bool,
-        checkout_id: str | None,
-    ) -> list[Decision]:
+    def decide_checkout(self, checkout: Checkout) -> Decision:
+        """`select_offer` for the agent."""
+        self._process.check_owner()
+        return self._decider.select_offer(checkout)
+
+    def decide_receipt(self, count: int, checkout: Checkout) -> list[Decision]:
         """`select_offers` for the agent: return exactly `count` decisions, including those without an offer."""
         self._process.check_owner()
-        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
-        count = check_offer_count(count)
-        return self._decider.select_offers(count, eligible_offer_ids, customer_key, is_private, checkout_id)
+        return self._decider.select_offers(check_offer_count(count), checkout)
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
         """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second.

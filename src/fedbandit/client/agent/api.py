@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from fedbandit.client import arguments
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress
 from fedbandit.protocol.limits import MAX_ID_LENGTH, MAX_OFFER_COUNT
 from fedbandit.protocol.view import ViewVersion
@@ -59,6 +60,9 @@ class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     eligible_offer_ids: Annotated[list[str], Meta(max_length=MAX_OFFER_COUNT)] | None = None
     customer_key: str | None = None
     is_private: bool = False
+
+    def check_arguments(self, checkout_id: str | None) -> arguments.Checkout:
+        return arguments.check_checkout(self.eligible_offer_ids, self.customer_key, self.is_private, checkout_id)
 
 
 class ReceiptCheckout(Checkout, frozen=True, kw_only=True):

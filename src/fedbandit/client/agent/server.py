@@ -70,24 +70,14 @@ def load_token(path: Path) -> str:
 
 def _select_offer(client: StoreClient, request: _Request) -> dict[str, object]:
     checkout = msgspec.json.decode(request.body or b"{}", type=api.Checkout)
-    decision = client.select_offer(
-        checkout.eligible_offer_ids,
-        checkout.customer_key,
-        is_private=checkout.is_private,
-        checkout_id=request.headers.get(api.CHECKOUT_ID_HEADER),
-    )
+    decision = client.decide_checkout(checkout.check_arguments(request.headers.get(api.CHECKOUT_ID_HEADER)))
     return _describe_decision(decision) | {"offers_revision": client.get_offers_revision()}
 
 
 def _select_offers(client: StoreClient, request: _Request) -> dict[str, object]:
     checkout = msgspec.json.decode(request.body, type=api.ReceiptCheckout)
-    decisions = client.decide_receipt(
-        checkout.count,
-        checkout.eligible_offer_ids,
-        checkout.customer_key,
-        is_private=checkout.is_private,
-        checkout_id=request.headers.get(api.CHECKOUT_ID_HEADER),
-    )
+    checkout_id = request.headers.get(api.CHECKOUT_ID_HEADER)
+    decisions = client.decide_receipt(checkout.count, checkout.check_arguments(checkout_id))
     return {
         "decisions": [_describe_decision(each) for each in decisions if each.offer_id is not None],
         "offers_revision": client.get_offers_revision(),

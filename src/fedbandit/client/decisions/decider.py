@@ -10,7 +10,7 @@ import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 
-from fedbandit.client.arguments import ClosedError
+from fedbandit.client.arguments import Checkout, ClosedError
 from fedbandit.client.budget.accountant import Accountant
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import KeptOutcomes
@@ -120,48 +120,35 @@ class Decider:
     def max_window_s(self) -> float:
         return self._max_window_s
 
-    def select_offer(
-        self,
-        eligible_offer_ids: Collection[str] | None,
-        customer_key: str | None,
-        is_private: bool,
-        checkout_id: str | None = None,
-    ) -> Decision:
+    def select_offer(self, checkout: Checkout) -> Decision:
         with self._lock:
-            decision = self._decide_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
-            if checkout_id is not None:
-                self._last_checkouts.add_checkout(checkout_id, [decision])
+            decision = self._decide_checkout(checkout)
+            if checkout.checkout_id is not None:
+                self._last_checkouts.add_checkout(checkout.checkout_id, [decision])
             if self._is_closed:  # By a signal handler, whose snapshot may lack the decision.
                 raise ClosedError
             return decision
 
-    def select_offers(
-        self,
-        count: int,
-        eligible_offer_ids: Collection[str] | None,
-        customer_key: str | None,
-        is_private: bool,
-        checkout_id: str | None = None,
-    ) -> list[Decision]:
+    def select_offers(self, count: int, checkout: Checkout) -> list[Decision]:
         """Only the first decision can be shared. Its companions then follow the view's prior instead of the learner.
 
         A coupon competes with the others on its receipt. If the learner chose those, one customer's outcome could
         change many shared outcomes.
         """
         with self._lock:
-            first = self._decide_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
+            first = self._decide_checkout(checkout)
             self.max_receipt_offer_count = max(self.max_receipt_offer_count, count)
             is_shared = first.decision_id in self._shared.awaiting_indexes
             candidates = dict.fromkeys(self._public_ranking)
-            if eligible_offer_ids is not None:
-                candidates = {each: None for each in candidates if each in eligible_offer_ids}
+            if checkout.eligible_offer_ids is not None:
+                candidates = {each: None for each in candidates if each in checkout.eligible_offer_ids}
             now_s, offer_id, decisions = self._timeline.get_elapsed_s(), first.offer_id, [first]
             for _ in range(count - 1):  # Also without candidates, so that no block's size depends on eligibility.
                 candidates.pop(offer_id or "", None)
                 offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates)
                 decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
-            if checkout_id is not None:
-                self._last_checkouts.add_checkout(checkout_id, decisions)
+            if checkout.checkout_id is not None:
+                self._last_checkouts.add_checkout(checkout.checkout_id, decisions)
             if self._is_closed:
                 raise ClosedError
             return decisions
@@ -344,21 +331,20 @@ class Decider:
                 unsaved.put_section(Section.PLAN, plan)
                 self._saved_plan = plan
 
-    def _decide_checkout(
-        self,
-        eligible_offer_ids: Collection[str] | None,
-        customer_key: str | None,
-        is_private: bool,
-        checkout_id: str | None,
-    ) -> Decision:
+    def _decide_checkout(self, checkout: Checkout) -> Decision:
         if self._is_closed:
             raise ClosedError
-        if checkout_id is not None:
-            self._last_checkouts.check_request(checkout_id)
+        if checkout.checkout_id is not None:
+            self._last_checkouts.check_request(checkout.checkout_id)
         now_s = self._timeline.get_elapsed_s()
         campaign_s = now_s + self._timeline.campaign_offset_s
         if not self._active_since_s <= campaign_s < self._active_until_s:
             self._advance_learner(campaign_s)
+        eligible_offer_ids, customer_key, is_private = (
+            checkout.eligible_offer_ids,
+            checkout.customer_key,
+            checkout.is_private,
+        )
         self.traffic.checkout_count += 1
         if customer_key is not None:
             self.traffic.keyed_checkout_count += 1

@@ -22,7 +22,14 @@ from typing import Self
 import msgspec
 
 from fedbandit.client.agent import api
-from fedbandit.client.arguments import JSON_ENCODER, ClosedError, check_checkout, check_offer_count, check_outcome
+from fedbandit.client.arguments import (
+    JSON_ENCODER,
+    Checkout,
+    ClosedError,
+    check_checkout,
+    check_offer_count,
+    check_outcome,
+)
 from fedbandit.client.coupons.coupon_codes import DECISION_ID_PATTERN, Coupon
 from fedbandit.client.decisions.offline_decisions import generate_id_stems
 from fedbandit.client.offers.blocklist import Blocklist
@@ -122,9 +129,7 @@ class TerminalClient:
         is_private: bool = False,
     ) -> Decision:
         self._check_open()
-        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
-        checkout = api.Checkout(self._list_valid_ids(eligible_offer_ids), customer_key, bool(is_private))
-        return self._decide_checkout(checkout, 1, eligible_offer_ids)[0]
+        return self._decide_checkout(check_checkout(eligible_offer_ids, customer_key, is_private), None)[0]
 
     def select_offers(
         self,
@@ -135,10 +140,8 @@ class TerminalClient:
         is_private: bool = False,
     ) -> list[Decision]:
         self._check_open()
-        eligible_offer_ids = check_checkout(eligible_offer_ids, customer_key, is_private)
-        offer_ids, count = self._list_valid_ids(eligible_offer_ids), check_offer_count(count)
-        checkout = api.ReceiptCheckout(offer_ids, customer_key, bool(is_private), count=count)
-        decisions = self._decide_checkout(checkout, count, eligible_offer_ids)
+        checkout = check_checkout(eligible_offer_ids, customer_key, is_private)
+        decisions = self._decide_checkout(checkout, check_offer_count(count))
         return [decision for decision in decisions if decision.offer_id is not None]
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult | None:
@@ -221,12 +224,13 @@ class TerminalClient:
         byte_counts = itertools.accumulate(len(JSON_ENCODER.encode(each)) + 1 for each in valid_ids)
         return valid_ids[: sum(byte_count <= MAX_ELIGIBLE_BYTES for byte_count in byte_counts)]
 
-    def _decide_checkout(
-        self, checkout: api.Checkout, count: int, eligible_offer_ids: Collection[str] | None
-    ) -> list[Decision]:
+    def _decide_checkout(self, checkout: Checkout, count: int | None) -> list[Decision]:
+        """`count` is None for a single decision."""
+        fields = (self._list_valid_ids(checkout.eligible_offer_ids), checkout.customer_key, bool(checkout.is_private))
+        request = api.Checkout(*fields) if count is None else api.ReceiptCheckout(*fields, count=count)
         end_s = read_uptime_s() + self._timeout_s
-        if (decisions := self._link.request_decisions(checkout)) is None:
-            decisions = self._select_from_ranking(count, eligible_offer_ids)
+        if (decisions := self._link.request_decisions(request)) is None:
+            decisions = self._select_from_ranking(count or 1, checkout)
         if (saved := self._wait_for_saved_ranking(end_s)) is None:
             return decisions
         return [
@@ -248,9 +252,9 @@ class TerminalClient:
                 self._storage_task.wait_for_step(remaining_s)
         return None if file.ranking is EMPTY_RANKING else file.ranking.ranking
 
-    def _select_from_ranking(self, count: int, eligible_offer_ids: Collection[str] | None) -> list[Decision]:
+    def _select_from_ranking(self, count: int, checkout: Checkout) -> list[Decision]:
         """Return up to `count` decisions, or one without an offer."""
-        dated_ranking = self._link.dated_ranking
+        dated_ranking, eligible_offer_ids = self._link.dated_ranking, checkout.eligible_offer_ids
         ranking, (age_s, is_lower_bound) = dated_ranking.ranking, dated_ranking.measure_age()
         view_age_s = None if ranking.view_age_s is None else ranking.view_age_s + age_s
         active_ids = []
