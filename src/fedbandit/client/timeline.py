@@ -36,6 +36,7 @@ class _TimeRecord(msgspec.Struct, frozen=True, array_like=True):
     campaign_offset_s: float | None
     reboot_wall_offset_s: float | None = None
     excess_s: float = 0.0
+    correction_number: int = 0
 
 
 @functools.cache
@@ -53,6 +54,8 @@ class Timeline:
         self._unproven_s = record.unproven_s
         self.excess_s = record.excess_s
         """The downtime in elapsed time that later views have disproved."""
+        self.correction_number = record.correction_number
+        """That of the last view."""
         self._confirmed_offset_s = record.campaign_offset_s
         """The campaign offset that the last view set."""
         self._reboot_wall_offset_s = record.reboot_wall_offset_s
@@ -97,17 +100,23 @@ class Timeline:
             self.missing_s = self._estimate_missing_s(wall_offset_s)
             self.campaign_offset_s = self._confirmed_offset_s + self.missing_s
 
-    def set_coordinator_time(self, time_s: float, request_s: float, reply_s: float, disputed_lag_s: float = 0) -> None:
+    def set_coordinator_time(
+        self, time_s: float, request_s: float, reply_s: float, disputed_lag_s: float = 0, correction_number: int = 0
+    ) -> None:
         """Correct campaign time by a logged `time_s` that was read between the elapsed `request_s` and `reply_s`.
 
         That only bounds the time. The store's own estimate stays if it is within the bounds. After an outage, logged
         time can follow a replica's slow clock, so it does not overrule both an earlier view and the wall clock.
         Nor does it overrule an estimate that agrees with another replica's clock, which is `disputed_lag_s` ahead.
+        A higher `correction_number` overrules both: the operator has confirmed `time_s` since the last view.
         """
         scale, previous_offset_s = self.clock.scale, self._confirmed_offset_s
         self.follow_wall_clock()
         min_offset_s, request_offset_s = time_s - reply_s - REPLY_TIME_RESOLUTION_REAL_S * scale, time_s - request_s
         max_offset_s, tolerance_s = request_offset_s, WALL_CLOCK_TOLERANCE_S * scale
+        if previous_offset_s is not None and correction_number > self.correction_number:
+            self.campaign_offset_s = min(self.campaign_offset_s, request_offset_s)
+        self.correction_number = correction_number
         if min_offset_s - tolerance_s <= self.campaign_offset_s - disputed_lag_s <= request_offset_s + tolerance_s:
             max_offset_s += disputed_lag_s
         if self.campaign_offset_s > max_offset_s + LOGGED_TIME_LAG_REAL_S * scale:
@@ -131,6 +140,7 @@ class Timeline:
             self._confirmed_offset_s,
             self._reboot_wall_offset_s,
             self.excess_s,
+            self.correction_number,
         )
         unsaved.put_section(Section.TIME, record)
 

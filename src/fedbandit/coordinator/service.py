@@ -143,6 +143,8 @@ class Coordinator:
             account = state.accounts[store_id]
             if version is not None and version != state.get_client_version(store_id):
                 self._clock_reporter.new_client_versions[store_id] = version
+            if request.own_budget is not None and request.own_budget != state.get_own_budget(store_id):
+                self._clock_reporter.new_own_budgets[store_id] = request.own_budget
             self._clock_reporter.contacted_store_ids.add(account.store_id)
             if account.previous_token_hash is not None and request.token_hash == account.token_hash:
                 self._clock_reporter.first_used_tokens[store_id] = request.token_hash

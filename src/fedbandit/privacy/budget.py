@@ -12,6 +12,10 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.own_budget import OwnBudget
+from fedbandit.protocol.store_config import PrivacyConfig
+
 NANOEPSILON_PER_EPSILON = 10**9
 NOISE_BOUND_ERROR_PROBABILITY = 1e-12
 MIN_NOISE_VARIANCE = 1e-12
@@ -39,6 +43,14 @@ def convert_to_nanoepsilon(epsilon: float) -> int:
     if not 0 < epsilon < math.inf:
         raise ValueError(f"epsilon must be positive and finite, not {epsilon}")
     return math.floor(Fraction(str(epsilon)) * NANOEPSILON_PER_EPSILON)
+
+
+def convert_to_renewal_ms(renew_every_days: float | None) -> int | None:
+    return None if renew_every_days is None else max(1, round(renew_every_days * DAY_S * 1000))
+
+
+def convert_to_own_budget(config: PrivacyConfig) -> OwnBudget:
+    return OwnBudget(convert_to_nanoepsilon(config.epsilon), convert_to_renewal_ms(config.renew_every_days))
 
 
 def compute_min_cost(own_limit: int) -> int:

@@ -21,6 +21,7 @@ from fedbandit.protocol.limits import (
     SequenceNumber,
     Version,
 )
+from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
 VIEW_PATH = "/v3/view"
@@ -78,7 +79,8 @@ class ViewRequest(Message, frozen=True):
     client_version: Version | None = None
     hold: Hold | None = None
     is_budget_exhausted: bool = False
-    """As in the store's status. The ledger shows neither the customers' accounts nor the store's own limit."""
+    """As in the store's status. The ledger does not show the customers' accounts."""
+    own_budget: OwnBudget | None = None
 
 
 class ViewReply(Message, frozen=True):

@@ -15,7 +15,7 @@ import msgspec
 from fedbandit.client.budget.key_charges import KeyCharges
 from fedbandit.client.results import ReachedLimit
 from fedbandit.client.storage.records import Records, Section
-from fedbandit.privacy.budget import compute_min_cost, convert_to_nanoepsilon
+from fedbandit.privacy.budget import compute_min_cost, convert_to_own_budget
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.store_config import PrivacyConfig
@@ -56,7 +56,8 @@ class Accountant:
     """One thread may change it while others read it. A `key_hash` of None stands for the keyless account."""
 
     def __init__(self, config: PrivacyConfig, saved: Records, unsaved: Records) -> None:
-        self._own_limit = convert_to_nanoepsilon(config.epsilon)
+        self.own_budget = convert_to_own_budget(config)
+        self._own_limit = self.own_budget.period_limit
         self._period_s = math.inf if config.renew_every_days is None else config.renew_every_days * DAY_S
         self._unsaved = unsaved
         self.min_cost = compute_min_cost(self._own_limit)

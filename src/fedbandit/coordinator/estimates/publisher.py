@@ -107,10 +107,14 @@ async def _run_jobs(
     channel: Channel,
     results: asyncio.Queue[EstimationResult],
 ) -> None:
-    """Return when this replica stops leading, or the epoch changes."""
+    """Return when this replica stops leading, the epoch changes or the operator corrects the time."""
+
+    def get_generation() -> tuple[int, int]:
+        return machine.state.version.epoch, machine.state.logged_time.correction_number
+
     machine = group_commit.replicated.machine
-    epoch = machine.state.version.epoch
-    while group_commit.is_leading and machine.state.version.epoch == epoch:
+    generation = get_generation()
+    while group_commit.is_leading and get_generation() == generation:
         if not is_estimation_due(machine.state):
             await asyncio.sleep(POLL_INTERVAL_S)
             continue
@@ -122,7 +126,7 @@ async def _run_jobs(
             await _report_failure(group_commit, f"a run of the estimator takes more than {SLOW_JOB_S:.0f} s")
             async with asyncio.timeout(JOB_TIMEOUT_S - SLOW_JOB_S):
                 result = await results.get()
-        if machine.state.version.epoch == epoch:
+        if get_generation() == generation:
             with contextlib.suppress(LogUnavailableError):
                 await group_commit.commit(result.command)
         logged_bytes = sum(len(segment.estimates) for segment in result.command.segments or ())

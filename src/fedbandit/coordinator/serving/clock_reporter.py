@@ -10,6 +10,7 @@ from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_TIME_S
+from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.server.config import DEFAULT_MAX_DOWNTIME_DAYS
@@ -39,12 +40,12 @@ def choose_report_s(
 
 
 def check_downtime(logged_time: LoggedTime, clock: Clock, max_downtime_days: float) -> None:
-    """A single replica cannot tell a long outage from a clock that is ahead, and logged time never decreases."""
+    """A single replica cannot tell a long outage from a clock that is ahead."""
     downtime_days = clock.to_real_s(clock.get_time_s() - logged_time.time_ms / 1000) / DAY_S
     if downtime_days > max_downtime_days:
         raise ConfigurationError(
             f"this host's clock is {downtime_days:.1f} days ahead of the last logged time, and max_downtime_days is "
-            f"{max_downtime_days:g}. A start would end offers and budget periods irreversibly. Correct the clock, or "
+            f"{max_downtime_days:g}. A start would end offers and budget periods. Correct the clock, or "
             f"if it is right, set max_downtime_days = {math.ceil(downtime_days) + 1} at the top of replica.toml "
             "for one start"
         )
@@ -76,6 +77,7 @@ class ClockReporter:
         self.new_client_versions: dict[str, str] = {}
         self.catalogue_tags: dict[str, bytes] = {}
         self.exhaustion_flags: dict[str, bool] = {}
+        self.new_own_budgets: dict[str, OwnBudget] = {}
         self._group_commit = group_commit
         self._clock = clock
         self._replica_name = replica_name
@@ -100,7 +102,12 @@ class ClockReporter:
         logged_s, observed_at_s = machine.state.time_ms / 1000, reported_at_s
         grace_end_s, first_tick_index = math.inf, 0
         is_provisional = machine.state.logged_time.is_provisional
+        correction_number = machine.state.logged_time.correction_number
         while True:
+            if machine.state.logged_time.correction_number != correction_number:
+                correction_number = machine.state.logged_time.correction_number
+                report_s = logged_s = machine.state.time_ms / 1000
+                observed_at_s = clock.get_monotonic_s()
             # A single replica has no other clock to check against, so its monotonic clock bounds forward jumps.
             elapsed_s = clock.get_monotonic_s() - reported_at_s
             reported_at_s += elapsed_s
@@ -119,6 +126,7 @@ class ClockReporter:
             versions, self.new_client_versions = self.new_client_versions, {}
             tags, self.catalogue_tags = self.catalogue_tags, {}
             flags, self.exhaustion_flags = self.exhaustion_flags, {}
+            own_budgets, self.new_own_budgets = self.new_own_budgets, {}
             time_ms = to_milliseconds(report_s)
             # While the cluster grows, time must advance with as few clocks as the log needs votes.
             replica_count = (self._group_commit.log.get_status().voter_count or self._replica_count) | 1
@@ -137,6 +145,8 @@ class ClockReporter:
                     key: flag for key, flag in flags.items() if flag != machine.state.has_reported_exhaustion(key)
                 },
                 clock_lead_ms=max(0, to_milliseconds(clock_s - report_s)),
+                time_correction_number=correction_number,
+                new_own_budgets=own_budgets,
             )
             try:
                 await self._group_commit.commit(tick)

@@ -21,6 +21,7 @@ from fedbandit.protocol import messages
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
+from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import Checksum, KnownSections, View, compute_checksum
 from fedbandit.server.http import RequestParser, Response, encode_refusal
@@ -41,6 +42,8 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """Whether the reply has a new model only together with a new catalogue."""
     is_budget_exhausted: bool | None = None
     """Only a download states it."""
+    own_budget: OwnBudget | None = None
+    """The same."""
 
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
@@ -55,6 +58,7 @@ def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
         hold=request.hold,
         defers_estimates=defers_estimates,
         is_budget_exhausted=request.is_budget_exhausted,
+        own_budget=request.own_budget,
     )
 
 

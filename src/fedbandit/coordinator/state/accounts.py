@@ -7,16 +7,27 @@ grant is retained and unmerged. Between `forgotten_sequence` and the highest gra
 
 import operator
 from collections.abc import Iterable
-from typing import NamedTuple, Self, final
+from typing import Annotated, NamedTuple, Self, final
 
 import msgspec
 
-from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT
+from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT, Count
+from fedbandit.protocol.own_budget import OwnBudget, RenewalMilliseconds
 from fedbandit.protocol.view import ViewVersion
 
 RETAINED_MERGED_COUNT = 2
 RETAINED_UNMERGED_COUNT = 64
 RETAINED_GAP_COUNT = 64
+
+IncrementLimit = Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)]
+
+
+class Budget(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """The coordinator's limits for one store. `period_limit` is in nanoepsilon, and null `renewal_ms` never renews."""
+
+    period_limit: Count
+    renewal_ms: RenewalMilliseconds | None = None
+    max_increment_count: IncrementLimit = DEFAULT_MAX_INCREMENT_COUNT
 
 
 class Gap(NamedTuple):
@@ -114,12 +125,21 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
             allowance = max(allowance, self.recovery.merged_count)
         return self.resend_count < allowance
 
-    def compute_left_fraction(self, period_index: int) -> float:
+    def compute_left_fraction(self, period_index: int, own_budget: OwnBudget | None = None) -> float:
         """Return what is left of the limit that ends the store's uploads. With customer keys, that is their number."""
-        if period_index != self.period_index:
-            return 1.0
-        keyless_fraction = 0.0 if self.has_customer_keys else self.period_cost / max(1, self.period_limit)
-        return max(0.0, 1 - max(keyless_fraction, self.period_increment_count / self.max_increment_count))
+        is_current = period_index == self.period_index
+        count_fraction = self.period_increment_count / self.max_increment_count if is_current else 0.0
+        keyless_fraction = 0.0 if self.has_customer_keys else self.compute_spent_fraction(period_index, own_budget)
+        return max(0.0, 1 - max(keyless_fraction, count_fraction))
+
+    def compute_spent_fraction(self, period_index: int, own_budget: OwnBudget | None) -> float:
+        """Return the spent share of the keyless account, under the coordinator's limit and the store's own."""
+        cost, limit = self.period_cost if period_index == self.period_index else 0, self.period_limit
+        if own_budget is not None:
+            limit = min(limit, own_budget.period_limit)
+            if own_budget.renewal_ms is None:
+                cost = self.lifetime_cost - self.keyed_cost
+        return cost / max(1, limit)
 
     def add_past_segments(self, names: Iterable[str]) -> Self:
         past_segments = tuple(name for name in dict.fromkeys((*self.past_segments, *names)) if name != self.segment)

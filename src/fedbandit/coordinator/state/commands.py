@@ -11,6 +11,7 @@ import msgspec
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
+from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.sequence_ranges import SequenceRanges
 from fedbandit.protocol.view import TotalsRow, extract_released_model
 
@@ -103,6 +104,10 @@ class Tick(LoggedCommand, frozen=True, tag=3):
     """The same for `Contact.is_budget_exhausted`."""
     clock_lead_ms: int = 0
     """How far a single replica's wall clock has jumped beyond `time_ms`."""
+    time_correction_number: int = 0
+    """That of the logged time from which the replica derived `time_ms`."""
+    new_own_budgets: dict[str, OwnBudget] = {}
+    """By store ID, where `Contact.own_budget` differs from the logged one."""
 
 
 class SegmentEstimates(LoggedCommand, frozen=True):

@@ -12,7 +12,7 @@ import msgspec
 from fedbandit.coordinator.estimates.estimate_history import EstimateHistory
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.state import evidence
-from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.accounts import Account, Budget
 from fedbandit.coordinator.state.commands import EstimationBasis, Merge, OfferSummary
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
@@ -20,6 +20,7 @@ from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import Ledger
+from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.sequence_ranges import SequenceRanges
 from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, TotalsRow, ViewVersion, compute_checksum, compute_tag
 
@@ -89,6 +90,8 @@ class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of the catalogue that the store has confirmed. Empty while a reply with another one is unconfirmed."""
     is_budget_exhausted: bool = False
     """According to the store's last download."""
+    own_budget: OwnBudget | None = None
+    """The same. None until the store has reported it, which 0.3.0 does not."""
 
 
 class PendingIncrement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -181,7 +184,7 @@ class Recovery(msgspec.Struct):
 class CoordinatorState(msgspec.Struct, kw_only=True):
     version: ViewVersion
     created_ms: int
-    """The start of budget period 0."""
+    """The start of budget period 0. It moves back with logged time."""
     upload_interval_ms: int
     admin_token_hash: bytes
     logged_time: LoggedTime
@@ -234,6 +237,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     An increment of a store with customer keys counts as its share of `max_increment_count`.
     """
 
+    default_budget: Budget | None = None
+    """That of new stores. None in a chain from 0.3.0 or earlier, until the operator sets the budget of all stores."""
     accounts: dict[str, Account] = {}
     contacts: dict[str, Contact] = {}
     keeps_store_history: bool = False
@@ -358,7 +363,11 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     def compute_left_fraction(self, account: Account) -> float:
         if self.has_reported_exhaustion(account.store_id):
             return 0.0
-        return account.compute_left_fraction(self.get_period_index(account))
+        return account.compute_left_fraction(self.get_period_index(account), self.get_own_budget(account.store_id))
+
+    def get_own_budget(self, store_id: str) -> OwnBudget | None:
+        contact = self.contacts.get(store_id)
+        return None if contact is None else contact.own_budget
 
     def get_client_version(self, store_id: str) -> str | None:
         contact = self.contacts.get(store_id)

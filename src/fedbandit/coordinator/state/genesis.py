@@ -46,7 +46,7 @@ def start_epoch(state: CoordinatorState, *, unix_time_s: float) -> Recovery:
     The epoch is at least `unix_time_s`, so that two restores of one backup do not share an epoch.
     """
     recovery = begin_epoch(state, max(state.version.epoch + 1, int(unix_time_s)))
-    state.logged_time = LoggedTime(state.time_ms)
+    state.logged_time = LoggedTime(state.time_ms, correction_number=state.logged_time.correction_number)
     return recovery
 
 

@@ -1,11 +1,13 @@
 """The state machine's time, agreed from the replicas' clocks.
 
 Invariant: logged time never decreases, and advances only to a time that a majority of the replicas recently reported
-or exceeded. A minority of wrong clocks therefore cannot advance it. The exception is the time of `init`, which comes
-from one clock: a majority whose clocks are behind it sets it back, before any view is served.
+or exceeded. A minority of wrong clocks therefore cannot advance it. There are two exceptions. The time of `init`
+comes from one clock, so a majority whose clocks are behind it sets it back before any view is served. And the operator
+can step it either way (`time_correction`).
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from fedbandit.coordinator.state.commands import Tick
 
@@ -33,8 +35,18 @@ class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
     """From `init` until a majority of the clocks is on one side of its time."""
     clock_lead_ms: int = 0
     """That of the last `Tick`."""
+    correction_number: int = 0
+    """Rises with each correction by the operator."""
+
+    def apply_correction(self, time_ms: int) -> "LoggedTime":
+        """The number is at least the time in seconds, so that a correction after a restore does not reuse one."""
+        reports = {name: replace(report, time_ms=time_ms) for name, report in self.reports.items()}
+        number = max(self.correction_number + 1, time_ms // 1000)
+        return LoggedTime(time_ms, self.tick_count, reports, correction_number=number)
 
     def apply_tick(self, tick: Tick) -> "LoggedTime":
+        if tick.time_correction_number != self.correction_number:  # Its time can derive from the uncorrected one.
+            return self
         oldest_index = self.tick_count - REPORT_LIFETIME_TICKS
         reports = {name: report for name, report in self.reports.items() if report.tick_index >= oldest_index}
         reports[tick.replica_name] = ClockReport(tick.time_ms, tick.replica_count, self.tick_count)
@@ -43,10 +55,10 @@ class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
         if len(times_ms) < majority or (
             self.is_provisional and times_ms[majority - 1] < self.time_ms <= times_ms[-majority]
         ):
-            return LoggedTime(self.time_ms, self.tick_count + 1, reports, self.is_provisional)
+            return replace(self, tick_count=self.tick_count + 1, reports=reports, clock_lead_ms=0)
         min_time_ms = min(self.time_ms, times_ms[-majority]) if self.is_provisional else self.time_ms
         time_ms = max(min_time_ms, times_ms[majority - 1])
-        return LoggedTime(time_ms, self.tick_count + 1, reports, clock_lead_ms=tick.clock_lead_ms)
+        return LoggedTime(time_ms, self.tick_count + 1, reports, False, tick.clock_lead_ms, self.correction_number)
 
     def compute_disputed_lag_s(self) -> int:
         """Return how far logged time lags if the slowest clock of a bare majority is wrong, which a store can tell.

@@ -13,7 +13,6 @@ from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
 from fedbandit.coordinator.operator_changes.changes import SetCampaign
 from fedbandit.coordinator.operator_changes.operator_commands import apply_operator_command, plan_change, write_plan
 from fedbandit.coordinator.restore.epochs import apply_settings_report, mark_released_restore
-from fedbandit.coordinator.restore.resend_times import correct_resend_times
 from fedbandit.coordinator.state import snapshots
 from fedbandit.coordinator.state.commands import (
     ApplyChange,
@@ -30,6 +29,7 @@ from fedbandit.coordinator.state.commands import (
 )
 from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
 from fedbandit.coordinator.state.logged_time import to_milliseconds
+from fedbandit.coordinator.state.time_correction import record_elapsed_time
 from fedbandit.coordinator.state.uploads import apply_merge, apply_resend, apply_reserve
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.state_machine import FORMAT_VERSION
@@ -97,9 +97,7 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     previous_time, state.logged_time = state.logged_time, state.logged_time.apply_tick(tick)
     if state.time_ms < previous_time.time_ms:
         _correct_creation_time(state)
-    correct_resend_times(state, previous_time)
-    if state.recovery is not None:  # Logged time skips the intervals that a restore lost, once the clocks are right.
-        state.resend_allowance += (state.time_ms - previous_time.time_ms) // max(1, state.upload_interval_ms)
+    record_elapsed_time(state, previous_time)
     if tick.new_catalogue_tags is not None and not state.keeps_store_history:
         state.keeps_store_history = True
         mark_released_restore(state)
@@ -118,6 +116,9 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     for store_id, version in tick.new_client_versions.items():
         if (previous := contacts.get(store_id)) is not None:
             contacts[store_id] = replace(previous, client_version=version)
+    for store_id, own_budget in tick.new_own_budgets.items():
+        if (previous := contacts.get(store_id)) is not None:
+            contacts[store_id] = replace(previous, own_budget=own_budget)
     if tick.is_leader:
         state.leader_name = tick.replica_name
     for store_id, token_hash in tick.first_used_tokens.items():
