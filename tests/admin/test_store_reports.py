@@ -146,7 +146,7 @@ def test_each_condition_lists_the_stores_that_it_counts():
     coordinator.apply_change(RotateStoreTokens({"a": bytes(32)}))
     record_contact(coordinator, "b")
     expected = {"silent": "a", "outdated": "ac", "out-of-budget": "b", "previous-token": "a", "holdout": "c"}
-    expected |= {"unconfirmed": "", "missing-increments": ""}
+    expected |= {"unconfirmed": "", "missing-increments": "", "budget-differs": ""}
     assert {condition: "".join(asyncio.run(list_store_ids(condition))) for condition in expected} == expected
     assert summarize_stores(coordinator).counts_by_condition == {name: len(ids) for name, ids in expected.items()}
 

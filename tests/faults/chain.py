@@ -14,10 +14,10 @@ from fedbandit.admin.deployment import (
     DeploymentOptions,
     create_deployment,
 )
-from fedbandit.admin.enrolment import convert_to_renewal_ms, get_store_config_path
+from fedbandit.admin.enrolment import get_store_config_path
 from fedbandit.aggregator.deployment import AggregatorDeployment
 from fedbandit.coordinator.operator_changes.changes import Enrolment, SetBudgets, UpsertStores
-from fedbandit.privacy.budget import convert_to_nanoepsilon
+from fedbandit.privacy.budget import convert_to_nanoepsilon, convert_to_renewal_ms
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.codec import load_toml

@@ -48,7 +48,7 @@ class Authority:
     def issue_certificates(self, replica_config_path: Path) -> None:
         config = load_replica_config(replica_config_path)
         certificates.write_bundle(Path(config.replication.ca_path), certificates.read_bundle(self._bundle_path))
-        issue_certificates(self._credential, config, self._read_chain())
+        issue_certificates(self._credential, config, self._read_chain(), self._directory.read_public_names())
 
     @property
     def starts_late(self) -> bool:

@@ -78,6 +78,7 @@ def create_deployment(
         ),
         enrolments=decode_message(encode_message(UpsertStores(enrolments)), UpsertStores).stores,
     )
+    state.default_budget = enrolment.convert_to_budget(privacy)
     # A single replica's clock is no better evidence than this machine's.
     state.logged_time = LoggedTime(state.time_ms, is_provisional=options.replica_count > 1)
     with create_directory(directory):
@@ -91,13 +92,14 @@ def create_deployment(
             ca_certificate=(directory / CA_CERTIFICATE_FILE_NAME).read_text(),
             upload_interval_s=options.upload_interval_s,
             privacy=privacy,
+            public_names=options.public_names,
         )
         write_atomically(directory / ADMIN_FILE_NAME, msgspec.toml.encode(admin))
         TokenRecords(directory / TOKENS_FILE_NAME).add_tokens(tokens.items(), privacy)
         ChangeRecords(directory / CHANGES_FILE_NAME).create_file()
-        specialize = functools.cache(state.catalogue.specialize)
+        limit_to_store = functools.cache(state.catalogue.limit_to_store)
         store_configs = {
-            store_id: enrolment.build_store_config(admin, store_id, token, specialize(stores[store_id]))
+            store_id: enrolment.build_store_config(admin, store_id, token, limit_to_store(stores[store_id], None))
             for store_id, token in tokens.items()
         }
         if write_store_files:

@@ -9,10 +9,9 @@ import msgspec
 from msgspec import Meta
 
 from fedbandit.coordinator.operator_changes.changes import Enrolment
-from fedbandit.coordinator.state.logged_time import to_milliseconds
-from fedbandit.privacy.budget import convert_to_nanoepsilon
+from fedbandit.coordinator.state.accounts import Budget
+from fedbandit.privacy.budget import convert_to_nanoepsilon, convert_to_renewal_ms
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.files import limit_file_name, write_atomically, write_private_file
 from fedbandit.protocol.limits import Seconds
 from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig, Token
@@ -23,25 +22,25 @@ ADMIN_FILE_NAME = "admin.toml"
 STORE_FILE_NAME = "store.toml"
 
 
-class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     format_version: Literal[2]
     token: Token
     replica_urls: Annotated[tuple[ReplicaUrl, ...], Meta(min_length=1)]
     ca_certificate: str
     upload_interval_s: Seconds
     privacy: PrivacyConfig
-    """The budget of the stores that this operator enrols."""
+    """The privacy mode of the stores that this operator enrols, and the most that their files may spend."""
+    public_names: tuple[str, ...] = ()
+    """Further names in the replicas' HTTPS certificates, such as a load balancer's."""
 
 
-def convert_to_renewal_ms(renew_every_days: float | None) -> int | None:
-    return None if renew_every_days is None else max(1, to_milliseconds(renew_every_days * DAY_S))
+def convert_to_budget(privacy: PrivacyConfig) -> Budget:
+    return Budget(convert_to_nanoepsilon(privacy.epsilon), convert_to_renewal_ms(privacy.renew_every_days))
 
 
 def create_enrolment(store_id: str, segment: str, token: str, privacy: PrivacyConfig) -> Enrolment:
-    period_limit = convert_to_nanoepsilon(privacy.epsilon)
-    return Enrolment(
-        store_id, segment, hash_token(token), period_limit, convert_to_renewal_ms(privacy.renew_every_days)
-    )
+    budget = convert_to_budget(privacy)
+    return Enrolment(store_id, segment, hash_token(token), budget.period_limit, budget.renewal_ms)
 
 
 def build_store_config(admin: AdminConfig, store_id: str, token: str, catalogue: Catalogue) -> StoreConfig:

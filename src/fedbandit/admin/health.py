@@ -19,6 +19,8 @@ class ReplicaReport:
     is_running: bool
     status: ReplicaStatus | None
     error: str | None = None
+    clock_lead_s: float = 0.0
+    """The replica's clock minus this machine's."""
 
     @property
     def is_available(self) -> bool:
@@ -57,4 +59,7 @@ def _probe_replica(client: ServiceClient[ConfigT], url: str) -> ReplicaReport:
     except UnavailableError as error:
         advice = "" if refusal is None else f". Unless its state is outdated, {refusal}"
         return ReplicaReport(url, is_running, None, f"{error}{advice}")
-    return ReplicaReport(url, True, decode_body(content, ReplicaStatus))
+    status = decode_body(content, ReplicaStatus)
+    return ReplicaReport(
+        url, True, status, clock_lead_s=0.0 if status.clock_s is None else status.clock_s - time.time()
+    )

@@ -3,7 +3,9 @@
 import functools
 import logging
 import re
+from collections.abc import Collection
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -16,8 +18,11 @@ GENERATED_FIELDS = ("format_version", "store_id", "token", "replica_urls", "ca_c
 _IDENTITY_LINES = re.compile(rb'\Astore_id = ".*"\ntoken = ".*"\n')
 
 
-def keep_own_settings(config: StoreConfig, path: Path) -> StoreConfig:
-    """Return `config` with the settings of the file at `path`, including its budget and privacy mode."""
+def keep_own_settings(config: StoreConfig, path: Path, public_names: Collection[str]) -> StoreConfig:
+    """Return `config` with the settings of the file at `path`, including its budget and privacy mode.
+
+    The file's URLs of `public_names` stay too. Any others stand for the replicas, and become those of `config`.
+    """
     content = path.read_bytes() if path.is_file() else b""
     if not content:
         return config
@@ -31,7 +36,9 @@ def keep_own_settings(config: StoreConfig, path: Path) -> StoreConfig:
         )
         return config
     own_fields = {name: value for name, value in asdict(existing).items() if name not in GENERATED_FIELDS}
-    return replace(config, **own_fields)
+    public_urls = tuple(url for url in existing.replica_urls if urlsplit(url).hostname in public_names)
+    other_urls = () if public_urls == existing.replica_urls else config.replica_urls
+    return replace(config, **own_fields, replica_urls=tuple(dict.fromkeys((*public_urls, *other_urls))))
 
 
 @functools.lru_cache(1024)

@@ -8,7 +8,7 @@ the last writer has the newest ones. No change to the cluster waits for that loc
 import functools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,12 +16,12 @@ from msgspec.structs import replace
 from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.enrolment import (
     build_store_config,
-    create_enrolment,
     get_store_config_path,
     write_store_files,
 )
 from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
+from fedbandit.admin.store_budgets import BudgetFields, get_coordinator_budget, has_same_budget, plan_budget
 from fedbandit.admin.store_settings import keep_own_settings
 from fedbandit.coordinator.admin.schema import ChainStatus, StoreRecord
 from fedbandit.coordinator.operator_changes.changes import (
@@ -31,8 +31,10 @@ from fedbandit.coordinator.operator_changes.changes import (
     SetStoreToken,
     UpsertStores,
 )
+from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.server.http import generate_token, hash_token
 
 
@@ -49,6 +51,28 @@ class StoreImport:
     """Enrolled, but not in the file. An import leaves them as they are."""
 
 
+@dataclass(frozen=True, kw_only=True)
+class ConfigEdits:
+    """What the operator's command changes in the files."""
+
+    resets_privacy_mode: bool = False
+    """Whether the recorded `aggregator_key` replaces the file's."""
+    budget_fields: BudgetFields = ()
+    urls: tuple[str, ...] = ()
+
+
+NO_EDITS = ConfigEdits()
+
+
+@dataclass
+class WriteReport:
+    file_count: int = 0
+    unknown_ids: list[str] = field(default_factory=list)
+    """The stores whose token the operator's records lack."""
+    differing_budgets: dict[str, PrivacyConfig] = field(default_factory=dict)
+    """By store ID, for the files whose budget is not the coordinator's."""
+
+
 def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) -> StoreImport:
     old_segments = {record.store_id: record.segment for record in enrolled}
     added = {store_id: segment for store_id, segment in segments.items() if store_id not in old_segments}
@@ -62,12 +86,15 @@ def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) ->
     return StoreImport(added, moved, len(segments) - len(added) - len(moved), absent_ids)
 
 
-def prepare_import(session: AdminSession, plan: StoreImport, *, is_dry_run: bool) -> UpsertStores | None:
+def prepare_import(
+    session: AdminSession, plan: StoreImport, budget: Budget, *, is_dry_run: bool
+) -> UpsertStores | None:
     """Record the new stores' tokens and return the change, or None if nothing is to be applied."""
     privacy = session.client.config.privacy
     tokens = {store_id: generate_token() for store_id in plan.added}
     enrolments = [
-        create_enrolment(store_id, plan.added[store_id], token, privacy) for store_id, token in tokens.items()
+        Enrolment(store_id, plan.added[store_id], hash_token(token), budget.period_limit, budget.renewal_ms)
+        for store_id, token in tokens.items()
     ]
     enrolments += [Enrolment(store_id, segment, None, None) for store_id, (_, segment) in plan.moved.items()]
     change = UpsertStores(tuple(enrolments))
@@ -83,7 +110,8 @@ def rotate_token(session: AdminSession, store_id: str) -> Path:
     """Replace the store's token, revoked or not, and return the path of its new store.toml."""
     session.client.get_store(store_id)
     session.apply_change(SetStoreToken(store_id, _issue_tokens(session, [store_id])[store_id]))
-    write_configs(session, [session.client.get_store(store_id)])
+    if write_configs(session, [session.client.get_store(store_id)]).unknown_ids:
+        raise InputError(f"another machine has replaced the token of store {store_id!r} since, so no file was written")
     return get_store_config_path(session.stores_directory, store_id)
 
 
@@ -130,7 +158,7 @@ def set_aggregator_key(session: AdminSession, stores: Sequence[StoreRecord], agg
                 tokens_by_privacy[issued.privacy].append((store_id, issued.token))
     for privacy, tokens in tokens_by_privacy.items():
         session.tokens.add_tokens(tokens, replace(privacy, aggregator_key=aggregator_key))
-    write_configs(session, stores, resets_privacy_mode=True)
+    write_configs(session, stores, ConfigEdits(resets_privacy_mode=True))
 
 
 def has_config_file(session: AdminSession, store_id: str) -> bool:
@@ -139,31 +167,27 @@ def has_config_file(session: AdminSession, store_id: str) -> bool:
     return path.exists() and path.stat().st_size > 0
 
 
-def write_configs(
-    session: AdminSession, stores: Sequence[StoreRecord], *, resets_privacy_mode: bool = False
-) -> tuple[int, list[str]]:
+def write_configs(session: AdminSession, stores: Sequence[StoreRecord], edits: ConfigEdits = NO_EDITS) -> WriteReport:
     """Write store.toml for each store that is not revoked, keeping the settings that were edited in it.
 
-    With `resets_privacy_mode`, the recorded `aggregator_key` replaces the file's, also in that of a revoked store.
-    Returns the number of files written, and the IDs of the stores whose token the operator's records lack.
+    A revoked store's file also gets `edits`, because a later token keeps the settings of the file.
     """
-    store_ids = {store.store_id for store in stores}
+    previous_limits = {store.store_id: get_coordinator_budget(store) for store in stores}
     session.stores_directory.mkdir(exist_ok=True)
     with lock_directory(session.stores_directory):
         current = session.client.get_stores(store_id=stores[0].store_id if len(stores) == 1 else None)
-        return _write_configs(session, [store for store in current if store.store_id in store_ids], resets_privacy_mode)
+        selected = [store for store in current if store.store_id in previous_limits]
+        return _write_configs(session, selected, previous_limits, edits)
 
 
 def _write_configs(
-    session: AdminSession, stores: Sequence[StoreRecord], resets_privacy_mode: bool
-) -> tuple[int, list[str]]:
-    hashes = _get_token_hashes(stores)
-    if resets_privacy_mode:  # A later token keeps the settings of the file.
-        revoked_ids = [store.store_id for store in stores if store.token_hash is None]
-        for store_id, revoked_tokens in session.tokens.list_tokens(revoked_ids).items():
-            if has_config_file(session, store_id):
-                hashes[store_id] = hash_token(revoked_tokens[-1].token)
-    issued_tokens = session.tokens.find_tokens(hashes)
+    session: AdminSession,
+    stores: Sequence[StoreRecord],
+    previous_limits: Mapping[str, PrivacyConfig],
+    edits: ConfigEdits,
+) -> WriteReport:
+    admin, report = session.client.config, WriteReport()
+    tokens_by_store = session.tokens.list_tokens(store.store_id for store in stores)
     chain_catalogue, status = session.client.get_catalogue(), session.client.get_status()
 
     @functools.cache
@@ -172,22 +196,41 @@ def _write_configs(
 
     plain_configs: list[StoreConfig] = []
     edited_configs: list[StoreConfig] = []
-    unknown_ids = []
-    for store in (store for store in stores if store.store_id in hashes):
-        if (issued := issued_tokens.get(hashes[store.store_id])) is None:
-            unknown_ids.append(store.store_id)
+    tokens_by_privacy: dict[PrivacyConfig, list[tuple[str, str]]] = defaultdict(list)
+    for store in stores:
+        store_id, is_revoked, tokens = store.store_id, store.token_hash is None, tokens_by_store.get(store.store_id, [])
+        if is_revoked and (edits == NO_EDITS or not tokens):
             continue
-        catalogue = build_catalogue(store.segment, store.is_holdout)
-        plain = build_store_config(session.client.config, store.store_id, issued.token, catalogue)
-        plain = replace(plain, privacy=issued.privacy)
-        path = get_store_config_path(session.stores_directory, store.store_id)
-        config = keep_own_settings(plain, path)
-        if resets_privacy_mode:
-            config = replace(config, privacy=replace(config.privacy, aggregator_key=issued.privacy.aggregator_key))
-        (plain_configs if config == plain else edited_configs).append(config)
+        issued = next((each for each in tokens[::-1] if store.token_hash in (None, hash_token(each.token).hex())), None)
+        if issued is None:
+            report.unknown_ids.append(store_id)
+            continue
+        plain = build_store_config(admin, store_id, issued.token, build_catalogue(store.segment, store.is_holdout))
+        path, limit = get_store_config_path(session.stores_directory, store_id), get_coordinator_budget(store)
+        config = keep_own_settings(replace(plain, privacy=issued.privacy), path, admin.public_names)
+        recorded, written = plan_budget(
+            recorded=issued.privacy,
+            written=config.privacy,
+            previous_limit=previous_limits[store_id],
+            limit=limit,
+            requested=edits.budget_fields,
+        )
+        if recorded != issued.privacy:
+            tokens_by_privacy[recorded] += [(store_id, each.token) for each in tokens]
+        if is_revoked and not has_config_file(session, store_id):
+            continue
+        if edits.resets_privacy_mode:
+            written = replace(written, aggregator_key=recorded.aggregator_key)
+        config = replace(config, privacy=written, replica_urls=edits.urls or config.replica_urls)
+        (plain_configs if config == replace(plain, privacy=recorded) else edited_configs).append(config)
+        report.file_count += 1
+        if not is_revoked and not has_same_budget(written, limit):
+            report.differing_budgets[store_id] = written
     write_store_files(session.stores_directory, plain_configs)
     write_store_files(session.stores_directory, edited_configs, is_durable=True)
-    return len(plain_configs) + len(edited_configs), unknown_ids
+    for privacy, pairs in tokens_by_privacy.items():  # Earlier, a crash would make the old values look edited.
+        session.tokens.add_tokens(pairs, privacy)
+    return report
 
 
 def _get_token_hashes(stores: Sequence[StoreRecord]) -> dict[str, bytes]:

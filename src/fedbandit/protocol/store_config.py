@@ -8,6 +8,9 @@ from msgspec import Meta
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, Identifier, Seconds
 
+MIN_EPSILON, MAX_EPSILON = 1e-3, 1e6
+MAX_RENEWAL_DAYS = 1e5
+
 ReplicaUrl = Annotated[str, Meta(pattern=r"\Ahttps://([\w.-]+|\[[0-9A-Fa-f:]+\])(:[0-9]{1,5})?/?\Z")]
 Token = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{16,128}\Z")]
 HexKey = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -16,8 +19,8 @@ HexKey = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 class PrivacyConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """The budget for the whole campaign, or for each period if `renew_every_days` is set."""
 
-    epsilon: Annotated[float, Meta(ge=1e-3, le=1e6)]
-    renew_every_days: Annotated[float, Meta(gt=0, le=1e5)] | None = None
+    epsilon: Annotated[float, Meta(ge=MIN_EPSILON, le=MAX_EPSILON)]
+    renew_every_days: Annotated[float, Meta(gt=0, le=MAX_RENEWAL_DAYS)] | None = None
     aggregator_key: HexKey | None = None
     """The aggregator's public key. It selects distributed privacy; without it, the store adds all noise itself."""
 

@@ -39,6 +39,8 @@ class ClusterOptions:
     replica_count: int = 3
     hosts: Sequence[str] = ("127.0.0.1",)
     """One for all replicas, or one for each."""
+    public_names: tuple[str, ...] = ()
+    """Further names in every HTTPS certificate."""
     base_port: int | None = None
     """The replicas of a host take three consecutive ports each, from here: HTTPS, Raft, control. None: free ports."""
     clock: Clock = field(default_factory=Clock)
@@ -81,17 +83,20 @@ def create_replicas(directory: Path, options: ClusterOptions, genesis_state: byt
         path.parent.mkdir()
         write_atomically(path, msgspec.toml.encode(config))
         resolved = load_replica_config(path)
-        issue_certificates(authority, resolved)
+        issue_certificates(authority, resolved, public_names=options.public_names)
         certificates.write_bundle(Path(resolved.replication.ca_path), [authority.certificate])
         initialize_data_directory(resolved.replication, genesis_state)
     return paths
 
 
 def issue_certificates(
-    authority: certificates.Credential, config: ReplicaConfig, chain: Sequence[x509.Certificate] = ()
+    authority: certificates.Credential,
+    config: ReplicaConfig,
+    chain: Sequence[x509.Certificate] = (),
+    public_names: Sequence[str] = (),
 ) -> None:
     """Write the replica's HTTPS and peer certificates, each followed by `chain`, to the paths in `config`."""
-    server = certificates.issue_server_certificate(authority, config.name, [config.host])
+    server = certificates.issue_server_certificate(authority, config.name, [config.host, *public_names])
     server.save(Path(config.certificate_path), Path(config.key_path), chain)
     peer = certificates.issue_peer_certificate(authority, config.name, [config.host])
     peer.save(Path(config.replication.certificate_path), Path(config.replication.key_path), chain)

@@ -26,13 +26,15 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     """Why a coordinator's replica cannot write its copy of the settings."""
     is_replaying_batches: bool = False
     """Whether a coordinator has yet to read its aggregator's batches in this epoch. Masked resends wait for that."""
+    clock_s: float | None = None
+    """The reading of its clock."""
 
 
 class StatusReporter:
     """Reads the certificate once, because its file can be replaced while the replica still presents the old one."""
 
     def __init__(self, config: ReplicaConfig) -> None:
-        self._name = config.name
+        self._name, self._clock = config.name, config.clock
         validity = read_validity(Path(config.certificate_path), Path(config.replication.ca_path))
         self._certificate_expiry_s = validity.end.timestamp()
 
@@ -46,4 +48,5 @@ class StatusReporter:
             epoch=epoch,
             position=service.group_commit.replicated.position,
             certificate_expiry_s=self._certificate_expiry_s,
+            clock_s=self._clock.get_time_s(),
         )

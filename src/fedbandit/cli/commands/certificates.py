@@ -10,8 +10,10 @@ from fedbandit.admin.client import AdminClient, AggregatorClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
 from fedbandit.admin.enrolment import ADMIN_FILE_NAME
 from fedbandit.admin.operator_records import TOKENS_FILE_NAME
+from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import LINK_FILE_NAME
-from fedbandit.cli.admin_options import create_config_option, find_admin_config
+from fedbandit.cli.admin_options import create_config_option, find_admin_config, session_option
+from fedbandit.cli.replica_options import parse_host
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 
@@ -56,7 +58,7 @@ _service_option = create_config_option(
 
 @click.group()
 def command() -> None:
-    """Renew the replicas' certificates, or rotate their authority. No step cuts off a store."""
+    """Renew the replicas' certificates, add names to them, or rotate their authority."""
 
 
 @command.command("renew")
@@ -72,6 +74,31 @@ def renew_certificates(service: _Service) -> None:
         click.echo(
             f"They expire with their authority on {authority.expiry:%F}. Run `fedbandit certificates rotate-authority`."
         )
+
+
+@command.command("set-public-names")
+@click.argument("names", metavar="[NAME]...", nargs=-1, type=parse_host)
+@session_option
+def set_public_names(names: tuple[str, ...], session: AdminSession) -> None:
+    """Issue certificates that also have these names or IP addresses, such as a load balancer's.
+
+    They replace the earlier list, and stay through renewals and new replicas.
+    """
+    directory = DeploymentDirectory(session.config_path)
+    with lock_directory(directory.path):
+        authority, removed_names = Authority(directory), sorted(set(directory.read_public_names()) - set(names))
+        directory.update_admin_config(public_names=tuple(dict.fromkeys(names)))
+        authority.renew_certificates()
+    click.echo(f"Issued new certificates. Public names: {', '.join(dict.fromkeys(names)) or 'none'}.")
+    if removed_names:
+        click.echo(
+            f"Warning: after the restart, no store can connect through {', '.join(removed_names)}. "
+            "First run `fedbandit stores write-configs`, and deliver the files.",
+            err=True,
+        )
+    click.echo(_RESTART_ADVICE)
+    if names:
+        click.echo("Then point the stores to a name with `fedbandit stores write-configs --url https://NAME:PORT`.")
 
 
 @command.command("rotate-authority")

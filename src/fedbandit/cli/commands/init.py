@@ -10,9 +10,10 @@ from fedbandit.admin.deployment import (
     DeploymentOptions,
     create_deployment,
 )
-from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME
+from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME, convert_to_budget
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
-from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
+from fedbandit.cli.replica_options import add_replica_options, choose_replica_count, parse_host
+from fedbandit.coordinator.admin.formatting import format_budget
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import load_toml
@@ -21,15 +22,33 @@ from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.spreadsheets.readers import CsvOptions, read_offers, read_stores
 
 DEFAULT_PORT = 8440
+_RENEWAL_ADVICE = (
+    "  Without renewal, a store that has spent its budget or lost its state directory never shares again.\n"
+    "  For a chain that runs for months, start the replicas and run this before you deliver the store.toml files:\n"
+    "  fedbandit stores set-budget --renew-every-days 91    (a customer's privacy loss then adds up over the periods)"
+)
 
 
 @click.command(context_settings={"show_default": True})
 @click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
 @add_replica_options(DEFAULT_PORT)
+@click.option(
+    "--public-name",
+    "public_names",
+    multiple=True,
+    type=parse_host,
+    metavar="HOST",
+    help="A further name or IP address in the certificates, such as a load balancer's. Repeat it for each.",
+)
 @click.option("--stores", "stores_path", type=INPUT_FILE, help="CSV file of the stores to enrol.")
 @click.option("--offers", "offers_path", type=INPUT_FILE, help="CSV file of the offers.")
 @click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="The privacy budget of each customer at each store.")
-@click.option("--renew-every-days", type=float, help="Renew the budget with this period.  [default: never]")
+@click.option(
+    "--renew-every-days",
+    type=float,
+    metavar="DAYS",
+    help="Renew the budget with this period, or never with 0. A chain that runs for months needs it.  [default: never]",
+)
 @click.option(
     "--upload-interval",
     "upload_interval_s",
@@ -44,6 +63,7 @@ def command(
     replica_count: int | None,
     hosts: tuple[str, ...],
     port: int,
+    public_names: tuple[str, ...],
     stores_path: Path | None,
     offers_path: Path | None,
     epsilon: float,
@@ -56,9 +76,10 @@ def command(
     options = DeploymentOptions(
         replica_count=choose_replica_count(replica_count, hosts),
         hosts=hosts,
+        public_names=public_names,
         base_port=port,
         catalogue=Catalogue(tuple(read_offers(offers_path, csv_options) if offers_path else ())),
-        privacy=PrivacyConfig(epsilon=epsilon, renew_every_days=renew_every_days),
+        privacy=PrivacyConfig(epsilon=epsilon, renew_every_days=renew_every_days or None),
         upload_interval_s=upload_interval_s,
         aggregator=load_toml(link_path, AggregatorLink) if link_path else None,
     )
@@ -68,6 +89,9 @@ def command(
     click.echo(f"Admin token: {deployment.admin_config_path}")
     if deployment.store_configs:
         click.echo(f"{len(deployment.store_configs):,} stores: {directory / STORES_DIRECTORY_NAME}/ID/store.toml")
+    click.echo(f"Budget: {format_budget(convert_to_budget(options.privacy))}")
+    if renew_every_days is None:
+        click.echo(_RENEWAL_ADVICE)
     if len(set(hosts)) == 1:
         click.echo(f"Start the replicas with: fedbandit cluster up {shlex.quote(str(directory))}")
     else:

@@ -1,13 +1,14 @@
 """fedbandit status"""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import click
 
 from fedbandit.admin.client import RETRY_DELAY_S
-from fedbandit.admin.health import wait_for_replicas
+from fedbandit.admin.clocks import describe_lead, list_wrong_clocks
+from fedbandit.admin.health import ReplicaReport, wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.output import json_option, write_json
@@ -15,12 +16,14 @@ from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.cli.replica_health import DEGRADED_EXIT_CODE, exit_if_degraded, print_replicas, wait_option
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import (
+    format_budget,
     format_budget_forecast,
     format_duration,
     format_minute,
     format_range,
     format_share,
 )
+from fedbandit.coordinator.state.time_correction import MAX_CLOCK_DIFFERENCE_S
 
 
 @click.command()
@@ -40,10 +43,13 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     while chain is not None and chain.estimator_state == "failing" and time.monotonic() < deadline_s:
         time.sleep(RETRY_DELAY_S)
         chain = session.client.get_status()
+    now_s = time.time()
     write_json(json_path, {"replicas": reports, "chain": chain})
     if chain is None:
         raise click.ClickException("no replica serves stores; they keep deciding from their last view")
     _print_chain(chain, available_urls[0])
+    _print_time_warnings(chain.time_s - now_s, reports)
+    _print_budget_warning(chain)
     _print_restore_warnings(chain)
     for replica in (report.status for report in reports):
         if replica is not None and replica.settings_error:
@@ -78,11 +84,32 @@ def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
         f"{stores.excluded_count:,} excluded",
         "Last contact": _format_counts(stores.counts_by_last_contact),
         "Outdated": f"{stores.outdated_catalogue_count:,} stores have not confirmed the current offers",
+        "Budget": (f"{format_budget(chain.default_budget)} for new stores; " if chain.default_budget else "")
+        + f"{stores.counts_by_condition['budget-differs']:,} stores' own differs from the coordinator's, "
+        + f"{budget.unreported_count:,} have not reported theirs",
         "Budget left": f"{format_share(budget.left_fraction)}; {_format_counts(budget.store_counts_by_left)}",
         "Forecast": format_budget_forecast(budget, chain.time_s),
         "Dashboard": replica_url.rstrip("/") + schema.DASHBOARD_PATH,
     }
     click.echo("".join(f"\n{title:<14}{text}" for title, text in lines.items()))
+
+
+def _print_time_warnings(lead_s: float, reports: Sequence[ReplicaReport]) -> None:
+    for description in list_wrong_clocks(reports):
+        click.echo(f"Warning: {description}.")
+    if abs(lead_s) > MAX_CLOCK_DIFFERENCE_S:
+        click.echo(
+            f"Warning: logged time, by which offers start and end, is {describe_lead(lead_s)} this machine's clock. "
+            "If this clock is right, set the replicas' clocks and run `fedbandit time correct`."
+        )
+
+
+def _print_budget_warning(chain: schema.ChainStatus) -> None:
+    if store_count := chain.stores.counts_by_condition["budget-differs"]:
+        click.echo(
+            f"Warning: {store_count:,} stores have another limit or period in their store.toml, and the stricter one "
+            "binds; see `stores list --condition budget-differs`. Run `stores write-configs`, and deliver the files."
+        )
 
 
 def _print_restore_warnings(chain: schema.ChainStatus) -> None:

@@ -1,31 +1,32 @@
 """fedbandit stores"""
 
+import itertools
 from collections.abc import Sequence
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import click
 import msgspec
 
 from fedbandit.admin import stores
-from fedbandit.admin.enrolment import convert_to_renewal_ms
+from fedbandit.admin.chain_budget import BudgetUpdate
+from fedbandit.admin.enrolment import AdminConfig, convert_to_budget
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_store
+from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_store, format_budget
 from fedbandit.coordinator.operator_changes.changes import (
     Change,
     ConfirmNewStores,
     RevokePreviousTokens,
-    SetBudgets,
     SetExcluded,
     SetStoreToken,
 )
-from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.protocol.store_config import ReplicaUrl
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores, unify_segments
 
 MAX_PRINTED_CHANGE_COUNT = 20
@@ -55,14 +56,16 @@ def import_stores(
     """
     segments = read_stores(csv_path, CsvOptions(encoding))
     plan, populated = stores.StoreImport({}, {}, 0, []), set[str]()
+    budget = convert_to_budget(session.client.config.privacy)
 
-    def plan_change(_status: schema.ChainStatus) -> Change | None:
-        nonlocal plan, populated
+    def plan_change(status: schema.ChainStatus) -> Change | None:
+        nonlocal plan, populated, budget
+        budget = status.default_budget or budget
         enrolled = session.client.get_stores()
         unified = unify_segments(csv_path, segments, {record.segment for record in enrolled})
         plan = stores.plan_import(unified, enrolled)
         populated = {*unified.values(), *(record.segment for record in enrolled if record.store_id not in unified)}
-        return stores.prepare_import(session, plan, is_dry_run=is_dry_run)
+        return stores.prepare_import(session, plan, budget, is_dry_run=is_dry_run)
 
     session.run_transaction(plan_change)
     _print_changes(plan)
@@ -70,6 +73,8 @@ def import_stores(
         f"{'Dry run, nothing was changed. ' if is_dry_run else ''}Stores: {len(plan.added):,} added, "
         f"{len(plan.moved):,} moved, {plan.unchanged_count:,} unchanged, {len(plan.absent_ids):,} not in the file."
     )
+    if plan.added:
+        click.echo(f"Budget of new stores: {format_budget(budget)}.")
     for offer in session.client.get_catalogue().offers:
         if empty_names := sorted(set(offer.segments) - populated):
             click.echo(
@@ -103,14 +108,17 @@ def list_stores(session: AdminSession, condition: str | None, outdated: bool, ou
 
 @command.command("write-configs")
 @_store_ids_argument
+@click.option("--url", "urls", multiple=True, help="Use this URL instead of the replicas'. Repeat it for each.")
 @session_option
-def write_configs(store_ids: tuple[str, ...], session: AdminSession) -> None:
+def write_configs(store_ids: tuple[str, ...], urls: tuple[str, ...], session: AdminSession) -> None:
     """Write store.toml again, by default for every store.
 
-    The files get the current replica addresses, certificate authorities and offers, and keep their tokens and
-    the settings that were edited in them.
+    The files get the current replica addresses, certificate authorities, offers and budgets. They keep their
+    tokens, their URLs with a public name and the settings that were edited in them.
     """
-    _write_configs(session, _get_stores(session, store_ids))
+    for url in urls:
+        _check_url(url, session.client.config)
+    _write_configs(session, _get_stores(session, store_ids), stores.ConfigEdits(urls=urls))
 
 
 @command.command("set-privacy")
@@ -141,25 +149,28 @@ def set_budget(
     max_increment_count: int | None,
     session: AdminSession,
 ) -> None:
-    """Change the coordinator's limits, by default for every store. Charges stay, and the current period continues."""
+    """Change the budget at the coordinator and in store.toml, by default for every store and for future ones.
+
+    Charges stay, and the current period continues. A store follows a stricter budget at once, and a higher or more
+    often renewed one only with its new file.
+    """
     if (epsilon, renew_every_days, max_increment_count) == (None, None, None):
         raise InputError("give at least one of --epsilon, --renew-every-days and --max-increments")
-    try:
-        fields = {"epsilon": 1.0 if epsilon is None else epsilon, "renew_every_days": renew_every_days or None}
-        msgspec.convert(fields, PrivacyConfig)
-    except msgspec.ValidationError as error:
-        raise InputError(f"invalid budget: {error}") from error
-    change = SetBudgets(
-        tuple(record.store_id for record in _get_stores(session, store_ids)),
-        None if epsilon is None else convert_to_nanoepsilon(epsilon),
-        0 if renew_every_days == 0 else convert_to_renewal_ms(renew_every_days),
-        max_increment_count,
-    )
-    session.apply_change(change)
-    click.echo(
-        f"Set the budget of {len(change.store_ids):,} stores. "
-        "None spends more or renews sooner than [privacy] in its own store.toml allows."
-    )
+    update = BudgetUpdate(epsilon, renew_every_days, max_increment_count)
+    if not store_ids:
+        update.apply_to_default(session)
+    records = _get_stores(session, store_ids)
+    update.apply_to_stores(session, [record.store_id for record in records])
+    click.echo(f"Set the coordinator's limits for {len(records):,} stores{'' if store_ids else ', and for new ones'}.")
+    if update.file_fields:
+        report = stores.write_configs(session, records, stores.ConfigEdits(budget_fields=update.file_fields))
+        _print_write_report(session, report)
+        if report.unknown_ids:
+            click.echo(f"Warning: {_describe_unknown_tokens(session, report)}.", err=True)
+        click.echo(
+            "A store spends more or renews sooner only once it has its new file and has restarted its client. "
+            "`fedbandit status` counts the stores whose own budget differs."
+        )
 
 
 @command.command("confirm-new")
@@ -262,11 +273,46 @@ def _print_changes(plan: stores.StoreImport) -> None:
         click.echo(f"... and {len(rows) - MAX_PRINTED_CHANGE_COUNT:,} more; --json FILE lists all.")
 
 
-def _write_configs(session: AdminSession, records: Sequence[schema.StoreRecord]) -> None:
-    file_count, unknown_ids = stores.write_configs(session, records)
-    click.echo(f"Wrote {file_count:,} store.toml files under {session.stores_directory}.")
-    if unknown_ids:
+def _write_configs(
+    session: AdminSession, records: Sequence[schema.StoreRecord], edits: stores.ConfigEdits = stores.NO_EDITS
+) -> None:
+    report = stores.write_configs(session, records, edits)
+    _print_write_report(session, report)
+    if report.unknown_ids:
         raise InputError(
-            f"{session.tokens.path} lacks the tokens of {len(unknown_ids):,} stores, such as {unknown_ids[0]!r}; run "
-            "the command where they were enrolled, or issue new ones with `fedbandit stores rotate-token`"
+            f"{_describe_unknown_tokens(session, report)}, or issue new ones with `fedbandit stores rotate-token`"
+        )
+
+
+def _print_write_report(session: AdminSession, report: stores.WriteReport) -> None:
+    if report.file_count or not report.unknown_ids:
+        click.echo(f"Wrote {report.file_count:,} store.toml files under {session.stores_directory}.")
+    for store_id, privacy in itertools.islice(report.differing_budgets.items(), 1):
+        click.echo(
+            f"Warning: {len(report.differing_budgets):,} files have another budget than the coordinator, such as that "
+            f"of {store_id!r}: {format_budget(convert_to_budget(privacy))}. The stricter one binds. Only `fedbandit "
+            "stores set-budget` in this directory raises a file's budget, and never one that was edited in the file.",
+            err=True,
+        )
+
+
+def _describe_unknown_tokens(session: AdminSession, report: stores.WriteReport) -> str:
+    return (
+        f"{session.tokens.path} lacks the tokens of {len(report.unknown_ids):,} stores, such as "
+        f"{report.unknown_ids[0]!r}, so their files were not written; run the command where they were enrolled"
+    )
+
+
+def _check_url(url: str, admin: AdminConfig) -> None:
+    try:
+        parts = urlsplit(msgspec.convert(url, ReplicaUrl))
+        is_valid = parts.port != 0
+    except (ValueError, msgspec.ValidationError):
+        is_valid = False
+    if not is_valid:
+        raise InputError(f"--url {url!r} is not a URL like https://lb.example.com:443")
+    if parts.hostname not in admin.public_names and url not in admin.replica_urls:
+        raise InputError(
+            f"--url {url!r} is neither a replica's nor has a public name; add {parts.hostname} with "
+            "`fedbandit certificates set-public-names` first"
         )

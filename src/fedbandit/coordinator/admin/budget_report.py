@@ -31,6 +31,7 @@ class BudgetTally:
         self._limit_sum = self._left_sum = self._sharing_limit_sum = self._spendable_sum = 0.0
         self._sharing_counts = np.zeros_like(self._counts)
         self._renewal_schedules: Counter[tuple[int, int]] = Counter()
+        self._unrenewed_count = self._unreported_count = 0
 
     def add_accounts(self, accounts: Sequence[Account]) -> None:
         left_fractions = np.array(list(map(self._state.compute_left_fraction, accounts)))
@@ -42,9 +43,13 @@ class BudgetTally:
         self._sharing_counts += count_in_ranges(left_fractions[is_sharing], _LIMITS)
         self._sharing_limit_sum += float(limits @ is_sharing)
         self._spendable_sum += float(left_fractions @ (limits * is_sharing))
-        self._renewal_schedules.update(
-            [(each.renewal_ms, each.period_origin_ms) for each in accounts if each.renewal_ms]
-        )
+        for account in accounts:
+            own_budget = self._state.get_own_budget(account.store_id)
+            self._unreported_count += own_budget is None
+            if own_budget is not None and not own_budget.permits_period(account.renewal_ms):
+                self._unrenewed_count += 1
+            elif account.renewal_ms:
+                self._renewal_schedules[account.renewal_ms, account.period_origin_ms] += 1
 
     def build_summary(self) -> BudgetSummary:
         state, renewal_s = self._state, self._find_renewal_s()
@@ -58,6 +63,8 @@ class BudgetTally:
             store_counts_by_left=dict(zip(BUDGET_LEFT_LIMITS, self._counts.tolist(), strict=True)),
             exhaustion_s=exhaustion_s if exhaustion_s < (renewal_s or MAX_TIME_S) else None,
             renewal_s=renewal_s,
+            unrenewed_count=self._unrenewed_count,
+            unreported_count=self._unreported_count,
         )
 
     def _is_sharing(self, account: Account) -> bool:

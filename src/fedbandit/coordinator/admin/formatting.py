@@ -5,7 +5,10 @@ from datetime import UTC, datetime, tzinfo
 from decimal import Decimal
 
 from fedbandit.coordinator.admin.schema import BudgetSummary, Condition, OfferEstimate, StoreRecord
+from fedbandit.coordinator.state.accounts import Budget
+from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import DAY_S
 
 CONDITION_TITLES: dict[Condition, str] = {
     "silent": "Silent for a day",
@@ -14,6 +17,7 @@ CONDITION_TITLES: dict[Condition, str] = {
     "previous-token": "New token unused",
     "holdout": "In the holdout",
     "unconfirmed": "Not confirmed as new",
+    "budget-differs": "Own budget differs",
     "missing-increments": "Increments not resent",
 }
 
@@ -28,6 +32,9 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
         "silent": record.is_silent and record.last_contact_s is not None,
         "out of budget": record.is_out_of_budget,
     }
+    budget, own_budget = _format_limits(record.period_limit, record.renew_every_days), "not reported"
+    if record.own_period_limit is not None:
+        own_budget = _format_limits(record.own_period_limit, record.own_renew_every_days)
     contact_s = record.last_contact_s
     return {
         "segment": record.segment,
@@ -36,7 +43,9 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
         "offers": "current" if record.has_current_catalogue else "outdated",
         "increments": record.merged_count,
         "of the period's limit": format_share(record.period_increment_count / record.max_increment_count),
-        "keyless budget spent": format_share(record.period_cost / max(1, record.period_limit)),
+        "keyless budget spent": format_share(record.keyless_spent_fraction),
+        "budget": budget,
+        "own budget": "same" if own_budget == budget else own_budget,
         "state": ", ".join(name for name, is_set in flags.items() if is_set) or "active",
     }
 
@@ -107,8 +116,20 @@ def format_budget_forecast(budget: BudgetSummary, time_s: float) -> str:
         forecast = "Spent"
     else:
         forecast = f"Runs out in {format_duration(budget.exhaustion_s - time_s)} at the current rate"
-    renewal = "never renews" if budget.renewal_s is None else f"renews in {format_duration(budget.renewal_s - time_s)}"
-    return f"{forecast}; {renewal}"
+    if budget.renewal_s is not None:
+        return f"{forecast}; renews in {format_duration(budget.renewal_s - time_s)} at the earliest"
+    if budget.unrenewed_count:
+        return f"{forecast}; the renewal is not in force in {budget.unrenewed_count:,} stores"
+    return f"{forecast}; never renews"
+
+
+def format_budget(budget: Budget) -> str:
+    return _format_limits(budget.period_limit, budget.renewal_ms and budget.renewal_ms / 1000 / DAY_S)
+
+
+def _format_limits(period_limit: int, renew_every_days: float | None) -> str:
+    period = "without renewal" if renew_every_days is None else f"every {renew_every_days:.10g} d"
+    return f"epsilon {convert_to_epsilon(float(period_limit)):.15g} {period}"
 
 
 def format_range(label: str) -> str:

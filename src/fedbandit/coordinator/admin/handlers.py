@@ -18,12 +18,13 @@ from fedbandit.coordinator.admin.rankings import CHAIN
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
 from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.operator_changes.change_api import check_new_command
-from fedbandit.coordinator.operator_changes.changes import ChangeSummary
+from fedbandit.coordinator.operator_changes.changes import ChangeSummary, SetTime
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings import encode_settings
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
+from fedbandit.coordinator.state.time_correction import check_clock_agrees
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import (
@@ -97,6 +98,8 @@ async def post_change(coordinator: Coordinator, request: HttpRequest) -> Respons
         base_position=body.base_position,
         is_retry=body.is_retry,
     )
+    if isinstance(body.change, SetTime) and body.command_id not in coordinator.state.change_outcomes:
+        check_clock_agrees(body.change.time_s, coordinator.clock.get_time_s())
     if body.is_dry_run:
         check_new_command(coordinator.state, command)
         return build_json_response(plan_change(coordinator.state, body.change).summary)

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
+from fedbandit.coordinator.state.accounts import Budget
 
 STATUS_PATH = "/admin/v2/status"
 OFFERS_PATH = "/admin/v2/offers"
@@ -22,7 +23,14 @@ METRICS_PATH = "/metrics"
 OPENAPI_PATH = "/openapi.json"
 
 Condition = Literal[
-    "silent", "outdated", "out-of-budget", "previous-token", "holdout", "unconfirmed", "missing-increments"
+    "silent",
+    "outdated",
+    "out-of-budget",
+    "previous-token",
+    "holdout",
+    "unconfirmed",
+    "budget-differs",
+    "missing-increments",
 ]
 """A revoked store is only in the last."""
 EstimatorState = Literal["running", "stale", "failing"]
@@ -42,6 +50,11 @@ class BudgetSummary(Body, frozen=True):
     store_counts_by_left: dict[str, int]
     exhaustion_s: float | None
     renewal_s: float | None
+    """When the coordinator has renewed most stores whose own period permits it. A store's own period can end later."""
+    unrenewed_count: int = 0
+    """The stores whose own period is longer than the coordinator's, or never ends."""
+    unreported_count: int = 0
+    """The stores that have not reported their own budget, as on 0.3.0 or before their first contact."""
 
 
 class StoreSummary(Body, frozen=True):
@@ -82,6 +95,8 @@ class ChainStatus(Body, frozen=True):
     """The active offers that have trusted evidence."""
     uncounted_resend_count: int = 0
     """Masked increments that an earlier epoch acknowledged, and whose batches the aggregator has lost."""
+    default_budget: Budget | None = None
+    """That of new stores."""
 
 
 class StoreRecord(Body, frozen=True):
@@ -114,6 +129,12 @@ class StoreRecord(Body, frozen=True):
     """Whether the store is not known to be new after a restore, so that a first start spends its period's budget."""
     enrolment_s: float | None = None
     """Null if a release before 0.3 enrolled the store."""
+    own_period_limit: int | None = None
+    """From the store's store.toml. Null until the store has reported it."""
+    own_renew_every_days: float | None = None
+    has_other_budget: bool = False
+    """Whether the store's own limit or period differs from the coordinator's. The stricter one binds."""
+    keyless_spent_fraction: float = 0.0
 
 
 class OfferTotals(Body, frozen=True):

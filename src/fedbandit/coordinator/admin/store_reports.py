@@ -24,6 +24,7 @@ from fedbandit.coordinator.admin.schema import (
 from fedbandit.coordinator.estimates.publisher import is_estimator_needed
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.default_budget import get_default_budget
 from fedbandit.protocol.clock import DAY_S
 
 STORES_PER_STEP = 500
@@ -45,8 +46,18 @@ def _is_out_of_budget(state: CoordinatorState, account: Account) -> bool:
     return state.compute_left_fraction(account) < BUDGET_LEFT_LIMITS[SPENT_RANGE]
 
 
+def _has_other_budget(state: CoordinatorState, account: Account) -> bool:
+    own = state.get_own_budget(account.store_id)
+    return own is not None and (own.period_limit != account.period_limit or own.renewal_ms != account.renewal_ms)
+
+
+def _convert_to_days(duration_ms: int | None) -> float | None:
+    return None if duration_ms is None else duration_ms / 1000 / DAY_S
+
+
 def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecord:
     contact, ledger = state.contacts.get(account.store_id), state.build_ledger(account)
+    own_budget = state.get_own_budget(account.store_id)
     return StoreRecord(
         account.store_id,
         account.segment,
@@ -63,7 +74,7 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         ledger.period_limit,
         ledger.period_increment_count,
         ledger.max_increment_count,
-        None if account.renewal_ms is None else account.renewal_ms / 1000 / DAY_S,
+        _convert_to_days(account.renewal_ms),
         is_holdout=account.is_holdout,
         has_previous_token=account.previous_token_hash is not None,
         client_version=state.get_client_version(account.store_id),
@@ -72,6 +83,10 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         missing_count=account.missing_count,
         is_unconfirmed=account.is_unconfirmed,
         enrolment_s=account.enrolment_ms / 1000 or None,
+        own_period_limit=None if own_budget is None else own_budget.period_limit,
+        own_renew_every_days=None if own_budget is None else _convert_to_days(own_budget.renewal_ms),
+        has_other_budget=account.token_hash is not None and _has_other_budget(state, account),
+        keyless_spent_fraction=account.compute_spent_fraction(ledger.period_index, own_budget),
     )
 
 
@@ -103,6 +118,8 @@ def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition
             return [each for each in accounts if each.is_holdout]
         case "unconfirmed":
             return [each for each in accounts if each.is_unconfirmed]
+        case "budget-differs":
+            return [each for each in accounts if _has_other_budget(state, each)]
 
 
 async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) -> ChainStatus:
@@ -129,6 +146,7 @@ async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) 
         estimator_error=estimator_error,
         estimated_offer_count=sum(summary.evidence_time_ms is not None for summary in summaries),
         uncounted_resend_count=state.aggregation.uncounted_resend_count,
+        default_budget=get_default_budget(state),
         stores=await _summarize_stores(state),
     )
 
@@ -160,7 +178,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
     age_counts, budget = np.zeros(len(age_limits_ms), np.int64), BudgetTally(state)
     time_ms = state.time_ms
     valid_count = excluded_count = current_count = silent_count = previous_token_count = holdout_count = 0
-    unconfirmed_count, missing_counts = 0, []
+    unconfirmed_count, other_budget_count, missing_counts = 0, 0, []
     async for batch in _iterate_accounts(state):
         accounts = [account for account in batch if account.token_hash is not None]
         contacts = list(filter(None, map(state.contacts.get, [account.store_id for account in accounts])))
@@ -169,6 +187,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         previous_token_count += sum([account.previous_token_hash is not None for account in accounts])
         holdout_count += sum([account.is_holdout for account in accounts])
         unconfirmed_count += sum([account.is_unconfirmed for account in accounts])
+        other_budget_count += sum([_has_other_budget(state, account) for account in accounts])
         missing_counts += [count for account in batch if (count := account.missing_count)]
         current_count += sum(map(state.has_current_catalogue, accounts))
         silent_count += sum([_is_silent(state, account) for account in accounts])
@@ -188,6 +207,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
             "previous-token": previous_token_count,
             "holdout": holdout_count,
             "unconfirmed": unconfirmed_count,
+            "budget-differs": other_budget_count,
             "missing-increments": len(missing_counts),
         },
         counts_by_last_contact=dict(zip([*CONTACT_AGE_LIMITS_S, NEVER_CONTACTED], contact_counts, strict=True)),

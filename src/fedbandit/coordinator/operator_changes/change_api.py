@@ -11,7 +11,7 @@ from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
+from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S, MIN_OFFER_VALUE, MIN_PERIOD_LIMIT
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 
 _CONFLICT = Refusal(RefusalCode.CONFLICT, "a change or a restore since base_position conflicts with this change")
@@ -25,6 +25,7 @@ def check_new_command(state: CoordinatorState, command: ApplyChange) -> None:
 
 def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
     """Raise `InputError` for a change that must not enter the log, although an older log may hold it."""
+    _check_minima(change)
     if isinstance(change, changes.UpsertOffers):
         listed = {offer.offer_id: offer for offer in state.catalogue.offers}
         segments = state.list_populated_segments()
@@ -65,6 +66,21 @@ def _is_in_effect(state: CoordinatorState, change: changes.Change) -> bool:
     return not has_writes and plan.holdout_offer_ids in (None, state.holdout_offer_ids)
 
 
+def _check_minima(change: changes.Change) -> None:
+    limits: list[int | None] = []
+    match change:
+        case changes.UpsertStores():
+            limits = [enrolment.period_limit for enrolment in change.stores]
+        case changes.SetBudgets():
+            limits = [change.period_limit]
+        case changes.SetDefaultBudget():
+            limits = [change.budget.period_limit]
+        case changes.UpdateOffers() if change.value is not None and change.value < MIN_OFFER_VALUE:
+            raise InputError(f"value must be at least {MIN_OFFER_VALUE:g}")
+    if any(limit is not None and limit < MIN_PERIOD_LIMIT for limit in limits):
+        raise InputError(f"period_limit is in nanoepsilon, and must be at least {MIN_PERIOD_LIMIT}")
+
+
 def _check_holdout(state: CoordinatorState, change: changes.SetHoldout) -> None:
     """`plan_change` reports the unknown IDs."""
     offers = [offer for offer in state.catalogue.limit_to_campaign().offers if offer.offer_id in change.offer_ids]
@@ -83,6 +99,8 @@ def _check_offer(offer: Offer, previous: Offer, segments: Sequence[str]) -> None
         raise InputError(
             f"offer_id {offer.offer_id!r}: outcome_window_s exceeds the limit of {MAX_OUTCOME_WINDOW_S:.0f}"
         )
+    if offer.value < min(MIN_OFFER_VALUE, previous.value):
+        raise InputError(f"offer_id {offer.offer_id!r}: value must be at least {MIN_OFFER_VALUE:g}")
     if segments and (unknown := sorted(set(offer.segments).difference(segments, previous.segments))):
         raise InputError(
             f"offer_id {offer.offer_id!r}: no store is in the segment {unknown[0]!r}; there are {sorted(segments)}"

@@ -81,9 +81,9 @@ def _list_stripes(change: Change) -> Iterable[int]:
             return _hash_ids(change.store_ids, _STORE_STRIPES)
         case changes.RotateStoreTokens():
             return _hash_ids(change.token_hashes, _STORE_STRIPES)
-        case changes.RevokePreviousTokens():
+        case changes.RevokePreviousTokens() | changes.SetDefaultBudget():
             return _STORE_STRIPES
-        case changes.SetCampaign():
+        case changes.SetCampaign() | changes.SetTime():
             return [_CAMPAIGN_STRIPE]
         case changes.SetHoldout():
             return [_HOLDOUT_STRIPE]

@@ -6,8 +6,10 @@ from typing import Annotated, NamedTuple
 import msgspec
 from msgspec import Meta
 
+from fedbandit.coordinator.state.accounts import Budget, IncrementLimit
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_STORE_COUNT, Count, Digest, Identifier, OfferValue, Seconds
+from fedbandit.protocol.own_budget import RenewalMilliseconds
 from fedbandit.protocol.store_config import HexKey
 
 
@@ -18,7 +20,7 @@ class Enrolment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     """None keeps the token of an enrolled store."""
     period_limit: Count | None
     """The budget in nanoepsilon, for the campaign or for each period. None keeps the budget and its renewal."""
-    renewal_ms: Annotated[int, Meta(ge=1, le=2**53)] | None = None
+    renewal_ms: RenewalMilliseconds | None = None
 
 
 class OperatorChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -60,7 +62,13 @@ class SetBudgets(OperatorChange, frozen=True, tag="set_budgets"):
     """In nanoepsilon."""
     renewal_ms: Count | None = None
     """0 ends renewal."""
-    max_increment_count: Annotated[int, Meta(ge=1, le=2**31 - 1)] | None = None
+    max_increment_count: IncrementLimit | None = None
+
+
+class SetDefaultBudget(OperatorChange, frozen=True, tag="set_default_budget"):
+    """Sets the budget of the stores that are enrolled from now on."""
+
+    budget: Budget
 
 
 class UpsertOffers(OperatorChange, frozen=True, tag="upsert_offers", omit_defaults=True):
@@ -120,6 +128,12 @@ class SetAggregator(OperatorChange, frozen=True, tag="set_aggregator"):
     """Required once a store has uploaded a masked increment."""
 
 
+class SetTime(OperatorChange, frozen=True, tag="set_time"):
+    """Steps logged time either way. A replica accepts it only if its own clock is within a minute of `time_s`."""
+
+    time_s: Seconds
+
+
 Change = (
     UpsertStores
     | SetStoreToken
@@ -135,6 +149,8 @@ Change = (
     | SetAdminToken
     | ConfirmNewStores
     | SetAggregator
+    | SetDefaultBudget
+    | SetTime
 )
 
 

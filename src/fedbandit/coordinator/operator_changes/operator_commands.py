@@ -17,9 +17,11 @@ from fedbandit.coordinator.operator_changes.changes import (
     compute_change_digest,
 )
 from fedbandit.coordinator.restore.late_settings import record_writes
-from fedbandit.coordinator.state.accounts import Account, AccountRecovery
+from fedbandit.coordinator.state.accounts import Account, AccountRecovery, Budget
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
+from fedbandit.coordinator.state.time_correction import plan_campaign_start, write_time
 from fedbandit.protocol.catalogue import Catalogue, Offer, SegmentLimit
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
@@ -42,6 +44,8 @@ class Plan:
     admin_token_hash: bytes | None = None
     holdout_offer_ids: tuple[str, ...] | None = None
     aggregator_keys: tuple[str, ...] | None = None
+    default_budget: Budget | None = None
+    logged_time: LoggedTime | None = None
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, limits_empty_segments: bool) -> None:
@@ -112,6 +116,10 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         state.admin_token_hash = plan.admin_token_hash
     if plan.aggregator_keys is not None:
         state.aggregation.set_aggregator_keys(plan.aggregator_keys)
+    if plan.default_budget is not None:
+        state.default_budget = plan.default_budget
+    if plan.logged_time is not None:
+        write_time(state, plan.logged_time)
     state.settings_revision += 1
 
 
@@ -207,6 +215,12 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             )
         case changes.SetAggregator():
             return _plan_aggregator(state, change)
+        case changes.SetDefaultBudget():
+            return Plan(_count_changes([(state.default_budget, change.budget)]), default_budget=change.budget)
+        case changes.SetTime():
+            logged_time = state.logged_time.apply_correction(to_milliseconds(change.time_s))
+            catalogue = plan_campaign_start(state, logged_time.time_ms)
+            return Plan(ChangeSummary(updated_count=1), catalogue=catalogue, logged_time=logged_time)
         case _:
             assert_never(change)
 
@@ -243,6 +257,7 @@ def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int) -
         enrolment.period_limit,
         enrolment.renewal_ms,
         state.count_renewals(enrolment.renewal_ms),
+        max_increment_count=(state.default_budget or Budget(0)).max_increment_count,
         recovery=AccountRecovery() if state.may_lack_stores else None,
     )
 

@@ -61,6 +61,9 @@ def capture_settings(state: CoordinatorState) -> Settings:
         contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in state.contacts.items()},
         past_segment_limits=state.past_segment_limits.copy(),
         contiguous_counts={} if state.recovery is None else state.recovery.contiguous_counts,
+        default_budget=state.default_budget,
+        time_correction_number=state.logged_time.correction_number,
+        created_ms=state.created_ms,
     )
 
 
@@ -182,8 +185,9 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
         has_other_holdout |= account.is_holdout != source.is_holdout
         accounts.append(replace(account, **fields))
     holdout_offer_ids = settings.holdout_offer_ids if has_other_holdout else None
+    keys = settings.aggregator_keys or None
     write_plan(
-        state, Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, settings.aggregator_keys or None)
+        state, Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, keys, settings.default_budget)
     )
 
 

@@ -86,6 +86,7 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
         catalogue=replace(select_copy("campaign").catalogue, offers=offers[:MAX_OFFER_COUNT]),
         accounts=[replace(account, is_holdout=account.store_id in holdout_ids) for account in _merge_accounts(copies)],
         holdout_offer_ids=holdout.holdout_offer_ids,
+        default_budget=select_copy("default_budget").default_budget,
         aggregator_keys=select_copy("aggregator").aggregator_keys,
     )
 
@@ -202,5 +203,9 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
             yield "admin_token", [_CHAIN_ID]
         case changes.SetAggregator():
             yield "aggregator", [_CHAIN_ID]
+        case changes.SetDefaultBudget():
+            yield "default_budget", [_CHAIN_ID]
+        case changes.SetTime():
+            pass  # Logged time is no setting.
         case _:
             assert_never(change)

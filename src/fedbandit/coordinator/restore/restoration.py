@@ -14,14 +14,15 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
-from fedbandit.coordinator.operator_changes.operator_commands import apply_change, record_outcome
+from fedbandit.coordinator.operator_changes.operator_commands import Plan, apply_change, record_outcome, write_plan
 from fedbandit.coordinator.restore.change_record import ChangeRecord
 from fedbandit.coordinator.restore.epochs import merge_settings, record_reporter
 from fedbandit.coordinator.restore.late_settings import record_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Recovery
 from fedbandit.coordinator.state.genesis import start_epoch
-from fedbandit.coordinator.state.logged_time import LoggedTime
+from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
+from fedbandit.coordinator.state.time_correction import plan_campaign_start
 from fedbandit.protocol.errors import InputError
 
 MAX_EPOCH_STEP = 1_000
@@ -61,6 +62,7 @@ def restore_state(
     if unix_time_s < known_epoch - MAX_EPOCH_STEP:  # The clock cannot tell two restores from the same sources apart.
         known_epoch += secrets.randbelow(MAX_EPOCH_STEP)
     recovery = start_epoch(state, unix_time_s=max(unix_time_s, known_epoch + 1))
+    _repeat_time_correction(state, sources)
     for settings in sources.settings:
         merge_settings(state, recovery, settings)
     last_change, change_counts = max(recovery.change_counts.items()), recovery.change_counts
@@ -104,6 +106,20 @@ def _select_applied_records(sources: RestoreSources, last_change: tuple[int, int
     return list(records.values())
 
 
+def _repeat_time_correction(state: CoordinatorState, sources: RestoreSources) -> None:
+    """Step back a state from before the last correction. The replicas' clocks repeat a step forward."""
+    corrections = [(each.time_correction_number, each.time_ms) for each in sources.settings]
+    for record in sources.records:
+        if record.is_confirmed and isinstance(record.change, changes.SetTime):
+            corrections.append((int(record.change.time_s), to_milliseconds(record.change.time_s)))
+    number, time_ms = max(corrections, default=(0, 0))
+    if number > state.logged_time.correction_number:
+        logged_time = LoggedTime(min(time_ms, state.time_ms), correction_number=number)
+        catalogue = plan_campaign_start(state, logged_time.time_ms)
+        write_plan(state, Plan(changes.ChangeSummary(), catalogue=catalogue, logged_time=logged_time))
+        state.created_ms = min([state.created_ms, *filter(None, (each.created_ms for each in sources.settings))])
+
+
 def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRecord, report: RestoreReport) -> None:
     (epoch, number), change, logged_time = record.position, record.change, state.logged_time
     report.missing_change_count += max(0, number - state.change_count - 1)
@@ -114,7 +130,8 @@ def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRe
     if isinstance(change, changes.UpdateOffers | changes.RetireOffers) and changes.is_recall(change):
         record_writes(state, change, state.catalogue, record.position)  # A late copy can add the unknown offers.
     try:
-        if not (is_replaced_token or isinstance(change, ConfirmNewStores)):  # That was true only of an earlier restore.
+        # A confirmation was true only of an earlier restore, and a correction of the time is repeated first.
+        if not (is_replaced_token or isinstance(change, ConfirmNewStores | changes.SetTime)):
             previous_catalogue, known_change = state.catalogue, _omit_unknown_ids(state, change)
             summary = apply_change(state, known_change, record.command_id is not None)
             record_writes(state, known_change, previous_catalogue, record.position)

@@ -3,7 +3,7 @@
 import msgspec
 
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
-from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.accounts import Account, Budget
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -40,6 +40,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """The `first_time_ms`, `time_ms` and `client_version` of each `Contact`."""
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
     contiguous_counts: dict[int, int] = {}
+    default_budget: Budget | None = None
+    time_correction_number: int = 0
+    created_ms: int | None = None
 
     @property
     def last_change(self) -> ChangePosition:

@@ -1,0 +1,66 @@
+"""Stores reach the replicas through a load balancer that has its own address."""
+
+import contextlib
+import select
+import socket
+import socketserver
+import threading
+
+from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.replication.certificates import read_bundle
+from tests.admin.harness import Chain, run_chain, upload_increments, wait_for_sync
+
+PUBLIC_HOST = "127.0.0.2"
+
+
+@contextlib.contextmanager
+def run_load_balancer(backend_port):
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", backend_port)) as backend:
+                while data := (source := select.select([self.request, backend], [], [])[0][0]).recv(65_536):
+                    (backend if source is self.request else self.request).sendall(data)
+
+    with socketserver.ThreadingTCPServer((PUBLIC_HOST, 0), Relay) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"https://{PUBLIC_HOST}:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+def read_urls(chain, store_id):
+    return load_toml(chain.get_store_path(store_id), StoreConfig).replica_urls
+
+
+def test_store_connects_through_a_public_name_and_keeps_its_url(tmp_path):
+    with run_chain(tmp_path) as chain, run_load_balancer(chain.cluster.configs[0].port) as url:
+        assert "set-public-names" in chain.run_command("stores", "write-configs", "--url", url, exit_code=1)
+        chain.run_command("certificates", "set-public-names", PUBLIC_HOST)
+        chain.run_command("stores", "write-configs", "--url", f"https://{PUBLIC_HOST}:99999", exit_code=1)
+        chain.run_command("stores", "write-configs", "001", "--url", url)
+        with chain.open_store("001") as store:
+            wait_for_sync(store, lambda status: "CERTIFICATE_VERIFY_FAILED" in (status.last_error or ""))
+
+        chain.run_command("certificates", "renew")
+        chain.restart_replicas([0])
+        chain.run_command("stores", "write-configs")
+        chain.run_command("stores", "rotate-token", "001")
+        assert (read_urls(chain, "001"), read_urls(chain, "002")) == ((url,), chain.admin.config.replica_urls)
+        with chain.open_store("001") as store:
+            upload_increments(store)
+
+        assert f"through {PUBLIC_HOST}" in chain.run_command("certificates", "set-public-names")
+        chain.run_command("stores", "write-configs")
+        assert read_urls(chain, "001") == chain.admin.config.replica_urls
+
+
+def test_every_replica_gets_the_public_names_of_init_but_no_peer_certificate_does(tmp_path):
+    chain, directory = Chain(tmp_path / "other", 1), tmp_path / "chain"
+    chain.run_command("init", directory, "--public-name", "LB.example.com")
+    chain.run_command("replicas", "add", "--host", "127.0.0.1", "--host", "127.0.0.1", "--config", directory)
+    for file_name, expected in [("server.crt", True), ("peer.crt", False)]:
+        certificates = [read_bundle(path)[0].tbs_certificate_bytes for path in directory.glob(f"*/{file_name}")]
+        assert [b"lb.example.com" in each for each in certificates] == [expected] * 5
