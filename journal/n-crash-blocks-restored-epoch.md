@@ -18,7 +18,7 @@ Stop all replicas, and repeat the restore or the forced start on the same host. 
 forced starts, and one restore on another host, with 2 or 3 increments each) kept the totals and the settings. In two of them the stores
 were stopped, so no resend could hide a loss. A forced start on another founder refuses with "holds no log".
 
-**Fix:** None. Two designs were considered and not built:
+**Fix:** `status` names the remedy if every replica answers and no WAL has an entry above term 1. The rule is unchanged. Two designs were considered and not built:
 
 - Start the genesis again while no WAL has an entry of an elected leader. The marker would have to outlive the WAL's
   creation, and the founders would delete WALs that can hold votes.
@@ -28,7 +28,7 @@ were stopped, so no resend could hide a loss. A forced start on another founder 
 Both change the rule that keeps an epoch from beginning twice. `models/forced_start.pml` creates the WALs and the first
 commit in one step, so `make model-check` covers neither.
 
-**Test:** `test_forced_genesis_starts_after_a_crash_during_its_first_start` (expected to fail), and
+**Test:** `test_replicas_name_the_remedy_after_a_crash_during_the_first_start_of_a_forced_genesis`, and
 `test_forced_start_keeps_the_genesis_after_a_crash_during_its_first_start` for the remedy.
 
 **Cost:** The outage lasts until the operator repeats the command.

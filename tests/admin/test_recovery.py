@@ -1,6 +1,7 @@
 """Backup, restore and the forced start, on real replicas with real store clients."""
 
 import contextlib
+import ctypes
 import re
 import shutil
 import sqlite3
@@ -9,9 +10,11 @@ from unittest import mock
 
 import pytest
 
-from fedbandit.admin import recovery
+from fedbandit.admin import log_replay, recovery
+from fedbandit.coordinator.operator_changes import operator_commands
 from fedbandit.coordinator.operator_changes.changes import SetStoreToken, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.errors import ProtocolError
 from tests.admin.harness import (
     Chain,
     list_ledgers,
@@ -285,3 +288,40 @@ def test_restore_does_not_replace_a_copy_of_the_settings_that_it_cannot_read(tmp
         with fail_reads(settings_path):
             assert "Permission denied" in restore_after_loss(chain, backup_path, ["data"])
         assert chain.admin.get_catalogue().offers[0].is_paused
+
+
+def raise_error(error):
+    raise error
+
+
+@pytest.mark.parametrize(
+    ("fail", "cause", "is_forced_start_refused"),
+    [
+        (lambda: ctypes.string_at(0), "crashed (Segmentation fault)", False),
+        (lambda: re.match("(a+)+b", "a" * 100), "made no progress for 2 s", False),
+        (lambda: raise_error(MemoryError()), "raised MemoryError", False),
+        (lambda: raise_error(ProtocolError("unknown format")), "unknown format", True),
+    ],
+    ids=["crash", "hang", "exception", "refusal"],
+)
+def test_recovery_uses_the_log_up_to_an_entry_that_cannot_be_replayed(
+    tmp_path, monkeypatch, fail, cause, is_forced_start_refused
+):
+    def apply_change(state, change, *arguments, apply_original=operator_commands.apply_change):
+        return fail() if change == SetStoreToken("002", None) else apply_original(state, change, *arguments)
+
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        for store_id in ("003", "002"):
+            chain.admin.submit_change(SetStoreToken(store_id, None))
+        chain.cluster.stop_replica(0)
+        monkeypatch.setattr(log_replay, "STEP_TIMEOUT_S", 2.0)
+        monkeypatch.setattr(operator_commands, "apply_change", apply_change)
+        replica_path = shutil.copytree(chain.cluster.config_paths[0].parent, tmp_path / "copy") / "replica.toml"
+        arguments = ("replicas", "force-start", replica_path, "--changes", chain.write_file("empty", ""))
+        assert cause in chain.run_command(*arguments, exit_code=int(is_forced_start_refused))
+
+        chain.cluster.start_replica(0)
+        output = restore_after_loss(chain, backup_path, ["settings.*"])
+        assert re.search(rf"positions \d+ to \d+ of this replica's log are not used: .*{re.escape(cause)}", output)
+        assert [record.token_hash is None for record in chain.admin.get_stores()] == [False, False, True]

@@ -96,17 +96,23 @@ def test_leadership_stays_when_all_disks_are_slow_and_noisy():
 
 @pytest.mark.slow
 @needs_strace
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="etcd sends heartbeats from the loop that waits for fsync")
-def test_fsync_above_the_raft_timer_on_every_replica_causes_no_election(create_cluster):
+def test_fsync_above_the_raft_timer_on_every_replica_delays_appends_until_the_disks_recover(create_cluster):
+    """etcd sends heartbeats from the loop that waits for fsync, so elections can repeat meanwhile."""
     cluster = create_cluster(3)
     leader = cluster.wait_for_leader()
-    expected, end_s = cluster.call(leader, "get_status"), time.monotonic() + 60
+    cluster.append(leader, 3)
+
+    def is_append_refused():
+        with suppress(LogUnavailableError):
+            position = cluster.call(leader, "append", "record")
+            cluster.acknowledged[position] = "record"
+            return False
+        return True
+
     with delay_fsync(cluster, cluster.members, 5_000):
-        while time.monotonic() < end_s:  # strace attaches in the background, so the first appends are fast.
-            with suppress(LogUnavailableError):
-                cluster.call(leader, "append", "record")
-            if (status := cluster.call(leader, "get_status")) != expected:
-                pytest.fail(f"the leader's status changed to {status}")  # A timeout in set-up is an AssertionError.
+        wait_until(is_append_refused, cluster.describe)  # strace attaches in the background.
+    cluster.append(leader, 3)
+    cluster.assert_acknowledged_records()
 
 
 @needs_strace

@@ -55,17 +55,15 @@ def interrupted_cluster(request, tmp_path):
     shutil.rmtree(tmp_path)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a founder that has never started looks like one that lost its log")
-def test_forced_genesis_starts_after_a_crash_during_its_first_start(interrupted_cluster):
+def test_replicas_name_the_remedy_after_a_crash_during_the_first_start_of_a_forced_genesis(interrupted_cluster):
     cluster = interrupted_cluster
-
-    def get_final_status():
-        status = cluster.call("a", "get_status")
-        return (status["is_available"] or "voters with a log are required" in status["detail"]) and status
-
     cluster.start(*cluster.members)
-    status = retry_until(get_final_status, cluster.describe)
-    assert status["is_available"], status["detail"]
+    for name in cluster.members:
+        retry_until(
+            lambda name=name: "on the host where it last ran" in cluster.call(name, "get_status")["detail"],
+            cluster.describe,
+        )
+        assert not cluster.call(name, "get_status")["is_available"]
 
 
 def test_forced_start_keeps_the_genesis_after_a_crash_during_its_first_start(interrupted_cluster):

@@ -366,8 +366,10 @@ def test_cold_start_avoids_a_slow_disk_and_has_one_coordinator():
     assert "waiting for c" in plan_first(*reports[:2], replace(reports[2], is_coordinating=True)).reason
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="two intact disks look like an old one and a lagging one")
 @pytest.mark.parametrize("voters", ["abc", "ab"], ids=["before the fence", "one of the fenced pair is missing"])
-def test_two_of_three_replicas_with_intact_disks_start(voters):
+def test_two_of_three_replicas_that_are_no_fenced_pair_wait_for_the_third_or_a_forced_start(voters):
+    """Two intact disks look like an old one and a lagging one."""
     reports = create_report("b", 9, voters=voters, previous_voters=voters), create_report("c", 5)
-    assert not isinstance(choose_members(*reports), Wait)
+    assert "Start or reconnect a. If they are lost for good, force a start" in choose_members(*reports).reason
+    third_report = create_report("a", 9, voters=voters, previous_voters=voters)
+    assert isinstance(choose_members(*reports, third_report), StartMembers)

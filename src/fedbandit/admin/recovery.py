@@ -12,8 +12,8 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedbandit.admin.log_replay import replay_log
 from fedbandit.admin.operator_records import ChangeRecords
-from fedbandit.aggregator.machine import AggregatorMachine
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.restoration import RestoreReport, RestoreSources, restore_state
@@ -21,13 +21,10 @@ from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.restore.settings_mirror import read_settings_file, write_settings_file
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
-from fedbandit.coordinator.state.machine import CoordinatorMachine
-from fedbandit.protocol.errors import FedbanditError, InputError, ProtocolError
+from fedbandit.protocol.errors import FedbanditError, InputError
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
-from fedbandit.replication.log import Snapshot
-from fedbandit.replication.state_machine import ReplicatedState
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import hash_token
 
@@ -69,42 +66,30 @@ def restore_backup(
     if cluster_id != config.replication.cluster_id:
         raise InputError(f"{backup_path} is of cluster {cluster_id!r}, not of {config.replication.cluster_id!r}")
     _check_hosts(config, options)
-    state, copies, warnings = decode_state(snapshot_state), [], []
+    state, copies, warnings = decode_state(snapshot_state), [], list[str]()
     if _get_data_directory(config).list_log_paths():
         try:
-            copies.append(capture_settings(_read_own_state(config)))
-        except FedbanditError as error:
+            own_state, warnings = _replay_own_log(config, is_strict=False)
+            copies.append(capture_settings(own_state))
+        except (FedbanditError, OSError) as error:
             warnings.append(f"the settings in this replica's log are not used: {error}")
     return _start_epoch(config, state, changes, options, copies, warnings)
 
 
 def force_start(config: ReplicaConfig, changes: ChangeRecords, options: RecoveryOptions = DEFAULT_OPTIONS) -> Recovery:
     _check_hosts(config, options)
-    return _start_epoch(config, _read_own_state(config), changes, options, [], [])
+    state, warnings = _replay_own_log(config, is_strict=True)
+    return _start_epoch(config, state, changes, options, [], warnings)
 
 
 def _get_data_directory(config: ReplicaConfig) -> DataDirectory:
     return DataDirectory(Path(config.replication.data_directory))
 
 
-def _read_own_state(config: ReplicaConfig) -> CoordinatorState:
-    replicated = ReplicatedState(CoordinatorMachine())
-    for item in asyncio.run(read_log_offline(config.replication)):
-        if isinstance(item, Snapshot):
-            _check_not_aggregator(config, item)
-            replicated.restore_snapshot(item)
-        else:
-            replicated.apply_entry(item)
-    return replicated.machine.state
-
-
-def _check_not_aggregator(config: ReplicaConfig, snapshot: Snapshot) -> None:
-    with contextlib.suppress(ProtocolError):
-        ReplicatedState(AggregatorMachine()).restore_snapshot(snapshot)
-        raise InputError(
-            f"{config.name} belongs to an aggregator, which has no forced start: on an outdated log, it could "
-            "answer twice for one increment; start a majority of its replicas"
-        )
+def _replay_own_log(config: ReplicaConfig, *, is_strict: bool) -> tuple[CoordinatorState, list[str]]:
+    """Return the state and the warnings."""
+    replay = replay_log(asyncio.run(read_log_offline(config.replication)), is_strict=is_strict)
+    return replay.state, [replay.warning] if replay.warning else []
 
 
 def _check_hosts(config: ReplicaConfig, options: RecoveryOptions) -> None:

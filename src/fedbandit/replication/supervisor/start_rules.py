@@ -194,6 +194,12 @@ def plan_cold_start(
     if needs_repair and (copy := _plan_copy(voters, states, holder_names, raised_terms)):
         return copy
     if len(usable_names) < quorum_size:
+        if is_complete and _is_interrupted_first_start(local, states):
+            return Wait(
+                f"no quorum: only {_format_names(states)} began the log of epoch {local.epoch}, and no log has a "
+                "record. Stop every replica, and repeat `fedbandit backup restore` or `fedbandit replicas force-start` "
+                "on the host where it last ran"
+            )
         return Wait(
             f"no quorum: {quorum_size} voters with a log are required, but only {_format_names(usable_names)} qualify. "
             f"Reconnect or repair {_format_names(local.member_names - set(usable_names))}. {FORCE_ADVICE}"
@@ -207,6 +213,11 @@ def plan_cold_start(
     if choices[names]:
         return CopyEntries(holder_names[0], choices[names], raised_terms)
     return StartMembers(names, raised_terms)
+
+
+def _is_interrupted_first_start(local: Report, states: Mapping[str, RaftState]) -> bool:
+    """A founder's WAL begins with entries of term 1, and a leader's term is higher."""
+    return local.epoch > 1 and bool(states) and all(state.last_entry[0] <= 1 for state in states.values())
 
 
 def _plan_copy(
