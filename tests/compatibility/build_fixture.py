@@ -1,7 +1,7 @@
 """Builds release-VERSION.tar.xz: everything that a release stores, and what that release read back from it.
 
-Run it with the release's code, in a checkout of commit ce64bd3 (0.1.0) or fb9d3b9 (0.2.0) after `make install`,
-with etcd 3.4 and GNU tar:
+Run it with the release's code, in a checkout of commit ce64bd3 (0.1.0), fb9d3b9 (0.2.0) or da033c8 (0.3.0) after
+`make install`, with etcd 3.4 and GNU tar:
 
     PYTHONPATH=. .venv/bin/python THIS_FILE OUTPUT.tar.xz
 
@@ -9,8 +9,10 @@ The archive's keys and tokens protect nothing. Its certificates last a century, 
 """
 
 import asyncio
+import contextlib
 import importlib.metadata
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -23,11 +25,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from fedbandit.client.transport import HttpsTransport, TransportError
+from fedbandit.coordinator.changes import RetireOffers, UpsertOffers
 from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
 from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
 from fedbandit.coordinator.genesis import decode_state
 
 from fedbandit import StoreClient, TerminalClient
+from fedbandit.admin.client import AdminRefusedError
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.client import timeline
 from fedbandit.client.agent.server import AgentServer
@@ -46,6 +50,7 @@ from tests.client.harness import FixedPlanner
 from tests.waiting import wait_until
 
 IS_FIRST_RELEASE = importlib.metadata.version("fedbandit") == "0.1.0"
+HAS_SETTINGS_COPIES = importlib.metadata.version("fedbandit") >= "0.3.0"
 OFFERS = (
     *(Offer(offer_id, name=offer_id.title(), outcome_window_s=0.1) for offer_id in ("apple", "bread", "donut")),
     Offer("cheese", name="Käse", value=0.5, outcome_window_s=7 * 86_400),
@@ -120,12 +125,32 @@ def upload_increments(chain):
     wait_until(lambda: (chain.admin.get_status().estimates_time_s or 0) >= time_s)
 
 
-def stop_snapshots(cluster):
-    """Restart with the default interval, so that what follows stays in log records."""
+def restore_without_last_change(chain):
+    """Restore a backup that lacks a change of the API. Return the only copy of the settings that has the change."""
+    backup_path, configs = chain.directory / "first.backup", chain.cluster.configs
+    with chain.cluster:
+        upload_increments(chain)
+        chain.run_command("backup", "create", backup_path)
+        chain.admin.submit_change(UpsertOffers((Offer("late", name="Late", is_paused=True),)))
+        time.sleep(5)
+    late_copy = Path(configs[0].settings_path).read_bytes()
+    for config in configs:
+        Path(config.settings_path).unlink()
+    shutil.rmtree(configs[0].replication.data_directory)
+    changes_path = chain.directory / "changes.sqlite"
+    chain.run_command("backup", "restore", backup_path, chain.cluster.config_paths[0], "--changes", changes_path)
+    chain.cluster = LocalCluster(chain.cluster.config_paths)
+    return late_copy
+
+
+def stop_snapshots(cluster, late_copy=None):
+    """Restart with the default interval, so that what follows stays in log records, the report of `late_copy` too."""
     time.sleep(20)
     for index, path in enumerate(cluster.config_paths):
         cluster.stop_replica(index)
         path.write_text(path.read_text().replace(SNAPSHOT_SETTING, ""))
+        if late_copy and path == cluster.config_paths[-1]:
+            Path(cluster.configs[index].settings_path).write_bytes(late_copy)
         cluster.start_replica(index)
     cluster.wait_until_ready()
 
@@ -224,11 +249,25 @@ def check_log(cluster):
         assert snapshot.position > 0 and entries, config.name
 
 
+def check_commands(config):
+    _, *entries = asyncio.run(read_log_offline(config.replication))
+    content = b"".join(entry.record for entry in entries)
+    assert b"Late" in content and b"retire_offers" in content and b"unknown" in content
+
+
 def build_chain(directory, aggregator_cluster=None, **options):
     chain = Chain(directory, **options)
+    late_copy = restore_without_last_change(chain) if HAS_SETTINGS_COPIES else None
     with chain.cluster:
+        if late_copy:
+            wait_until(lambda: chain.admin.get_status().offer_count == len(OFFERS))
+            chain.run_command("stores", "confirm-new", "003")
         upload_increments(chain)
-        stop_snapshots(chain.cluster)
+        stop_snapshots(chain.cluster, late_copy)
+        if late_copy:
+            wait_until(lambda: chain.admin.get_status().offer_count == len(OFFERS) + 1)
+            with contextlib.suppress(AdminRefusedError):
+                chain.admin.submit_change(RetireOffers(("unknown",)))
         if aggregator_cluster:
             stop_snapshots(aggregator_cluster)
         expected = {"early": read_chain(chain, "early.backup")}
@@ -247,6 +286,8 @@ def build_chain(directory, aggregator_cluster=None, **options):
         expected["stores"] = {store_id: item | read_store(chain, store_id) for store_id, item in stores.items()}
         expected["time_s"] = time.time()
     check_log(chain.cluster)
+    if late_copy:
+        check_commands(chain.cluster.configs[0])
     (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
 
 

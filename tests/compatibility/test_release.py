@@ -1,4 +1,4 @@
-"""The current code opens, whole, everything that releases 0.1.0 and 0.2.0 stored."""
+"""The current code opens, whole, everything that releases 0.1.0, 0.2.0 and 0.3.0 stored."""
 
 import json
 import threading

@@ -1,6 +1,7 @@
-"""A log of release 0.2.0 replays to the state that the release reached, also where it holds refused commands."""
+"""A log of 0.2.0 or 0.3.0 replays to the state that its release reached, with restores and refused commands too."""
 
 import lzma
+from collections import defaultdict
 from pathlib import Path
 
 import msgspec
@@ -11,7 +12,22 @@ from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from tests.compatibility.state_description import describe_state
 
-EPOCHS = msgspec.msgpack.decode(lzma.decompress(Path(__file__).with_name("logs-0.2.0.msgpack.xz").read_bytes()))
+
+def load_logs(version):
+    return msgspec.msgpack.decode(lzma.decompress(Path(__file__).with_name(f"logs-{version}.msgpack.xz").read_bytes()))
+
+
+def group_logs():
+    """Return the logs by a name: their index for 0.2.0, and the test that wrote them for 0.3.0."""
+    groups = defaultdict(list)
+    for index, log in enumerate(load_logs("0.2.0")):
+        groups[f"0.2.0-{index}"].append(log | {"batches": [(*batch, 3) for batch in log["batches"]]})
+    for log in load_logs("0.3.0"):
+        groups[f"0.3.0-{log['name']}"].append(log)
+    return groups
+
+
+LOGS = group_logs()
 
 
 def is_struct(values):
@@ -29,14 +45,14 @@ def remove_new_fields(value, released):
     return value
 
 
-@pytest.mark.parametrize("index", range(len(EPOCHS)))
-def test_released_log_replays_to_the_released_state(index):
-    epoch = EPOCHS[index]
-    machine = CoordinatorMachine(decode_state(epoch["genesis"]))
-    for position, encoded_commands in epoch["batches"]:
-        machine.apply_batch(position, encoded_commands)
-        if position % 50 == 0:
-            machine = CoordinatorMachine(decode_state(encode_state(machine.state)))
-    actual = remove_new_fields(describe_state(machine.state, view_rows), epoch["state"])
-    for name, expected in epoch["state"].items():
-        assert actual[name] == expected, name
+@pytest.mark.parametrize("group_name", LOGS)
+def test_released_log_replays_to_the_released_state(group_name):
+    for log in LOGS[group_name]:
+        machine = CoordinatorMachine(decode_state(log["genesis"]))
+        for position, encoded_commands, format_version in log["batches"]:
+            machine.apply_batch(position, encoded_commands, format_version)
+            if position % 50 == 0:
+                machine = CoordinatorMachine(decode_state(encode_state(machine.state)))
+        actual = remove_new_fields(describe_state(machine.state, view_rows), log["state"])
+        for name, expected in log["state"].items():
+            assert actual[name] == expected, name
