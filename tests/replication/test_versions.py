@@ -7,10 +7,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.protocol.errors import ConfigurationError
-from fedbandit.replication.etcd.process import build_member_settings
 from fedbandit.replication.etcd.versions import EtcdVersion, read_etcd_version, validate_upgrade
 from fedbandit.replication.etcd.wal import read_raft_state
-from tests.replication.cluster import Deployment, write_etcd_wrapper
+from tests.replication.cluster import write_etcd_wrapper
 
 DOWNGRADE_ERROR = '{"level":"fatal","msg":"invalid downgrade; server version is lower than determined cluster version"}'
 
@@ -24,9 +23,9 @@ def parse_version(text):
 
 
 def test_only_supported_versions_are_accepted_and_a_replaced_executable_is_read_again(tmp_path):
-    for version in ("3.4.16", "3.5.3", "3.5.16", "3.6.0", "3.7.4"):
+    for version in ("3.4.16", "3.4.30", "3.5.16", "3.5.30"):
         assert str(read_etcd_version(write_version(tmp_path, version))) == version
-    for version in ("3.3.25", "3.4.15", "3.5.0", "3.5.2", "3.8.0", "4.0.0"):
+    for version in ("3.3.25", "3.4.15", "3.5.0", "3.5.2", "3.5.15", "3.6.0", "3.6.16", "3.7.4", "3.8.0", "4.0.0"):
         with pytest.raises(ConfigurationError, match=f"is etcd {version}; supported are"):
             read_etcd_version(write_version(tmp_path, version))
     with pytest.raises(ConfigurationError, match="prints no etcd version"):
@@ -44,23 +43,15 @@ def test_any_output_is_a_version_or_none(text):
     [
         ("3.4.23", "3.4.16", None),
         ("3.4.23", "3.5.16", None),
-        ("3.5.26", "3.6.0", None),
-        ("3.6.16", "3.7.4", None),
+        ("3.5.3", "3.5.16", None),
         ("3.5.16", "3.4.23", "install 3.5 again"),
-        ("3.4.23", "3.6.16", "first run 3.5 on"),
-        ("3.5.16", "3.6.16", "first run 3.5.26"),
+        ("3.6.10", "3.7.5", "restore a backup"),
+        ("3.6.16", "3.5.30", "restore a backup"),
     ],
 )
 def test_upgrade_path(previous, version, remedy):
     with pytest.raises(ConfigurationError, match=remedy) if remedy else nullcontext():
         validate_upgrade(parse_version(previous), parse_version(version))
-
-
-@pytest.mark.parametrize(("version", "prefix"), [("3.6.16", "ETCD_EXPERIMENTAL_PEER"), ("3.7.0", "ETCD_PEER")])
-def test_exactly_one_name_of_the_address_check_is_set(tmp_path, version, prefix):
-    configuration = Deployment(tmp_path, 3).get_configuration("a")
-    settings = build_member_settings(configuration, parse_version(version), 1, "127.0.0.1", None)
-    assert [name for name in settings if "_SAN_" in name] == [f"{prefix}_SKIP_CLIENT_SAN_VERIFICATION"]
 
 
 @pytest.mark.parametrize("is_version_recorded", [True, False])

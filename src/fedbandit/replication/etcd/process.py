@@ -11,7 +11,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, format_address
-from fedbandit.replication.etcd.versions import VERSION_ERROR_PATTERN, EtcdVersion, get_inherited_settings
+from fedbandit.replication.etcd.versions import VERSION_ERROR_PATTERN, get_inherited_settings
 from fedbandit.replication.processes import start_process
 
 logger = logging.getLogger(__name__)
@@ -62,18 +62,15 @@ def get_peer_listen_address(configuration: ReplicationConfiguration) -> tuple[st
 
 def build_member_settings(
     configuration: ReplicationConfiguration,
-    version: EtcdVersion,
     epoch: int,
     listen_ip: str,
     joined_peer_urls: Mapping[str, str] | None,
 ) -> dict[str, str]:
     """`joined_peer_urls` lists a running cluster that has just added this member. A member with data ignores it."""
     peer_urls = joined_peer_urls or {member.name: member.peer_url for member in configuration.members}
-    # etcd 3.6 knows both names of this setting, and exits if both are set.
-    experimental_prefix = "EXPERIMENTAL_" if version < EtcdVersion(3, 7) else ""
     return {
         # A peer is authenticated by its certificate, not by its source address, which NAT changes.
-        f"ETCD_{experimental_prefix}PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+        "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
         "ETCD_NAME": configuration.name,
         "ETCD_LISTEN_PEER_URLS": f"https://{format_address(listen_ip, get_peer_listen_address(configuration)[1])}",
         "ETCD_INITIAL_ADVERTISE_PEER_URLS": configuration.local_member.peer_url,

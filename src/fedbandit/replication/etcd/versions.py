@@ -3,6 +3,7 @@
 import functools
 import os
 import re
+import signal
 import subprocess
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -26,11 +27,9 @@ class EtcdVersion(NamedTuple):
         return cls(*map(int, match.groups())) if match else None
 
 
-SUPPORTED_RANGES = ((EtcdVersion(3, 4, 16), EtcdVersion(3, 5)), (EtcdVersion(3, 5, 3), EtcdVersion(3, 8)))
-"""Half-open. After a crash, 3.5.0 to 3.5.2 can skip committed entries (etcd issue 13766)."""
-SUPPORTED_VERSIONS_TEXT = "3.4.16 to 3.7, except 3.5.0 to 3.5.2"
-FIRST_UPGRADABLE_3_5 = EtcdVersion(3, 5, 26)
-"""It repairs the copy of the membership that 3.6 reads, which earlier versions leave stale (etcd issue 19557)."""
+SUPPORTED_RANGES = ((EtcdVersion(3, 4, 16), EtcdVersion(3, 5)), (EtcdVersion(3, 5, 16), EtcdVersion(3, 6)))
+"""Half-open. Each starts at the oldest version on which tests/replication has passed."""
+SUPPORTED_VERSIONS_TEXT = "3.4 from 3.4.16, and 3.5 from 3.5.16"
 
 VERSION_ERROR_PATTERN = re.compile("invalid downgrade|cannot be downgraded|too many learner member")
 """What etcd logs when it exits because another version wrote its data."""
@@ -52,14 +51,12 @@ def read_etcd_version(executable: Path) -> EtcdVersion:
 
 def validate_upgrade(previous: EtcdVersion | None, version: EtcdVersion) -> None:
     """Raise ConfigurationError unless `version` can open the data that `previous` wrote."""
-    if previous is None or version[:2] == previous[:2]:
+    if previous is None:
         return
-    if version < previous:
+    if previous >= SUPPORTED_RANGES[-1][1]:
+        remedy = "restore a backup (`fedbandit backup restore`)"
+    elif version[:2] < previous[:2]:
         remedy = f"install {previous.major}.{previous.minor} again"
-    elif previous[:2] == FIRST_UPGRADABLE_3_5[:2] and previous < FIRST_UPGRADABLE_3_5:
-        remedy = f"first run {FIRST_UPGRADABLE_3_5} or a later 3.5 on every replica"
-    elif version[:2] > (previous.major, previous.minor + 1):
-        remedy = f"first run {previous.major}.{previous.minor + 1} on every replica"
     else:
         return
     raise ConfigurationError(f"etcd {version} cannot open the log of etcd {previous}; {remedy}")
@@ -67,14 +64,20 @@ def validate_upgrade(previous: EtcdVersion | None, version: EtcdVersion) -> None
 
 @functools.cache
 def _run_version_command(executable: Path, file_signature: object) -> EtcdVersion:
-    # For a wrapper script: `timeout` also ends its children, and no server starts if it drops its arguments.
-    result = subprocess.run(
-        ["timeout", str(VERSION_TIMEOUT_S), executable, "--version"],
+    # For a wrapper script: a timeout also ends its children, and no server starts if it drops its arguments.
+    with subprocess.Popen(
+        [executable, "--version"],
         env={"PATH": os.pathsep.join(os.get_exec_path()), "ETCD_DATA_DIR": os.devnull, **get_inherited_settings()},
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
-    )
-    output = result.stdout.decode(errors="replace")
+        process_group=0,
+        errors="replace",
+    ) as process:
+        try:
+            output, _ = process.communicate(timeout=VERSION_TIMEOUT_S)
+        except subprocess.TimeoutExpired as error:
+            os.killpg(process.pid, signal.SIGKILL)
+            raise ConfigurationError(f"`{executable} --version` did not end in {VERSION_TIMEOUT_S} s") from error
     if version := EtcdVersion.parse(output):
         return version
     raise ConfigurationError(f"`{executable} --version` prints no etcd version: {output[:200]!r}")

@@ -318,9 +318,7 @@ class LocalMember:
             await self._access_disk(self._prepare_disk, joined_peer_urls is not None)
             if new_ids:
                 await self._access_disk(wal.create_empty_wal, self.directory.etcd_directory, *new_ids)
-            settings = build_member_settings(
-                self.configuration, self._etcd_version, self.epoch, self._listen_ip, joined_peer_urls
-            )
+            settings = build_member_settings(self.configuration, self.epoch, self._listen_ip, joined_peer_urls)
             with self._monitor_disk():
                 self._process = EtcdProcess(
                     self._executable, self.directory.etcd_directory, self.directory.socket_directory, settings
