@@ -2,7 +2,6 @@
 
 import ipaddress
 import os
-import resource
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 from fedbandit.protocol.aggregation import AggregatorConnection
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
+from fedbandit.protocol.host_tuning import raise_file_limit
 from fedbandit.protocol.limits import MAX_STORE_COUNT, Seconds
 from fedbandit.replication.configuration import Port, ReplicationConfiguration, format_address
 from fedbandit.replication.group_commit import GroupCommit
@@ -88,7 +88,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
     def get_max_held_count(self) -> int:
         """Return how many downloads the replica holds at most, so that its workers have descriptors for uploads."""
-        _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        file_limit = raise_file_limit()
         connection_limit = file_limit // self.listener.descriptors_per_connection
         return int(self.get_worker_count() * min(connection_limit, MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE)
 

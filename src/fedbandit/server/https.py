@@ -25,6 +25,7 @@ from granian.http import HTTP1Settings
 from granian.rsgi import HTTPProtocol, Scope
 
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.host_tuning import ignore_refusal, raise_file_limit
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 from fedbandit.server import tls_relay
@@ -89,13 +90,9 @@ async def wait_for_listener(listener: Listener) -> None:
     check_listener(listener)
 
 
-def raise_file_limit() -> int:
-    """Raise the limit on open files to the hard limit, and return it."""
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+def _preallocate_descriptors(file_limit: int) -> None:
     # With threads running, each growth of the descriptor table stalls the process for an RCU grace period.
     os.close(os.dup2(sys.stderr.fileno(), min(file_limit, MAX_PREALLOCATED_DESCRIPTOR_COUNT) - 1))
-    return file_limit
 
 
 def get_body_length(scope: Scope) -> int | None:
@@ -199,8 +196,10 @@ class _RequestQueue:
 async def serve_https(handle_request: RequestHandler, listener: Listener, core_load: CoreLoad) -> None:
     """Serve until the process exits. No connection is accepted while the core is overloaded."""
     file_limit = raise_file_limit()
+    _preallocate_descriptors(file_limit)
     if sys.platform == "linux":  # A woken thread then does not preempt the one that feeds it, so work is batched.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        with ignore_refusal("set the scheduling policy"):
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     reduce_garbage_collection()
     socket_holder = _granian.ListenerSpec(listener.address, listener.port, BACKLOG).build()
     listening_socket = socket.socket(fileno=os.dup(socket_holder.get_fd()))

@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 from fedbandit.protocol.codec import CONTENT_TYPE
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.host_tuning import ignore_refusal, lower_priority
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.channel import Channel
@@ -226,9 +227,10 @@ def _hash_basic_password(authorization: str) -> bytes:
 
 async def run_worker(connection: socket.socket, settings: IngressSettings) -> None:
     """Serve until the core closes `connection`."""
-    os.nice(NICENESS)
+    lower_priority(NICENESS)
     if len(cpus := sorted(os.sched_getaffinity(0))) > settings.worker_count:
-        os.sched_setaffinity(0, cpus[1:])  # The core then finds a CPU on which it waits for no worker.
+        with ignore_refusal("set the CPU affinity"):
+            os.sched_setaffinity(0, cpus[1:])  # The core then finds a CPU on which it waits for no worker.
     ingress = Ingress(pkgutil.resolve_name(settings.parsers_name), settings.worker_count)
     await ingress.channel.connect(connection)
     server = asyncio.create_task(serve_https(ingress.handle_request, settings.listener, ingress))

@@ -9,6 +9,8 @@ import sys
 import time
 from typing import Protocol
 
+from fedbandit.protocol.host_tuning import ignore_refusal
+
 BACKLOG = 1_024
 OVERLOAD_BACKLOG = 2
 MAX_BUSY_CONNECTION_COUNT = 900
@@ -69,7 +71,8 @@ def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> Non
     )
     program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in instructions))
     descriptor = struct.pack("HP", len(instructions), ctypes.addressof(program))
-    listening_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, descriptor)
+    with ignore_refusal("filter connection attempts"):
+        listening_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, descriptor)
 
 
 class CoreLoad(Protocol):

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.protocol.errors import FedbanditError
+from fedbandit.protocol.host_tuning import lower_priority
 from fedbandit.replication.processes import start_process
 from fedbandit.simulation.demo.campaign import Conditions
 from fedbandit.simulation.engine import Settings, summarize_regret
@@ -71,7 +72,7 @@ def simulate_comparator(workload: Workload, name: str, conditions: Conditions) -
 
 
 def print_outcomes(workload_path: Path, conditions: Conditions) -> None:
-    os.nice(NICENESS)
+    lower_priority(NICENESS)
     workload = load_workload(workload_path)
     outcomes = {name: simulate_comparator(workload, name, conditions) for name in COMPARATOR_NAMES}
     sys.stdout.buffer.write(msgspec.json.encode(outcomes))
