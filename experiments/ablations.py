@@ -2,7 +2,7 @@
 
     python -m experiments.ablations WORKLOAD.npz... [--parts cycles survey] [--seeds 0 1] [--processes 4]
 
-No other constant is tuned again. journal/ablations.md has the results.
+No other constant is tuned again. journal/design/ablations.md has the results.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""Regret with polling against regret with held downloads (journal/held-downloads.md).
+"""Regret with polling against regret with held downloads (journal/design/held-downloads.md).
 
 python -m experiments.download_modes WORKLOAD.npz... [--seeds N...] [--processes N]
 

@@ -3,7 +3,7 @@
     python -m experiments.pooled_probes WORKLOAD.npz [--epsilon 0.1]
 
 `spanning` bounds cohorts that cover all segments, which the protocol does not have: each segment keeps its own row,
-and the rows of one offer split one cohort's noise. journal/secure-aggregation.md has the results.
+and the rows of one offer split one cohort's noise. journal/design/secure-aggregation.md has the results.
 """
 
 import argparse

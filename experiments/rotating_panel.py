@@ -6,7 +6,7 @@ A panel store chooses runs with the store learner, from the view and its own noi
 The per-customer filter, the upload interval, latency and outages apply as in `federated`. A checkout that cannot
 contribute is served privately. Two of the product's protections are removed: the limit on a store's share of shared
 decisions, and the lottery's check of a row, because it cannot verify an offer that the store chose.
-journal/evidence-gathering.md has the results.
+journal/design/evidence-gathering.md has the results.
 """
 
 import functools

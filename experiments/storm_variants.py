@@ -1,4 +1,4 @@
-"""The storm benchmark against designs that the coordinator does not use (journal/storm-throughput.md).
+"""The storm benchmark against designs that the coordinator does not use (journal/design/storm-throughput.md).
 
 python -m experiments.storm_variants [--state-per-worker] [--round-interval S] [--read-duration S]
     [--election-timeout S] [OPTIONS]

@@ -3,73 +3,73 @@
 One file per design decision, with what was tried and what failed. Figures are those of the commit that each entry names;
 `docs/` has the current ones.
 
-The files named `k*`, `t*` and `n-*`, which are not listed here, each describe one bug or a few related ones: who found it, its symptom, cause, fix and test.
-`k` and a number is a known bug of the product, `t` and a number one of the tests, and `n-` one found later. Search for a number, such as `K76`, to find its file.
+`design/` has the decisions, which are listed below. Each file in `bugs/` describes one bug or a few related ones: who found it,
+its symptom, cause, fix and test. Search for a number, such as `K76`, to find its file.
 
 [Leads](open-leads.md) lists suspected bugs that nobody has reproduced.
 
 ## Learner
 
-- [One model and a per-customer budget](learner.md)
-- [Gathering evidence: value of information against a rotating panel](evidence-gathering.md)
-- [What each part of the learner gains by itself](ablations.md)
-- [Niches, outages, and an automatic tuning](niches-and-outages.md)
-- [The index and the decision path](index.md)
-- [Decision time](decision-time.md)
-- [The centralized learner and the engine](centralized.md)
-- [The comparators](comparators.md)
-- [Simulated customers](customer-model.md)
-- [The client against the simulator](client-conformance.md)
-- [Faulty stores](faulty-stores.md)
-- [Bounding the evidence table and the view](evidence-table.md)
-- [The simulator's CPU time](simulator-speed.md)
-- [Targets of 0.2.0, met and missed](targets.md)
+- [One model and a per-customer budget](design/learner.md)
+- [Gathering evidence: value of information against a rotating panel](design/evidence-gathering.md)
+- [What each part of the learner gains by itself](design/ablations.md)
+- [Niches, outages, and an automatic tuning](design/niches-and-outages.md)
+- [The index and the decision path](design/index.md)
+- [Decision time](design/decision-time.md)
+- [The centralized learner and the engine](design/centralized.md)
+- [The comparators](design/comparators.md)
+- [Simulated customers](design/customer-model.md)
+- [The client against the simulator](design/client-conformance.md)
+- [Faulty stores](design/faulty-stores.md)
+- [Bounding the evidence table and the view](design/evidence-table.md)
+- [The simulator's CPU time](design/simulator-speed.md)
+- [Targets of 0.2.0, met and missed](design/targets.md)
 
 ## The learner of 0.1.0
 
-- [Baseline](baseline.md)
-- [The chain's estimator](estimator.md)
-- [What stores share, and when](sharing.md)
-- [The launch, daily steps and rare downloads](launch.md)
-- [Shifts, new offers and the budget after the launch](shifts.md)
-- [Drift at the store](store-drift.md)
-- [Many segments, traffic, factors and zeros](store-structure.md)
-- [Never more than 5% above a store alone](never-worse.md)
-- [When the view is wrong for a store](wrong-views.md)
+- [Baseline](design/baseline.md)
+- [The chain's estimator](design/estimator.md)
+- [What stores share, and when](design/sharing.md)
+- [The launch, daily steps and rare downloads](design/launch.md)
+- [Shifts, new offers and the budget after the launch](design/shifts.md)
+- [Drift at the store](design/store-drift.md)
+- [Many segments, traffic, factors and zeros](design/store-structure.md)
+- [Never more than 5% above a store alone](design/never-worse.md)
+- [When the view is wrong for a store](design/wrong-views.md)
 
 ## Privacy
 
-- [The per-customer filter](customer-filter.md)
-- [Keeping outcomes out of everything that a store sends](client-non-interference.md)
-- [Noise mechanism](noise-mechanism.md)
-- [Timing channels](timing-channels.md)
-- [Secure aggregation](secure-aggregation.md)
-- [Independent privacy review](privacy-review.md)
+- [The per-customer filter](design/customer-filter.md)
+- [Keeping outcomes out of everything that a store sends](design/client-non-interference.md)
+- [Noise mechanism](design/noise-mechanism.md)
+- [Timing channels](design/timing-channels.md)
+- [Secure aggregation](design/secure-aggregation.md)
+- [Independent privacy review](design/privacy-review.md)
 
 ## Replication and serving
 
-- [The log in etcd](etcd-log.md)
-- [etcd's versions](etcd-versions.md)
-- [Start rules](start-rules.md)
-- [Fencing: a second fault with three replicas](fencing.md)
-- [Slow disks, failover and restart time](slow-disks.md)
-- [Group commit and exactly-once application](group-commit.md)
-- [Logged time](logged-time.md)
-- [Held downloads](held-downloads.md)
-- [Hedged requests](hedged-requests.md)
-- [The storm benchmark, and the first bottleneck that it found](storm-benchmark.md)
-- [Storm throughput](storm-throughput.md)
-- [Fast restores and bounded state](restores.md)
-- [Fault testing](fault-testing.md)
+- [The log in etcd](design/etcd-log.md)
+- [etcd's versions](design/etcd-versions.md)
+- [Start rules](design/start-rules.md)
+- [Fencing: a second fault with three replicas](design/fencing.md)
+- [Slow disks, failover and restart time](design/slow-disks.md)
+- [Group commit and exactly-once application](design/group-commit.md)
+- [Logged time](design/logged-time.md)
+- [Held downloads](design/held-downloads.md)
+- [Hedged requests](design/hedged-requests.md)
+- [The storm benchmark, and the first bottleneck that it found](design/storm-benchmark.md)
+- [Storm throughput](design/storm-throughput.md)
+- [Fast restores and bounded state](design/restores.md)
+- [Fault testing](design/fault-testing.md)
 
 ## Stores and operators
 
-- [A store's clock, disk, resolver and process](store-faults.md)
-- [The memory and CPU time of one store process](store-process-cost.md)
-- [Coupon codes, receipts and the light client](coupon-codes.md)
-- [Admin commands: crash safety, restores and the store path](admin-commands.md)
-- [Reading spreadsheets without guessing](csv-import.md)
-- [The dashboard's numbers](dashboard.md)
-- [Measuring regret with real store processes](demo-fleet.md)
-- [A first deployment from the docs alone](new-user-trial.md)
-- [Design review](design-review.md)
+- [A store's clock, disk, resolver and process](design/store-faults.md)
+- [The memory and CPU time of one store process](design/store-process-cost.md)
+- [Coupon codes, receipts and the light client](design/coupon-codes.md)
+- [Admin commands: crash safety, restores and the store path](design/admin-commands.md)
+- [Reading spreadsheets without guessing](design/csv-import.md)
+- [The dashboard's numbers](design/dashboard.md)
+- [Measuring regret with real store processes](design/demo-fleet.md)
+- [A first deployment from the docs alone](design/new-user-trial.md)
+- [Design review](design/design-review.md)

@@ -4,10 +4,10 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Replication
 
-- Never run: etcd 3.5 to 3.7, which neither Debian 12 nor conda-forge provided, and arm64.
+- Never run: arm64.
 - Once, with a paused leader and before a fix of the snapshots, only 32 uploads were acknowledged in 23 s.
 - 14 s after slow reads, a worker with `allow_slow_handshakes` had four more descriptors than at its start.
-- In 1 of 38 starts of three replicas, one refused connections, [probably after a port collision](k96-include-masked.md).
+- In 1 of 38 starts of three replicas, one refused connections, [probably after a port collision](bugs/k96-include-masked.md).
 - A leader whose estimator hangs may keep the leadership for about 1,200 s.
 - A failed tick drops its catalogue confirmations until the stores' next contacts.
 - A change of the epoch within the log may release no held download.
@@ -26,5 +26,5 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Estimates and reports
 
-- One run showed an ended offer at 36% for a pooled rate of 27.5%. [180 simulated runs](n-ended-offer-above-pooled-rate.md) did not.
+- One run showed an ended offer at 36% for a pooled rate of 27.5%. [180 simulated runs](bugs/n-ended-offer-above-pooled-rate.md) did not.
 - In `centralized`, the cycles' fit ignores the shocks' variance, and takes daily drift for cycles. The chain's estimator has the same line.

@@ -34,7 +34,7 @@
 ## Learning
 
 - `Rankings.build_segment_ranking` no longer swallows an error: it reads the logged summaries, decodes no model and has no handler.
-- An offer with one masked increment lacked an estimate because its store was alone in its slot. An unmasked one does too ([K96](k96-include-masked.md)).
+- An offer with one masked increment lacked an estimate because its store was alone in its slot. An unmasked one does too ([K96](bugs/k96-include-masked.md)).
 - A recovered offer did not reach 17% for a true 12%. In 18 simulated chains with dips of one to four days, no interval lay above the truth, and the highest rate was 14%.
 - A valuable offer that is never redeemed, with a 30-day window, does take almost all checkouts for three days. Until then it shows
   the same evidence as a best offer with a delay of three days, which gets as many. Its share then falls to a third, and to 0 on day 6.

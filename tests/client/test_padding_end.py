@@ -24,7 +24,7 @@ from tests.client.test_running_time import measure_request_gaps_s
 from tests.waiting import wait_until
 
 LINE_DURATION_S = 1.3e-6
-"""The CPU time of a refresh per executed line (journal/n-refresh-overruns-padding.md)."""
+"""The CPU time of a refresh per executed line (journal/bugs/n-refresh-overruns-padding.md)."""
 
 
 @pytest.mark.parametrize("timeout_s", [0.00005, 0.00505])

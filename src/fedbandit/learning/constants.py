@@ -1,6 +1,6 @@
 """The learner's tuned constants. Variances are those of log rates, and information is their inverse.
 
-They were tuned on random chains below 200 and on the other workloads' first seeds (journal/learner.md).
+They were tuned on random chains below 200 and on the other workloads' first seeds (journal/design/learner.md).
 """
 
 from typing import NamedTuple

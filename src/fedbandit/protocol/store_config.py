@@ -39,7 +39,7 @@ class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     """A lower bound on the time between two downloads. It delays a recall too."""
     download_mode: Literal["held", "polling"] = "held"
     """Polling keeps no connection open, which saves a replica memory, but takes up to ten minutes to learn of a recall
-    and more bytes. Use it where connections are charged by time (journal/held-downloads.md)."""
+    and more bytes. Use it where connections are charged by time (journal/design/held-downloads.md)."""
     privacy: PrivacyConfig
     catalogue: Catalogue
     """Used until the first view arrives."""

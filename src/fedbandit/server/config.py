@@ -41,7 +41,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """The number of ingress processes. Default: one less than the number of cores, at least 1 and at most 4."""
     allow_slow_handshakes: bool = False
     """Set it if a store's link has a round trip of 10 s or more. It is off because it multiplies the ingress's CPU time
-    and descriptors (journal/n-slow-link.md)."""
+    and descriptors (journal/bugs/n-slow-link.md)."""
     min_snapshot_interval_bytes: Annotated[int, Meta(ge=1)] = DEFAULT_SNAPSHOT_INTERVAL_BYTES
     """A snapshot replaces the log when the log exceeds both this size and the size of the last snapshot."""
     settings_path: str = "settings.backup"

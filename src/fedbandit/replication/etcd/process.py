@@ -24,7 +24,7 @@ TIMER_SLACK_NS = 1_000_000
 
 # Settings are passed in the environment, where etcd ignores those that its version does not know.
 _COMMON_SETTINGS = {
-    # More threads only spin between small writes (journal/etcd-log.md).
+    # More threads only spin between small writes (journal/design/etcd-log.md).
     "GOMAXPROCS": "2",
     "ETCD_LISTEN_CLIENT_URLS": f"unix://{SOCKET_NAME}",
     "ETCD_ADVERTISE_CLIENT_URLS": f"unix://{SOCKET_NAME}",

@@ -1,6 +1,6 @@
 """Keeps a forked process from allocating in the gaps between inherited objects, which copies a page for each gap.
 
-journal/store-process-cost.md has the gain.
+journal/design/store-process-cost.md has the gain.
 """
 
 import ctypes

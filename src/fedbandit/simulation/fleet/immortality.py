@@ -1,7 +1,7 @@
 """Stops forked processes from copying the pages of inherited objects just to count references (PEP 683).
 
 It needs CPython 3.12 or later, where the interpreter never writes the reference count of an immortal object.
-journal/store-process-cost.md has the gain.
+journal/design/store-process-cost.md has the gain.
 """
 
 import ctypes

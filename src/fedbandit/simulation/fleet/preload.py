@@ -3,7 +3,7 @@
 A child copies every page that it writes, and CPython writes reference counts and inline caches in the objects and the
 code that it uses. Most of a store's private memory is therefore pages that hold one used object each.
 `preload_store_code` runs a temporary store, which fills the lazy caches, and then copies the code that it ran to
-adjacent pages. journal/store-process-cost.md has the gain of each step.
+adjacent pages. journal/design/store-process-cost.md has the gain of each step.
 """
 
 import gc

@@ -1,4 +1,4 @@
-"""Checks before forking that a Linux machine can hold a fleet. The costs are measured in journal/demo-fleet.md."""
+"""Checks before forking that a Linux machine can hold a fleet. journal/design/demo-fleet.md has the costs."""
 
 import os
 import resource

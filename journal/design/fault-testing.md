@@ -438,7 +438,7 @@ instant to a store's first acknowledgement, with `--clock-scale 1`. Under distri
 
 The 4,000 stores ran `python -m tests.faults.remote load --storm-at` on three machines of 7 cores, against the replicas
 above. The 1,000 ran `python -m tests.faults --storms` on 8 shared cores, on commit `93a15a4`. The stores compete for
-those cores; [performance.md](../docs/performance.md) measures the coordinator alone, with a load generator.
+those cores; [performance.md](../../docs/performance.md) measures the coordinator alone, with a load generator.
 
 A masked increment in a cohort that does not fill waits for the deadline, which grows
 with the age of the offers. That is the 90 s, and why the distributed figures at 1,000 stores grow from one storm to the next.

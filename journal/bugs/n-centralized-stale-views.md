@@ -57,7 +57,7 @@ Setting the stores' `outage_rise_s` to 0 took it from 44.0 to 35.2, which expose
 
 1. **A small store variance is underestimated,** as 0.0006 for a true 0.0016, so stores explore too little. The scoring step
    starts at `MIN_STORE_VARIANCE`. Option A corrects the estimate, but fits four false factors in the first hours. The floor
-   prevents a divergence on long, large chains ([centralized.md](centralized.md)), where A was not tested.
+   prevents a divergence on long, large chains ([centralized.md](../design/centralized.md)), where A was not tested.
 2. **Monitoring costs more.** Where one offer is the best in every store, it is the largest part: `similar-stores` 1 at
    12,000 stores goes from 6.4 to 3.4 without it. It is also what finds an offer that rises.
 3. **The launch has more probes.** They cost 14.8 on `thin-traffic`, against 3.3 in 0.1.0. Option C costs chain 106 33%.

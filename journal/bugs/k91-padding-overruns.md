@@ -13,7 +13,7 @@ Two prototypes ran in that test's scenario, at 15 ms per row. The table has the 
 | Filler rows, up to 32 per commit | 0.48 s, equal | 0.49 and 1.31 s |
 | A padding of 0.9 s instead of 0.02 s | 0.9 s, equal | 0.9 and 1.8 s |
 
-Both would pass the test, and only move the threshold. Neither was kept. [Timing channels](timing-channels.md) has earlier attempts.
+Both would pass the test, and only move the threshold. Neither was kept. [Timing channels](../design/timing-channels.md) has earlier attempts.
 
 **Why no fix is complete.** An upload must follow the sync of its seal, and outcomes must reach the same disk within a second.
 Their number has no bound: one import has up to 2,000,000. So on a slow enough disk they delay the sync beyond any public deadline,
