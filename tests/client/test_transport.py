@@ -8,7 +8,6 @@ import subprocess
 import sys
 import threading
 import time
-import zlib
 from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler
 
@@ -135,17 +134,6 @@ def test_broken_reply_raises_transport_error(start_server, post, reply, expected
 
     with pytest.raises(TransportError, match=expected_error):
         post(f"https://127.0.0.1:{start_server(respond)}")
-
-
-@pytest.mark.parametrize(
-    "body",
-    [b"", b"plain", zlib.compress(b"reply")[:-1], zlib.compress(bytes(MAX_REPLY_BYTES + 1))],
-    ids=["empty", "uncompressed", "truncated", "too large"],
-)
-def test_broken_compressed_reply_raises_transport_error(start_server, post, body):
-    head = b"HTTP/1.1 200 X\r\nContent-Encoding: deflate\r\nContent-Length: %d\r\n\r\n" % len(body)
-    with pytest.raises(TransportError, match="compressed reply"):
-        post(f"https://127.0.0.1:{start_server(lambda handler: handler.wfile.write(head + body))}")
 
 
 def test_frozen_replica_times_out(post, frozen_url):

@@ -7,9 +7,13 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 
+import msgspec
+
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.messages import (
+    PATH_PREFIX,
+    PREVIOUS_PATH_PREFIX,
     RESEND_PATH,
     RESERVE_PATH,
     UPLOAD_PATH,
@@ -116,6 +120,7 @@ class History:
                     process = ProcessRecord(event)
                     self.processes.append(process)
                 case events.RequestSent():
+                    event = msgspec.structs.replace(event, path=event.path.replace(PREVIOUS_PATH_PREFIX, PATH_PREFIX))
                     request = decode_message(event.body, MESSAGE_TYPES[event.path][0])
                     exchanges[event.exchange_id] = Exchange(process.header, event, request)
                     process.exchanges.append(exchanges[event.exchange_id])

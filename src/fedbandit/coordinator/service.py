@@ -6,6 +6,7 @@ request that is authenticated and would change the state is written to the log; 
 
 import asyncio
 import functools
+import logging
 from collections import Counter
 from typing import Any
 
@@ -26,21 +27,26 @@ from fedbandit.coordinator.serving.store_api import (
     answer_request,
     check_request,
 )
+from fedbandit.coordinator.serving.witnesses import derive_witness_key, describe_rollback, find_rollback
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.coordinator.state.commands import ApplyChange, Merge
+from fedbandit.coordinator.state.commands import ApplyChange, Merge, ReportRollback
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.coordinator.state.uploads import authenticate_store
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import PENDING_HOLD_S
+from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.config import ReplicaConfig
-from fedbandit.server.http import HELD_RESPONSE, UNAVAILABLE, Respond, encode_refusal
+from fedbandit.server.http import HELD_RESPONSE, UNAVAILABLE, Respond, Response, encode_refusal
 from fedbandit.server.replica_status import ReplicaStatus, StatusReporter
 from fedbandit.server.routes import Routes
 
+logger = logging.getLogger(__name__)
+
 UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
+ROLLBACK_RETRY_AFTER_S = 5.0
 
 
 class Coordinator:
@@ -58,6 +64,7 @@ class Coordinator:
         self._status_reporter = StatusReporter(config)
         self._settings_mirror = SettingsMirror(group_commit, config)
         self._machine = group_commit.replicated.machine
+        self._witness_key = derive_witness_key(config.replication.cluster_id)
         self._held_uploads = HeldUploads(group_commit, clock.to_real_s(PENDING_HOLD_S))
         self.held_downloads = HeldDownloads(group_commit, self.handle_request, config.get_max_held_count())
         self._clock_reporter = ClockReporter(
@@ -71,10 +78,12 @@ class Coordinator:
 
     @property
     def is_ready(self) -> bool:
-        return self.group_commit.is_available and self._clock_reporter.is_time_current
+        is_current = self.group_commit.is_available and self._clock_reporter.is_time_current
+        return is_current and not describe_rollback(self._machine.state)
 
     def build_status(self) -> ReplicaStatus:
         status = self._status_reporter.build_status(self, self.state.version.epoch)
+        status = replace(status, detail=describe_rollback(self.state) or status.detail)
         is_replaying = self.config.aggregator is not None and self.state.is_replaying_batches
         return replace(status, settings_error=self._settings_mirror.error, is_replaying_batches=is_replaying)
 
@@ -105,16 +114,21 @@ class Coordinator:
 
     def handle_request(self, request: StoreRequest, respond: Respond) -> None:
         if not self.is_ready:
-            respond(UNAVAILABLE_RESPONSE)
+            respond(self._build_unavailable_response())
             return
-        is_write = type(check_request(self._machine.state, request)) is Account
+        # A command could hide the rollback that the witness shows, so it waits for a quorum read.
+        is_write = type(check_request(self._machine.state, request)) is Account and not self._find_rollback(request)
         callback = functools.partial(self._finish_request, request, respond)
         self.group_commit.enqueue(request.command if is_write else None, callback)
 
     def _finish_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
         command = request.command
-        if not is_confirmed:
-            respond(UNAVAILABLE_RESPONSE)
+        if not is_confirmed or describe_rollback(self._machine.state):
+            respond(self._build_unavailable_response())
+        elif evidence := self._find_rollback(request):
+            logger.error("the log was rolled back: %s", evidence)
+            report = ReportRollback(self._machine.state.version.epoch, evidence)
+            self.group_commit.enqueue(report, lambda _: respond(self._build_unavailable_response()))
         elif type(command) is Merge and command.envelope and self._held_uploads.can_hold(command.digest):
             respond(HELD_RESPONSE)
             self._held_uploads.hold_upload(command.digest, functools.partial(self._answer_request, request, respond))
@@ -123,18 +137,29 @@ class Coordinator:
         else:
             self._record_store_report(request)
 
+    def _find_rollback(self, request: StoreRequest) -> str | None:
+        if request.known is None or (witness := request.known.witness) is None:
+            return None
+        return find_rollback(self._machine.state, request.store_id, witness, self._witness_key)
+
+    def _build_unavailable_response(self) -> Response:
+        if self.group_commit.has_state and (message := describe_rollback(self._machine.state)):
+            return encode_refusal(Refusal(RefusalCode.UNAVAILABLE, message, ROLLBACK_RETRY_AFTER_S))
+        return UNAVAILABLE_RESPONSE
+
     def _record_store_report(self, request: StoreRequest) -> None:
         """A reply can be lost, so only the store's next request confirms the catalogue in it."""
         state, known = self._machine.state, request.known
         if known is not None and (account := authenticate_store(state, request.store_id, request.token_hash)):
-            tag = state.get_store_catalogue(account).tag
-            self._clock_reporter.catalogue_tags[account.store_id] = tag if known.catalogue_tag == tag else b""
+            is_current = known.catalogue_tag == store_api.get_catalogue(state, account, known).tag
+            tag = state.get_store_catalogue(account).tag if is_current else b""
+            self._clock_reporter.catalogue_tags[account.store_id] = tag
             if request.is_budget_exhausted is not None:
                 self._clock_reporter.exhaustion_flags[account.store_id] = request.is_budget_exhausted
 
     def _answer_request(self, request: StoreRequest, respond: Respond) -> None:
         state, store_id, version = self._machine.state, request.store_id, request.client_version
-        response = answer_request(state, request)
+        response = answer_request(state, request, self._witness_key)
         if response is None:  # The state had been stale when the request arrived.
             self.group_commit.enqueue(request.command, functools.partial(self._finish_request, request, respond))
             return

@@ -56,6 +56,11 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
             return replace(self, is_paused=True)
         return replace(self, start_s=start_s, end_s=None if end_s == math.inf else end_s)
 
+    def limit_serving(self, start_s: float, end_s: float | None, max_view_age_s: float | None) -> Self:
+        """Return the offer as active only where both its own limits and the given ones allow it."""
+        limits_s = [each for each in (self.max_view_age_s, max_view_age_s) if each is not None]
+        return replace(self.limit_period(start_s, end_s), max_view_age_s=min(limits_s, default=None))
+
 
 class SegmentLimit(NamedTuple):
     """The `segments` and the `outcome_window_s` that an offer had until `end_ms`."""

@@ -1,6 +1,7 @@
 """MessagePack for messages and TOML for configuration files, with errors that name the cause."""
 
 import functools
+import zlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -25,6 +26,17 @@ def decode_message(data: bytes | memoryview, message_type: type[T]) -> T:
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"invalid {message_type.__name__} message: {error}") from error
     return message
+
+
+def decompress_bytes(data: bytes, max_bytes: int) -> bytes:
+    decompressor = zlib.decompressobj()
+    try:
+        content = decompressor.decompress(data, max_bytes)
+    except zlib.error as error:
+        raise ProtocolError(f"invalid compressed data: {error}") from error
+    if not decompressor.eof:
+        raise ProtocolError(f"the compressed data is incomplete or exceeds {max_bytes} bytes")
+    return content
 
 
 def load_toml(path: Path, config_type: type[T]) -> T:

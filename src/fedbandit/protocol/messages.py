@@ -24,10 +24,13 @@ from fedbandit.protocol.limits import (
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 
-VIEW_PATH = "/v3/view"
-RESERVE_PATH = "/v3/reserve"
-UPLOAD_PATH = "/v3/upload"
-RESEND_PATH = "/v3/resend"
+VIEW_PATH = "/v4/view"
+RESERVE_PATH = "/v4/reserve"
+UPLOAD_PATH = "/v4/upload"
+RESEND_PATH = "/v4/resend"
+PATH_PREFIX = "/v4/"
+PREVIOUS_PATH_PREFIX = "/v3/"
+"""Of version 0.3.0. Its messages lack the appended fields, whose defaults say what it can decode."""
 
 PENDING_HOLD_S = 4.0
 """A replica may hold a masked upload this long for its cohort, which saves the store a second connection."""

@@ -1,6 +1,6 @@
 """A view: what the coordinator knows, for the stores of one segment.
 
-Invariant: a version and a store determine the view's bytes on every replica. `View.checksum` is the sum of the
+Invariant: a version and a store determine a complete view's bytes on every replica. `View.checksum` is the sum of the
 checksums of the increments that were merged at or before that version, in the store's segment and in those that it left
 after its first grant.
 """
@@ -9,14 +9,19 @@ import functools
 import hashlib
 import struct
 from collections.abc import Iterable
-from typing import NamedTuple
+from dataclasses import dataclass
+from typing import Annotated, NamedTuple
 
 import msgspec
 
 from fedbandit.protocol.codec import decode_message
-from fedbandit.protocol.limits import MAX_OFFER_COUNT, Count, Seconds, Tag
+from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_REPLY_BYTES, Count, Seconds, Tag
 
 CHECKSUM_MODULUS = 2**61 - 1
+SIGNATURE_BYTES = 12
+MIN_PART_BYTES = 1_000
+MAX_PART_BYTES = 32_000
+"""A recall waits for at most one part, which takes 4 s at 64 kbit/s."""
 
 TotalsRow = tuple[str, int, int, int, int]
 """An offer's ID, increment count, decision count, noised count and noised sum."""
@@ -38,26 +43,88 @@ class Checksum(NamedTuple):
         return Checksum(self.row_count + other.row_count, (self.fingerprint + other.fingerprint) % CHECKSUM_MODULUS)
 
 
+@dataclass(frozen=True, slots=True)
+class Section:
+    """An encoded part of a view, which is sent only to stores that do not hold its tag."""
+
+    encoded: bytes
+    tag: bytes
+
+    @classmethod
+    def from_bytes(cls, encoded: bytes) -> "Section":
+        return cls(encoded, compute_tag(encoded))
+
+
+class PatchPart(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A range of a patch of the catalogue, which is compressed with zlib."""
+
+    patch_tag: Tag
+    patch_bytes: Annotated[int, msgspec.Meta(ge=1, le=MAX_REPLY_BYTES)]
+    offset: Count
+    data: bytes
+
+
+class Witness(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The coordinator's signed statement of how far its log had come. It exposes a log that was rolled back."""
+
+    version: ViewVersion
+    change_count: Count
+    merged_count: Count
+    """Of this store's increments."""
+    signature: Annotated[bytes, msgspec.Meta(max_length=SIGNATURE_BYTES)]
+
+
 class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """`catalogue` and `estimates` are None if the request named their current tags."""
+    """A section is None if the request named its current tag. A later version may append fields that have defaults."""
 
     version: ViewVersion
     time_s: Seconds
     """The coordinator's logged time."""
     catalogue: bytes | None
-    """An encoded `Catalogue`."""
+    """An encoded `Catalogue`, for a store that takes no patch."""
     estimates: bytes | None
     """The model that `fedbandit.learning` encoded, or empty."""
     checksum: Checksum = Checksum()
     disputed_lag_s: Count = 0
     """If at most a bare majority of the replicas runs: how far `time_s` is behind their second slowest clock."""
+    time_correction_number: Count = 0
+    """Rises when the operator corrects logged time."""
+    witness: Witness | None = None
+    offer_state: bytes | None = None
+    """Compressed with zlib. It precedes a catalogue that takes more than a small reply."""
+    patch_part: PatchPart | None = None
+    lacks_catalogue: bool = False
+    """Whether the store lacks the catalogue of `version` even with `patch_part`."""
+    lacks_estimates: bool = False
+    """Likewise. A view that lacks a section only withholds offers."""
+
+    @property
+    def has_sections(self) -> bool:
+        return any(each is not None for each in (self.catalogue, self.estimates, self.offer_state, self.patch_part))
 
 
 class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The tags of the sections that a store already holds."""
+    """What a store holds, and what it can decode. The defaults are those of version 0.3.0, which sends two fields."""
 
     catalogue_tag: Tag = b""
     estimates_tag: Tag = b""
+    catalogue_format: Annotated[int, msgspec.Meta(ge=1)] = 1
+    model_format: Count = 6
+    served_epoch: Count | None = None
+    """The epoch that numbered the offers which the store serves. 0 if it is unknown, and None without offers."""
+    offer_state_tag: Tag = b""
+    """Of the offer state that it has applied to them since its last current catalogue."""
+    patch_tag: Tag = b""
+    patch_offset: Count = 0
+    """How many bytes of that patch it has."""
+    max_part_bytes: Annotated[int, msgspec.Meta(ge=MIN_PART_BYTES, le=MAX_PART_BYTES)] = MAX_PART_BYTES
+    """Bounds a reply's `patch_part`, together with its model."""
+    awaits_estimates: bool = False
+    """Whether its last reply lacked only the model. Frequent changes of the catalogue must not keep deferring that."""
+    time_correction_number: Count | None = None
+    """Of its view. None if it ignores corrections."""
+    witness: Witness | None = None
+    """Of the newest reply."""
 
 
 def compute_tag(encoded_section: bytes) -> bytes:

@@ -21,7 +21,7 @@ def check_offer_changes_are_durable(history: History) -> Iterator[str]:
         return {offer.offer_id: offer.value for offer in decode_message(catalogue, Catalogue).offers}
 
     for exchange, view in complete_views(history) if changes_by_offer else []:
-        for offer_id, changes in changes_by_offer.items():
+        for offer_id, changes in () if "catalogue" in view.lacking_sections else changes_by_offer.items():
             value = decode_values(view.catalogue).get(offer_id)
             # The changed offers are not in the first catalogue, which the value None stands for.
             if value not in (

@@ -1,10 +1,13 @@
 """P2: what a view means, and the order in which a client sees views."""
 
 import itertools
+import zlib
+from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, fields
 
 from fedbandit.protocol.messages import UploadReply, ViewReply
+from fedbandit.protocol.patches import apply_patch
 from fedbandit.protocol.view import Checksum, ViewVersion, compute_tag
 from tests.faults.history import Exchange, History, group_by
 
@@ -19,28 +22,34 @@ class CompleteView:
     time_s: float
     catalogue: bytes | None
     estimates: bytes | None
-    checksum: Checksum | None
-    """None for a store of 0.1.0 at an upgraded replica, which also sends it no model."""
-    is_model_known: bool
-    """False for such a store, and if the request deferred the model. `estimates` then says nothing."""
+    checksum: Checksum
     disputed_lag_s: int
+    lacking_sections: frozenset[str]
+    """The names of the fields that the reply has deferred, and that therefore say nothing."""
 
 
 def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
     exchanges = history.get_exchanges(ViewReply | UploadReply)
     views = [exchange.reply.view for exchange in exchanges]
     sections = {section for view in views for section in (view.catalogue, view.estimates) if section is not None}
-    sections_by_tag = {compute_tag(section): section for section in sections}
+    sections_by_tag, patches = {compute_tag(section): section for section in sections}, defaultdict(bytearray)
     for exchange, view in zip(exchanges, views, strict=True):
-        known, hold = exchange.request.known, getattr(exchange.request, "hold", None)
+        known = exchange.request.known
         catalogue = sections_by_tag.get(known.catalogue_tag) if view.catalogue is None else view.catalogue
+        if part := view.patch_part:
+            patches[part.patch_tag][part.offset : part.offset + len(part.data)] = part.data
+            if part.offset + len(part.data) == part.patch_bytes:
+                catalogue = apply_patch(catalogue or b"", zlib.decompress(patches[part.patch_tag]))
+                sections_by_tag[compute_tag(catalogue)] = catalogue
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
-        is_deferred = hold and hold.estimates_delay_s > hold.timeout_s and view.catalogue is view.estimates is None
-        is_model_known = not is_deferred
-        yield (
-            exchange,
-            CompleteView(view.time_s, catalogue, estimates, view.checksum, is_model_known, view.disputed_lag_s),
-        )
+        has_precursor, hold = bool(part or view.offer_state), getattr(exchange.request, "hold", None)
+        is_deferred = hold and hold.estimates_delay_s > hold.timeout_s and not view.has_sections
+        is_lacking = {
+            "catalogue": has_precursor and view.lacks_catalogue,
+            "estimates": is_deferred or (has_precursor and view.lacks_estimates),
+        }
+        lacking = frozenset(filter(is_lacking.get, is_lacking))
+        yield exchange, CompleteView(view.time_s, catalogue, estimates, view.checksum, view.disputed_lag_s, lacking)
 
 
 def check_view_versions_never_decrease(history: History) -> Iterator[str]:
@@ -99,13 +108,10 @@ def check_one_version_has_one_view(history: History) -> Iterator[str]:
     first_seen = {}
     for exchange, view in complete_views(history):
         key = (history.stores[exchange.store_id].segment, exchange.version)
-        first_exchange, first_view = first_seen.setdefault(key, (exchange, view))
-        if not first_view.is_model_known:
-            first_seen[key] = (exchange, view)
-        if not (view.is_model_known and first_view.is_model_known):
-            view = replace(view, estimates=first_view.estimates, is_model_known=first_view.is_model_known)
-        if view != first_view:
-            yield f"{exchange} and {first_exchange} returned different views for {exchange.version}"
+        for name in {field.name for field in fields(view)} - view.lacking_sections - {"lacking_sections"}:
+            first_exchange, first_value = first_seen.setdefault((key, name), (exchange, getattr(view, name)))
+            if getattr(view, name) != first_value:
+                yield f"{exchange} and {first_exchange} returned different views for {exchange.version}: {name}"
 
 
 def check_coordinator_time(history: History) -> Iterator[str]:

@@ -133,6 +133,7 @@ class Components:
                 can_hold=config.download_mode == "held" and isinstance(dependencies.transport, HoldingTransport),
             ),
             timeline=self.timeline,
+            initial_catalogue=config.catalogue,
             view=view,
             latest_catalogue=load_latest_catalogue(saved, view, dependencies.recall_file.load_catalogue()),
             unsaved=self.unsaved,

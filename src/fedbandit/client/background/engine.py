@@ -147,7 +147,8 @@ class Engine:
         if (now_s := self._timeline.get_elapsed_s()) >= self._next_persist_s:
             if (poller := self.store.dependencies.recall_poller) is not None:
                 is_exhausted = self.store.is_budget_exhausted()
-                poller.count_blocked_slot(now_s, self.store.failover.replica_url, is_budget_exhausted=is_exhausted)
+                replica_url, receiver = self.store.failover.replica_url, self.store.synchronizer.receiver
+                poller.count_blocked_slot(now_s, replica_url, receiver, is_budget_exhausted=is_exhausted)
             self._start_slot(now_s)
             self._committer.take_snapshot(now_s)
         self._committer.write_overflow()
@@ -190,14 +191,17 @@ class Engine:
             self.store.synchronizer.handle_failure(request, str(result.reply), now_s)
             return
         (status, body), change_count = result.reply, self.store.unsaved.change_count
+        receiver = self.store.synchronizer.receiver
+        previous_byte_count = receiver.decoded_byte_count
         self.store.synchronizer.handle_reply(request, status, body, now_s)
+        byte_count = len(body) + receiver.decoded_byte_count - previous_byte_count
         if self.store.dependencies.recall_poller is not None and request.sealed is None:
             self.store.dependencies.recall_poller.record_download(now_s)
         self.store.recall_offers()
         has_changes = self.store.unsaved.change_count != change_count  # Earlier rows can be outcomes from a disk wait.
         padding_real_s = compute_padding_real_s(self.store, has_view=has_changes and request.path != RESERVE_PATH)
         self._padding_real_s = max(self._padding_real_s, padding_real_s)
-        self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * len(body)
+        self._padding_real_s += STEP_PADDING_PER_REPLY_BYTE_REAL_S * byte_count
         if has_changes:
             self._commit_state(result.end_s, is_durable=True)
         if self._committer.is_commit_outstanding:  # After a restart, the version of an unsaved view would go backward.

@@ -69,6 +69,7 @@ class HedgedRequest(Generic[AttemptT]):
         """If `is_held`, the replica may delay its reply on purpose, so only the earlier stages are hedged."""
         self.attempts = {first_attempt: (Stage.CONNECTING, now_s)}
         """Oldest first, each with its stage and the time of its last progress."""
+        self.was_sent = False
         self._start_attempt = start_attempt
         self._spare_urls = spare_urls[:MAX_HEDGE_COUNT]
         self._link_times = link_times
@@ -87,6 +88,7 @@ class HedgedRequest(Generic[AttemptT]):
         elif stage is Stage.WAITING and attempt in self._handshake_starts_s:
             self._link_times.handshake_s = now_s - self._handshake_starts_s.pop(attempt)
         self.attempts[attempt] = (stage, now_s)
+        self.was_sent |= stage >= Stage.WAITING
         if stage >= Stage.WAITING or attempt not in self._extra_starts_s:  # A gateway can connect without its link.
             self._progress_s = now_s
         if len(self.attempts) > 1:

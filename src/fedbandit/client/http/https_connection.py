@@ -61,13 +61,10 @@ class HttpsConnection:
         """An idle connection is readable only if the peer has closed it."""
         return self.socket is not None and not _is_socket_ready(self.socket, select.POLLIN)
 
-    def start_request(
-        self, path: str, token: str, body: bytes, address_timeout_s: float, *, accepts_deflate: bool = False
-    ) -> None:
-        encoding_header = "Accept-Encoding: deflate\r\n" if accepts_deflate else ""
+    def start_request(self, path: str, token: str, body: bytes, address_timeout_s: float) -> None:
         head = (
             f"POST {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
-            f"{encoding_header}Content-Length: {len(body)}\r\n\r\n"
+            f"Content-Length: {len(body)}\r\n\r\n"
         )
         self.reply_start, self._steps = None, self._run_request(head.encode("ascii") + body, address_timeout_s)
 

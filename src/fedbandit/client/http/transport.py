@@ -13,9 +13,8 @@ import select
 import socket
 import ssl
 import time
-import zlib
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from typing import Any, Protocol, cast, runtime_checkable
 
 from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
@@ -37,6 +36,10 @@ _UNAVAILABLE_STATUS_LINE = b"HTTP/1.1 503"
 
 class TransportError(FedbanditError):
     """No complete reply arrived. The request may still have taken effect."""
+
+
+class LostReplyError(TransportError):
+    """The request was sent on an established connection, so a smaller reply might have arrived."""
 
 
 class Transport(Protocol):
@@ -86,8 +89,7 @@ class HttpsTransport:
         self._connection: HttpsConnection | None = None
         self._requested_url = ""
         self._substitute_count = 0
-        self._has_lost_reply = False
-        """A reply has ended early, so later ones are requested compressed. For all stores that would slow a storm."""
+        self._last_request: HedgedRequest[HttpsConnection] | None = None
         self._link_times = LinkTimes()
         self._hedge_urls: list[str] = []
         """Empty for the aggregator, whose batches are too large and too slow to send twice."""
@@ -131,7 +133,8 @@ class HttpsTransport:
             yield
         except (OSError, ValueError, http.client.HTTPException) as error:
             self.close()
-            raise TransportError(str(error) or type(error).__name__) from error
+            was_sent = self._last_request is not None and self._last_request.was_sent
+            raise (LostReplyError if was_sent else TransportError)(str(error) or type(error).__name__) from error
         except BaseException:
             self.close()
             raise
@@ -150,9 +153,7 @@ class HttpsTransport:
 
         def start_attempt(replica_url: str, connection: HttpsConnection | None = None) -> HttpsConnection:
             connection = connection or HttpsConnection(replica_url, self._tls_context)
-            connection.start_request(
-                path, self._token, body, address_timeout_s=timeout_s / 2, accepts_deflate=self._has_lost_reply
-            )
+            connection.start_request(path, self._token, body, address_timeout_s=timeout_s / 2)
             return connection
 
         kept = self._connection
@@ -162,7 +163,7 @@ class HttpsTransport:
             self.close()
             self._substitute_count = 0
         first_attempt, self._requested_url = start_attempt(url, self._connection), url
-        request = HedgedRequest(
+        self._last_request = request = HedgedRequest(
             first_attempt,
             start_attempt,
             spare_urls=order_spare_urls(self._hedge_urls, first_attempt.replica_url),
@@ -188,23 +189,12 @@ class HttpsTransport:
         reader = _ReplyReader(connection, timeout_s + 2 * self._link_times.round_trip_s, on_wait)
         response = http.client.HTTPResponse(cast(socket.socket, reader))
         response.begin()
-        had_lost_reply, self._has_lost_reply = self._has_lost_reply, True
         body = b"".join(iter(functools.partial(response.read, io.DEFAULT_BUFFER_SIZE), b""))
         if response.length:
-            raise TransportError(f"the connection closed {response.length} bytes before the end of the reply")
-        self._has_lost_reply = had_lost_reply
+            raise LostReplyError(f"the connection closed {response.length} bytes before the end of the reply")
         if response.will_close:
             self.close()
-        return response.status, _decompress_body(body) if response.getheader("content-encoding") == "deflate" else body
-
-
-def _decompress_body(body: bytes) -> bytes:
-    decompressor = zlib.decompressobj()
-    with suppress(zlib.error):
-        content = decompressor.decompress(body, MAX_REPLY_BYTES)
-        if decompressor.eof:
-            return content
-    raise TransportError(f"the compressed reply is damaged or exceeds {MAX_REPLY_BYTES} bytes")
+        return response.status, body
 
 
 def _advance_attempts(request: HedgedRequest[HttpsConnection], *, waits_for_reply: bool) -> HttpsConnection | None:
@@ -272,5 +262,5 @@ class _ReplyReader(io.RawIOBase):
                 return self._socket.recv_into(buffer)
             except TimeoutError:
                 if time.monotonic() >= idle_end_s:
-                    raise TransportError(f"no response within {self._timeout_s:.1f} s") from None
-        raise TransportError(f"the transfer is slower than {MIN_BYTES_PER_S} bytes/s")
+                    raise LostReplyError(f"no response within {self._timeout_s:.1f} s") from None
+        raise LostReplyError(f"the transfer is slower than {MIN_BYTES_PER_S} bytes/s")

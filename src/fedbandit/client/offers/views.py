@@ -1,6 +1,7 @@
 """The latest accepted view, with the sections that conditional requests leave out."""
 
 from dataclasses import dataclass
+from typing import Self
 
 import msgspec
 
@@ -8,9 +9,10 @@ from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.published import decode_published_model
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.catalogue_formats import decode_catalogue
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.view import KnownSections, View, ViewVersion, compute_tag, extract_released_model
+from fedbandit.protocol.view import Section as ViewSection
+from fedbandit.protocol.view import ViewVersion, Witness, extract_released_model
 
 
 class _ViewRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -18,6 +20,34 @@ class _ViewRecord(msgspec.Struct, frozen=True, array_like=True):
     released_totals: object
     """Only release 0.1.0 saved them."""
     confirmed_s: float
+    witness: Witness | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class ReceivedCatalogue:
+    section: ViewSection
+    catalogue: Catalogue
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> Self:
+        """Raises `ProtocolError`."""
+        return cls(ViewSection.from_bytes(encoded), decode_catalogue(encoded))
+
+
+@dataclass(frozen=True, slots=True)
+class ReceivedModel:
+    section: ViewSection
+    model: SegmentModel | None
+    """None while the segment has no model, or one that does not decode."""
+    error: str | None = None
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> Self:
+        section = ViewSection.from_bytes(encoded)
+        try:
+            return cls(section, decode_published_model(encoded))
+        except ProtocolError as error:
+            return cls(section, None, f"the view's model does not decode, so the store learns alone: {error!s:.200}")
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,11 +55,25 @@ class DecodedView:
     version: ViewVersion
     confirmed_s: float
     """When the store sent the request that this view answered, in elapsed time, plus how long the replica held it."""
-    known: KnownSections
-    catalogue: Catalogue
-    model: SegmentModel | None
-    """None while the segment has no model, or one that does not decode."""
-    model_error: str | None = None
+    received_catalogue: ReceivedCatalogue
+    received_model: ReceivedModel
+    witness: Witness | None
+
+    @property
+    def tags(self) -> tuple[bytes, bytes]:
+        return self.received_catalogue.section.tag, self.received_model.section.tag
+
+    @property
+    def catalogue(self) -> Catalogue:
+        return self.received_catalogue.catalogue
+
+    @property
+    def model(self) -> SegmentModel | None:
+        return self.received_model.model
+
+    @property
+    def model_error(self) -> str | None:
+        return self.received_model.error
 
 
 class LatestCatalogue(msgspec.Struct, frozen=True, array_like=True):
@@ -39,38 +83,14 @@ class LatestCatalogue(msgspec.Struct, frozen=True, array_like=True):
     catalogue: Catalogue
 
 
-def decode_view(view: View, previous: DecodedView | None, confirmed_s: float) -> DecodedView:
-    """Complete `view` from `previous`, or raise `ProtocolError`."""
-    if view.catalogue is not None:
-        catalogue_tag, catalogue = compute_tag(view.catalogue), decode_message(view.catalogue, Catalogue)
-    elif previous is not None:
-        catalogue_tag, catalogue = previous.known.catalogue_tag, previous.catalogue
-    else:
-        raise ProtocolError("the first view has no catalogue")
-    if view.estimates is not None:
-        estimates_tag, (model, model_error) = compute_tag(view.estimates), _decode_model(view.estimates)
-    elif previous is not None:
-        estimates_tag, model, model_error = previous.known.estimates_tag, previous.model, previous.model_error
-    else:
-        raise ProtocolError("the first view has no estimates")
-    known = KnownSections(catalogue_tag, estimates_tag)
-    return DecodedView(view.version, confirmed_s, known, catalogue, model, model_error)
-
-
-def _decode_model(estimates: bytes) -> tuple[SegmentModel | None, str | None]:
-    try:
-        return decode_published_model(estimates), None
-    except ProtocolError as error:
-        return None, f"the view's model does not decode, so the store learns alone: {error!s:.200}"
-
-
-def save_view(view: View, confirmed_s: float, unsaved: Records) -> None:
-    unsaved.put_section(Section.VIEW, _ViewRecord(view.version, None, confirmed_s))
+def save_view(view: DecodedView, previous: DecodedView | None, unsaved: Records) -> None:
+    """`previous` is the last view that was saved."""
+    unsaved.put_section(Section.VIEW, _ViewRecord(view.version, None, view.confirmed_s, view.witness))
     unsaved.delete_row(Table.SECTIONS, Section.LATEST_CATALOGUE)
-    if view.catalogue is not None:
-        unsaved.put_section(Section.CATALOGUE, view.catalogue)
-    if view.estimates is not None:
-        unsaved.put_section(Section.MODEL, view.estimates)
+    if previous is None or view.received_catalogue is not previous.received_catalogue:
+        unsaved.put_section(Section.CATALOGUE, view.received_catalogue.section.encoded)
+    if previous is None or view.received_model is not previous.received_model:
+        unsaved.put_section(Section.MODEL, view.received_model.section.encoded)
 
 
 def load_view(saved: Records) -> DecodedView | None:
@@ -80,7 +100,10 @@ def load_view(saved: Records) -> DecodedView | None:
     catalogue, estimates = (saved.decode_section(each, bytes) for each in (Section.CATALOGUE, Section.MODEL))
     if estimates is None and (released := saved.decode_section(Section.ESTIMATES, bytes)):
         estimates = extract_released_model(released)
-    return decode_view(View(record.version, 0.0, catalogue, estimates), None, record.confirmed_s)
+    if catalogue is None or estimates is None:
+        raise ProtocolError("the saved view lacks its catalogue or its model")
+    sections = ReceivedCatalogue.decode(catalogue), ReceivedModel.decode(estimates)
+    return DecodedView(record.version, record.confirmed_s, *sections, record.witness)
 
 
 def load_latest_catalogue(

@@ -57,5 +57,13 @@ def restrict_catalogue(catalogue: Catalogue, latest: Catalogue) -> Catalogue:
 def _restrict_offer(offer: Offer, latest: Offer | None) -> Offer:
     if latest is None or latest.is_paused:
         return replace(offer, is_paused=True)
-    limits_s = [each.max_view_age_s for each in (offer, latest) if each.max_view_age_s is not None]
-    return replace(offer.limit_period(latest.start_s, latest.end_s), max_view_age_s=min(limits_s, default=None))
+    return offer.limit_serving(latest.start_s, latest.end_s, latest.max_view_age_s)
+
+
+def is_restriction(catalogue: Catalogue, latest: Catalogue) -> bool:
+    """Return whether `latest` differs from `catalogue` only by withholding offers."""
+    restricted, expected = (
+        replace(each, offers=tuple(offer for offer in each.offers if not offer.is_paused))
+        for each in (restrict_catalogue(catalogue, latest), latest)
+    )
+    return restricted == expected

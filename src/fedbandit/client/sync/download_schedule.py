@@ -92,6 +92,10 @@ class DownloadSchedule:
         self._bucket_full_s = min(max(self._bucket_full_s, now_s), empty_s) + cost_s
         self._pause_end_s = -math.inf
 
+    def record_recall(self, now_s: float) -> None:
+        """Call it for a reply that only withholds offers. The download that is due stays due."""
+        self._pause_end_s = now_s + self._min_interval_s
+
     def record_unchanged_view(self, hold: Hold, sent_s: float, *, was_held: bool = False) -> None:
         """A replica that is full answers at once, and the store then asks again only when the hold would have ended."""
         interval_s = min(hold.timeout_s, DISPLACED_HOLD_INTERVAL_REAL_S) if was_held else hold.timeout_s

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple, cast
 
-from fedbandit.client.http.transport import HoldingTransport, Transport, TransportError
+from fedbandit.client.http.transport import HoldingTransport, LostReplyError, Transport, TransportError
 from fedbandit.client.sync.synchronizer import Request, Synchronizer
 from fedbandit.client.timeline import Timeline
 
@@ -89,4 +89,6 @@ class Exchanger:
     def _end_request(self, request: Request, reply: tuple[int, bytes] | TransportError) -> Result:
         end_s = self._timeline.get_elapsed_s()
         self._last_reply_s = None if isinstance(reply, TransportError) else end_s
+        if isinstance(reply, LostReplyError):
+            self._synchronizer.receiver.record_lost_reply()
         return Result(request, end_s, reply)

@@ -3,7 +3,8 @@
 Invariants:
 - Requests and their times depend only on replies, the clock, the random source and the sealed bytes.
 - A reply is used only if its version is at least that of every earlier reply.
-- A view is accepted only if it includes every acknowledged increment. Its catalogue withholds offers in any case.
+- A view is accepted only if it is complete, and includes every acknowledged increment. It withholds offers in any case.
+- An acknowledgement counts only with a complete view. Until then, the same request fetches the remaining sections.
 - Uploads delay a download that is due by at most `MAX_DOWNLOAD_DELAY_REAL_S`, two requests and a backoff.
 """
 
@@ -14,20 +15,23 @@ from http import HTTPStatus
 
 from fedbandit.client.budget.accountant import Accountant
 from fedbandit.client.budget.sealed_increments import IncrementState, SealedIncrement
-from fedbandit.client.offers.views import DecodedView, LatestCatalogue, decode_view, save_view
+from fedbandit.client.offers.view_receiver import ViewReceiver
+from fedbandit.client.offers.views import DecodedView, LatestCatalogue, save_view
+from fedbandit.client.offers.withholding import is_restriction
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.client.sync.download_schedule import DownloadSchedule
 from fedbandit.client.sync.failover import MAX_BACKOFF_S, Failover
 from fedbandit.client.sync.uploader import Uploader
 from fedbandit.client.timeline import Timeline
 from fedbandit.protocol import messages
+from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError, StorageError
 from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.version import VERSION
-from fedbandit.protocol.view import KnownSections, View, ViewVersion
+from fedbandit.protocol.view import View, ViewVersion
 
 MAX_RETRY_AFTER_S = HOUR_S
 MIN_PENDING_POLL_INTERVAL_S = 1.0
@@ -86,6 +90,7 @@ class Synchronizer:
         failover: Failover,
         schedule: DownloadSchedule,
         timeline: Timeline,
+        initial_catalogue: Catalogue,
         view: DecodedView | None,
         latest_catalogue: LatestCatalogue | None,
         unsaved: Records,
@@ -102,6 +107,7 @@ class Synchronizer:
         self._discard_evidence = discard_evidence
         self._is_budget_exhausted = is_budget_exhausted
         self.view = view
+        self.receiver = ViewReceiver(initial_catalogue, view)
         self.latest_catalogue = latest_catalogue
         self.last_error: str | None = None
         self.is_online = False
@@ -128,7 +134,7 @@ class Synchronizer:
 
     def build_request(self, now_s: float, *, can_upload: bool) -> Request:
         self.schedule.start_request()
-        known = KnownSections() if self.view is None else self.view.known
+        known = self.receiver.build_known_sections(self._timeline.correction_number)
         sealed = self._uploader.current if can_upload and now_s >= self._next_upload_s else None
         hold = self.schedule.build_hold(now_s) if sealed is None and self.is_online else None
         if not self._is_grant_unused and now_s >= max(self._download_deadline_s, self.schedule.next_request_s):
@@ -138,7 +144,8 @@ class Synchronizer:
         if sealed is None:
             self._download_deadline_s = math.inf
             path, is_exhausted = messages.VIEW_PATH, self._is_budget_exhausted()
-            message = messages.ViewRequest(self._store_id, known, VERSION, hold, is_exhausted)
+            own_budget = self._accountant.own_budget
+            message = messages.ViewRequest(self._store_id, known, VERSION, hold, is_exhausted, own_budget)
         else:
             deadline_s = now_s + MAX_DOWNLOAD_DELAY_REAL_S * self._timeline.clock.scale
             self._download_deadline_s = min(self._download_deadline_s, deadline_s)
@@ -199,14 +206,16 @@ class Synchronizer:
         failure, sealed = self._upload_failure, self._uploader.current
         return failure if failure and sealed and failure.sequence == sealed.sequence else None
 
-    def _decode_view(self, view: View, confirmed_s: float) -> DecodedView:
+    def _receive_view(self, view: View, confirmed_s: float) -> DecodedView | None:
         """Call it before anything else that can reject the reply, so that its recalls apply regardless."""
-        decoded_view, previous = decode_view(view, self.view, confirmed_s), self.latest_catalogue
-        if previous is None or view.version >= previous.version:
-            self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
+        (decoded_view, allowed), previous = self.receiver.receive_view(view, confirmed_s), self.latest_catalogue
+        if allowed is not None and (previous is None or view.version >= previous.version):
+            self.latest_catalogue = LatestCatalogue(view.version, allowed)
             self._download_deadline_s = math.inf
-            if previous is None or decoded_view.catalogue != previous.catalogue:
+            if previous is None or allowed != previous.catalogue:
                 self._unsaved.put_section(Section.LATEST_CATALOGUE, self.latest_catalogue)
+        if decoded_view is None:
+            self._check_version(view.version)
         return decoded_view
 
     def _measure_duration_s(self, request: Request, now_s: float) -> float:
@@ -217,20 +226,35 @@ class Synchronizer:
         self, request: Request, reply: messages.ViewReply, reply_byte_count: int, held_s: float, now_s: float
     ) -> None:
         previous, hold = self.view, request.download_hold
-        view = self._decode_view(reply.view, request.sent_s + held_s)
+        view = self._receive_view(reply.view, request.sent_s + held_s)
         if self._upload_failure is not None:
             self._upload_failure.has_download_succeeded = True
-        is_unchanged = previous is not None and view.known == previous.known
-        if hold is not None and request.is_heartbeat and is_unchanged:
-            self._check_version(view.version)
+        if hold is not None and request.is_heartbeat and not reply.view.has_sections:
+            self._check_version(reply.view.version)
             self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
-            if view.version.epoch > self._uploader.epoch:
+            is_time_corrected = reply.view.time_correction_number != self._timeline.correction_number
+            if reply.view.version.epoch > self._uploader.epoch or is_time_corrected:
                 self.schedule.request_download()
             return
+        if view is None:
+            self._handle_incomplete_view(reply.view, now_s)
+            return
+        is_unchanged = previous is not None and view.tags == previous.tags
         self._observe_ledger(reply.view.version, reply.ledger)
         self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + reply_byte_count)
         if hold is not None and self.view is view and is_unchanged:
             self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
+
+    def _handle_incomplete_view(self, view: View, now_s: float) -> None:
+        """After a recall alone, the rest of the view can wait until its download is due."""
+        if not view.has_sections:
+            raise ProtocolError(f"the view {view.version} is incomplete, and has no section")
+        served, latest = self.view, self.latest_catalogue
+        is_comparable = not view.lacks_catalogue and view.version.epoch == self._uploader.epoch
+        if is_comparable and served and latest and is_restriction(served.catalogue, latest.catalogue):
+            self.schedule.record_recall(now_s)
+        else:
+            self.schedule.request_download()
 
     def _handle_grant(self, sealed: SealedIncrement, grant: messages.Grant, now_s: float) -> None:
         sealed.check_answer(grant)
@@ -245,7 +269,8 @@ class Synchronizer:
     def _handle_upload_reply(
         self, request: Request, sealed: SealedIncrement, reply: messages.UploadReply, now_s: float
     ) -> None:
-        view = self._decode_view(reply.view, request.sent_s)
+        if (view := self._receive_view(reply.view, request.sent_s)) is None:
+            return
         sealed.check_answer(reply.acknowledgement)
         _check_view_includes(reply.acknowledgement, reply.view, reply.ledger)
         self._observe_ledger(reply.view.version, reply.ledger)
@@ -253,7 +278,8 @@ class Synchronizer:
         self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
 
     def _handle_resend_reply(self, request: Request, reply: messages.ResendReply, now_s: float) -> None:
-        view = self._decode_view(reply.view, request.sent_s)
+        if (view := self._receive_view(reply.view, request.sent_s)) is None:
+            return
         acknowledgements = {each.digest: each for each in reply.acknowledgements}
         digests = {*acknowledgements, *reply.superseded_digests}
         for acknowledgement in reply.acknowledgements:
@@ -322,9 +348,12 @@ class Synchronizer:
             sequence = self._uploader.confirmed_sequence
             raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {sequence}")
         self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
-        save_view(view, decoded_view.confirmed_s, self._unsaved)
+        save_view(decoded_view, self.view, self._unsaved)
+        self.receiver.accept_view(decoded_view)
         self.schedule.record_view(byte_count, now_s)
-        self._timeline.set_coordinator_time(view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s)
+        self._timeline.set_coordinator_time(
+            view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s, view.time_correction_number
+        )
         failure = self._get_upload_failure()
         self.view, self.is_online, self.last_error = decoded_view, True, None if failure is None else failure.error
         if (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:

@@ -5,9 +5,11 @@ from typing import Any
 
 import msgspec
 
+from fedbandit.coordinator.serving.sections import EMPTY_SECTION, ReplySections, SectionCache
+from fedbandit.coordinator.serving.witnesses import build_witness
 from fedbandit.coordinator.state.accounts import Account, RetainedGrant
 from fedbandit.coordinator.state.commands import Merge, Resend, Reserve
-from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, CoordinatorState, Section
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.logged_time import to_milliseconds
 from fedbandit.coordinator.state.uploads import (
     UNAUTHENTICATED,
@@ -23,8 +25,11 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import Checksum, KnownSections, View, compute_checksum
+from fedbandit.protocol.view import Checksum, KnownSections, Section, View, compute_checksum
 from fedbandit.server.http import RequestParser, Response, encode_refusal
+
+_section_cache = SectionCache()
+"""Its keys are hashes of its inputs, so every state in this process can share it."""
 
 
 class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
@@ -38,6 +43,8 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """Only a download states it."""
     hold: messages.Hold | None = None
     held_s: float = 0.0
+    is_held: bool = False
+    """Whether the store sent `hold`, which is None once the hold has ended."""
     defers_estimates: bool = False
     """Whether the reply has a new model only together with a new catalogue."""
     is_budget_exhausted: bool | None = None
@@ -56,6 +63,7 @@ def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
         request.known,
         client_version=request.client_version,
         hold=request.hold,
+        is_held=request.hold is not None,
         defers_estimates=defers_estimates,
         is_budget_exhausted=request.is_budget_exhausted,
         own_budget=request.own_budget,
@@ -146,6 +154,7 @@ PARSERS: dict[str, RequestParser] = {
     messages.UPLOAD_PATH: parse_upload_request,
     messages.RESEND_PATH: parse_resend_request,
 }
+PARSERS |= {path.replace(messages.PATH_PREFIX, messages.PREVIOUS_PATH_PREFIX): each for path, each in PARSERS.items()}
 
 
 def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult | None:
@@ -168,14 +177,16 @@ def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float
     account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
     if request.hold is None or account is None or known is None:
         return 0.0
-    if known.catalogue_tag != state.get_store_catalogue(account).tag:
+    if known.catalogue_tag != get_catalogue(state, account, known).tag:
         return 0.0
-    if known.estimates_tag != _get_model(state, account).tag:
+    if known.time_correction_number not in (None, state.logged_time.correction_number):
+        return 0.0
+    if known.estimates_tag != _get_model(state, account, known).tag:
         return min(request.hold.estimates_delay_s, request.hold.timeout_s)
     return request.hold.timeout_s
 
 
-def answer_request(state: CoordinatorState, request: StoreRequest) -> Response | None:
+def answer_request(state: CoordinatorState, request: StoreRequest, witness_key: bytes = b"") -> Response | None:
     """Return the response, or None if the request's command must be applied first."""
     result = check_request(state, request)
     if type(result) is Account:
@@ -189,15 +200,17 @@ def answer_request(state: CoordinatorState, request: StoreRequest) -> Response |
         if request.known is None:
             reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
         else:
-            reply = messages.UploadReply(_build_acknowledgement(result), _build_view(state, account, request), ledger)
+            view = _build_view(state, account, request, witness_key)
+            reply = messages.UploadReply(_build_acknowledgement(result), view, ledger)
     elif isinstance(request.command, Resend):
         results = check_resend(state, request.command)
         acknowledgements = tuple(_build_acknowledgement(each) for each in results if isinstance(each, RetainedGrant))
         digests = [merge.digest for _, merge in request.command.commands]
         superseded_digests = tuple(itertools.compress(digests, map(_is_superseded, results)))
-        reply = messages.ResendReply(acknowledgements, superseded_digests, _build_view(state, account, request), ledger)
+        view = _build_view(state, account, request, witness_key)
+        reply = messages.ResendReply(acknowledgements, superseded_digests, view, ledger)
     else:
-        reply = messages.ViewReply(_build_view(state, account, request), ledger, request.held_s)
+        reply = messages.ViewReply(_build_view(state, account, request, witness_key), ledger, request.held_s)
     return Response(200, encode_message(reply))
 
 
@@ -210,25 +223,39 @@ def _build_acknowledgement(grant: RetainedGrant) -> messages.Acknowledgement:
     return messages.Acknowledgement(grant.sequence, grant.digest, grant.merged_version)
 
 
-def _get_model(state: CoordinatorState, account: Account) -> Section:
-    return EMPTY_ESTIMATES if account.is_holdout else state.segments[account.segment].estimates
+def get_catalogue(state: CoordinatorState, account: Account, known: KnownSections) -> Section:
+    """Return the store's catalogue, in a format that it decodes."""
+    return _section_cache.convert_catalogue(state.get_store_catalogue(account), known)
 
 
-def _build_view(state: CoordinatorState, account: Account, request: StoreRequest) -> View:
+def _get_model(state: CoordinatorState, account: Account, known: KnownSections) -> Section:
+    if account.is_holdout:
+        return EMPTY_SECTION
+    return _section_cache.convert_model(state.segments[account.segment].estimates, known)
+
+
+def _build_view(state: CoordinatorState, account: Account, request: StoreRequest, witness_key: bytes) -> View:
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
-    catalogue = state.get_store_catalogue(account)
-    model = _get_model(state, account)
-    is_deferred = request.defers_estimates and known.catalogue_tag == catalogue.tag
-    estimates = None if is_deferred or known.estimates_tag == model.tag else model.encoded
+    catalogue, model = get_catalogue(state, account, known), _get_model(state, account, known)
+    if request.defers_estimates and known.catalogue_tag == catalogue.tag:
+        sections = ReplySections(lacks_estimates=known.estimates_tag != model.tag)
+    else:
+        sections = _section_cache.select_sections(known, catalogue, model, state.version.epoch, is_held=request.is_held)
     checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
     for name in account.past_segments:
         checksum = state.segments[name].checksum.add(Checksum(*checksum))
     return View(
         state.version,
         state.logged_time.time_ms / 1000,
-        None if known.catalogue_tag == catalogue.tag else catalogue.encoded,
-        estimates,
+        sections.catalogue,
+        sections.estimates,
         checksum,
         state.logged_time.compute_disputed_lag_s(),
+        state.logged_time.correction_number,
+        build_witness(state, account, witness_key),
+        sections.offer_state,
+        sections.patch_part,
+        sections.lacks_catalogue,
+        sections.lacks_estimates,
     )

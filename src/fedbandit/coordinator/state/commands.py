@@ -287,6 +287,13 @@ class DropIncrements(LoggedCommand, frozen=True, tag=8):
     aggregator_key: str = ""
 
 
+class ReportRollback(LoggedCommand, frozen=True, tag=45):
+    """A store has proved that the log lacks what the cluster had served. No store is served in `epoch` any more."""
+
+    epoch: int
+    evidence: str
+
+
 Command = (
     Reserve
     | Merge
@@ -303,4 +310,5 @@ Command = (
     | RecordDeletedSequences
     | ReportSettings
     | ReportEstimatorFailure
+    | ReportRollback
 )

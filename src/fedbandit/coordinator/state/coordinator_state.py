@@ -13,7 +13,7 @@ from fedbandit.coordinator.estimates.estimate_history import EstimateHistory
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.state import evidence
 from fedbandit.coordinator.state.accounts import Account, Budget
-from fedbandit.coordinator.state.commands import EstimationBasis, Merge, OfferSummary
+from fedbandit.coordinator.state.commands import EstimationBasis, Merge, OfferSummary, ReportRollback
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
@@ -22,20 +22,7 @@ from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.sequence_ranges import SequenceRanges
-from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, TotalsRow, ViewVersion, compute_checksum, compute_tag
-
-
-@dataclass(frozen=True, slots=True)
-class Section:
-    """An encoded part of a view, which is sent only to stores that do not hold its tag."""
-
-    encoded: bytes
-    tag: bytes
-
-    @classmethod
-    def from_bytes(cls, encoded: bytes) -> "Section":
-        return cls(encoded, compute_tag(encoded))
-
+from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, Section, TotalsRow, ViewVersion, compute_checksum
 
 EMPTY_ESTIMATES = Section.from_bytes(b"")
 MAX_SEQUENCE_BOUND = 2**30
@@ -192,6 +179,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """How many grants a store can have lost in restores. That many resends are exempt from intervals and limits."""
     recovery: Recovery | None = None
     """None in the first epoch, and in one that began before snapshot format 4."""
+    rollback: ReportRollback | None = None
+    """The last one. It applies only in its own epoch."""
     early_resends: bytearray = msgspec.field(default_factory=bytearray)
     """The records of `resend_times`: one for each resend whose evidence time logged time has limited."""
     skipped_ms: int = 0

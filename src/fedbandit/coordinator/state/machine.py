@@ -22,16 +22,17 @@ from fedbandit.coordinator.state.commands import (
     PublishReleasedEstimates,
     RecordEstimates,
     ReportEstimatorFailure,
+    ReportRollback,
     ReportSettings,
     Resend,
     Reserve,
     Tick,
 )
-from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, Contact, CoordinatorState, Section
+from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, Contact, CoordinatorState
 from fedbandit.coordinator.state.logged_time import to_milliseconds
 from fedbandit.coordinator.state.time_correction import record_elapsed_time
 from fedbandit.coordinator.state.uploads import apply_merge, apply_resend, apply_reserve
-from fedbandit.protocol.view import ViewVersion
+from fedbandit.protocol.view import Section, ViewVersion
 from fedbandit.replication.state_machine import FORMAT_VERSION
 
 _decode_commands = msgspec.msgpack.Decoder(list[Command]).decode
@@ -66,6 +67,8 @@ class CoordinatorMachine:
                 _apply_estimates(state, command.migrate_command())
             elif isinstance(command, ReportEstimatorFailure):
                 state.estimator_error = command.message
+            elif isinstance(command, ReportRollback):
+                state.rollback = command
             elif isinstance(command, RecordEstimates):
                 state.history = state.history.add_point(command)
             elif isinstance(command, ApplyChange):

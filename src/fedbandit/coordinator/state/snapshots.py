@@ -8,11 +8,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState, Section
+from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.view import TotalsRow
+from fedbandit.protocol.view import Section, TotalsRow
 from fedbandit.replication.state_machine import check_format_version
 
 FORMAT_VERSION = 4

@@ -1,0 +1,133 @@
+"""Assembles views from replies that each carry only some sections, or a part of one.
+
+Invariants:
+- The received sections never return to those of an older version.
+- A view is complete only if it has the catalogue and the model of its version.
+- Every reply yields the offers that the store may serve as of its version, also while the view is incomplete.
+- The requests' `KnownSections` depend only on replies and on their loss.
+"""
+
+from typing import NamedTuple
+
+from fedbandit.client.offers.views import DecodedView, ReceivedCatalogue, ReceivedModel
+from fedbandit.learning.view.model import FORMAT_VERSION as MODEL_FORMAT
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT
+from fedbandit.protocol.codec import decompress_bytes
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.limits import MAX_REPLY_BYTES
+from fedbandit.protocol.offer_state import apply_offer_state
+from fedbandit.protocol.patches import apply_patch
+from fedbandit.protocol.view import (
+    MAX_PART_BYTES,
+    MIN_PART_BYTES,
+    KnownSections,
+    PatchPart,
+    View,
+    ViewVersion,
+    compute_tag,
+)
+
+
+class Reception(NamedTuple):
+    view: DecodedView | None
+    """None if it is incomplete."""
+    allowed_catalogue: Catalogue | None
+    """The store may serve only what it allows. None only if the store has no offers."""
+
+
+class ViewReceiver:
+    """Its attributes are immutable values, so a shallow copy is independent."""
+
+    def __init__(self, initial_catalogue: Catalogue, view: DecodedView | None) -> None:
+        self.decoded_byte_count = 0
+        """The total size of what it has decompressed or patched, which a reply's size does not bound."""
+        self._version = ViewVersion(0, 0) if view is None else view.version
+        self._witness = None if view is None else view.witness
+        self._catalogue: ReceivedCatalogue | None = None
+        self._model: ReceivedModel | None = None
+        self._served, self._served_epoch = initial_catalogue, 0
+        self._allowed: Catalogue | None = None
+        self._offer_state_tag = self._patch_tag = self._patch = b""
+        self._max_part_bytes = MAX_PART_BYTES
+        self._awaits_estimates = False
+        if view is not None:
+            self._catalogue, self._model = view.received_catalogue, view.received_model
+            self.accept_view(view)
+
+    def build_known_sections(self, time_correction_number: int | None = None) -> KnownSections:
+        return KnownSections(
+            b"" if self._catalogue is None else self._catalogue.section.tag,
+            b"" if self._model is None else self._model.section.tag,
+            catalogue_format=CATALOGUE_FORMAT,
+            model_format=MODEL_FORMAT,
+            served_epoch=self._served_epoch if self._served.offers else None,
+            offer_state_tag=self._offer_state_tag,
+            patch_tag=self._patch_tag,
+            patch_offset=len(self._patch),
+            max_part_bytes=self._max_part_bytes,
+            awaits_estimates=self._awaits_estimates,
+            time_correction_number=time_correction_number,
+            witness=self._witness,
+        )
+
+    def accept_view(self, view: DecodedView) -> None:
+        """Record that the store serves the offers of `view`."""
+        self._served, self._served_epoch = view.catalogue, view.version.epoch
+        self._max_part_bytes = min(2 * self._max_part_bytes, MAX_PART_BYTES)
+
+    def record_lost_reply(self) -> None:
+        """The link may end every connection before a reply of that size has arrived."""
+        self._max_part_bytes, self._awaits_estimates = max(self._max_part_bytes // 2, MIN_PART_BYTES), False
+
+    def receive_view(self, view: View, confirmed_s: float) -> Reception:
+        """Raises `ProtocolError`."""
+        if view.version < self._version:
+            raise ProtocolError(f"the reply's {view.version} is older than {self._version}")
+        self._version, self._witness = view.version, view.witness or self._witness
+        if view.offer_state is not None:
+            self._allowed = apply_offer_state(self._served, self._decompress_section(view.offer_state))
+            self._offer_state_tag = compute_tag(view.offer_state)
+        if view.catalogue is not None:
+            self._catalogue = ReceivedCatalogue.decode(view.catalogue)
+        elif view.patch_part is not None:
+            self._receive_part(view.patch_part)
+        elif view.lacks_catalogue and view.offer_state is None:
+            raise ProtocolError("the view lacks the catalogue, and has neither a part of it nor the offer state")
+        if view.estimates is not None:
+            self._model = ReceivedModel.decode(view.estimates)
+        self._awaits_estimates = view.lacks_estimates and not view.lacks_catalogue
+        if view.lacks_catalogue:
+            return Reception(None, self._allowed)
+        if self._catalogue is None:
+            raise ProtocolError("the first view has no catalogue")
+        self._allowed = self._catalogue.catalogue
+        self._offer_state_tag = self._patch_tag = self._patch = b""
+        if view.lacks_estimates:
+            return Reception(None, self._allowed)
+        if self._model is None:
+            raise ProtocolError("the first view has no estimates")
+        decoded_view = DecodedView(view.version, confirmed_s, self._catalogue, self._model, self._witness)
+        return Reception(decoded_view, self._allowed)
+
+    def _receive_part(self, part: PatchPart) -> None:
+        """After an error, the next request asks for the patch from its start."""
+        received = self._patch if part.offset and part.patch_tag == self._patch_tag else b""
+        self._patch_tag = self._patch = b""
+        if part.offset != len(received) or not 0 < len(part.data) <= part.patch_bytes - part.offset:
+            raise ProtocolError(
+                f"the patch's part of {len(part.data)} bytes at offset {part.offset} does not continue "
+                f"the {len(received)} received bytes of {part.patch_bytes}"
+            )
+        if len(patch := received + part.data) < part.patch_bytes:
+            self._patch_tag, self._patch = part.patch_tag, patch
+            return
+        base = b"" if self._catalogue is None else self._catalogue.section.encoded
+        encoded = apply_patch(base, self._decompress_section(patch))
+        self.decoded_byte_count += len(encoded)
+        self._catalogue = ReceivedCatalogue.decode(encoded)
+
+    def _decompress_section(self, compressed: bytes) -> bytes:
+        content = decompress_bytes(compressed, MAX_REPLY_BYTES)
+        self.decoded_byte_count += len(content)
+        return content

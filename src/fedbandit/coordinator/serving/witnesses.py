@@ -1,0 +1,62 @@
+"""Stores are witnesses: each view carries a signed summary of its state, which the store's next request returns.
+
+Invariant: a rollback is reported only if this cluster has served a state that its log now lacks. A store cannot forge
+a witness, so one is enough, and a faulty store cannot stop the cluster.
+"""
+
+import hashlib
+import hmac
+import struct
+
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.protocol.view import SIGNATURE_BYTES, ViewVersion, Witness
+
+_pack_counts = struct.Struct("<4Q").pack
+
+
+def derive_witness_key(cluster_id: str) -> bytes:
+    """`cluster_id` is random, the same on every replica and in every epoch, and never sent to a store."""
+    return hashlib.blake2s(cluster_id.encode(), person=b"witness").digest()
+
+
+def build_witness(state: CoordinatorState, account: Account, key: bytes) -> Witness:
+    counts = state.version, state.change_count, account.merged_count
+    return Witness(*counts, _compute_signature(key, account.store_id, *counts))
+
+
+def find_rollback(state: CoordinatorState, store_id: str, witness: Witness, key: bytes) -> str | None:
+    """Return what `state` lacks. That proves a rollback only after a quorum read that began after the request.
+
+    Positions soon catch up through ticks, so the numbers of changes and of increments are compared too.
+    """
+    version, account = state.version, state.accounts.get(store_id)
+    if witness.version.epoch < version.epoch:
+        return None
+    if witness.version.epoch > version.epoch:
+        evidence = f"epoch {witness.version.epoch}, and the log is of epoch {version.epoch}"
+    elif account is not None and witness.merged_count > account.merged_count:
+        evidence = f"{witness.merged_count} of its increments, and the log has {account.merged_count}"
+    elif witness.change_count > state.change_count:
+        evidence = f"change {witness.change_count}, and the log ends at change {state.change_count}"
+    elif witness.version > version:
+        evidence = f"position {witness.version.position}, and the log ends at position {version.position}"
+    else:
+        return None
+    signature = _compute_signature(key, store_id, witness.version, witness.change_count, witness.merged_count)
+    return f"store {store_id!r} has seen {evidence}" if hmac.compare_digest(signature, witness.signature) else None
+
+
+def describe_rollback(state: CoordinatorState) -> str | None:
+    """Return why the cluster serves no store, until a new epoch begins."""
+    if state.rollback is None or state.rollback.epoch != state.version.epoch:
+        return None
+    return (
+        f"data_directory is an old copy: {state.rollback.evidence}; force a start (`fedbandit replicas force-start`) "
+        "or restore a backup, so that the stores resend their increments"
+    )
+
+
+def _compute_signature(key: bytes, store_id: str, version: ViewVersion, change_count: int, merged_count: int) -> bytes:
+    content = _pack_counts(*version, change_count, merged_count) + store_id.encode()
+    return hashlib.blake2s(content, digest_size=SIGNATURE_BYTES, key=key).digest()

@@ -1,0 +1,55 @@
+"""The catalogue as stores of different versions decode it.
+
+A new field of `Offer` or `Catalogue` needs no change here if a store may ignore it. If a store that ignores it would
+serve an offer wrongly, as with a cap, raise `CATALOGUE_FORMAT` and make `convert_catalogue` pause such offers.
+"""
+
+from collections.abc import Collection
+from typing import Any
+
+import msgspec
+
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+
+WHOLE_CATALOGUE_FORMAT = 1
+"""That of version 0.3.0, which takes no patch and refuses unknown fields."""
+CATALOGUE_FORMAT = 2
+
+_FORMAT_1_CATALOGUE_FIELDS = frozenset(
+    ("offers", "campaign_start_s", "campaign_end_s", "limits_offers", "is_holdout", "fixed_offer_ids")
+)
+_FORMAT_1_OFFER_FIELDS = frozenset(
+    ("offer_id", "number", "name", "value", "start_s", "end_s", "outcome_window_s", "is_paused")
+) | {"max_view_age_s", "segments", "prior_rate"}
+
+
+def convert_catalogue(encoded: bytes, catalogue_format: int) -> bytes:
+    """Return the encoded catalogue as a store that states `catalogue_format` receives it."""
+    if catalogue_format > WHOLE_CATALOGUE_FORMAT:
+        return encoded
+    return encode_message(_select_fields(encoded, _FORMAT_1_CATALOGUE_FIELDS, _FORMAT_1_OFFER_FIELDS))
+
+
+def decode_catalogue(encoded: bytes) -> Catalogue:
+    """Ignore the fields that a later version has added. Raises `ProtocolError`."""
+    fields = _select_fields(encoded, frozenset(Catalogue.__struct_fields__), frozenset(Offer.__struct_fields__))
+    try:
+        return msgspec.convert(fields, Catalogue)
+    except msgspec.ValidationError as error:
+        raise ProtocolError(f"invalid Catalogue message: {error}") from error
+
+
+def _select_fields(encoded: bytes, catalogue_names: Collection[str], offer_names: frozenset[str]) -> dict[str, Any]:
+    raw_fields = decode_message(encoded, dict[str, msgspec.Raw])
+    fields: dict[str, Any] = {
+        name: decode_message(memoryview(raw), list[dict[str, Any]] if name == "offers" else object)
+        for name, raw in raw_fields.items()
+        if name in catalogue_names
+    }
+    for offer in fields.get("offers", ()):
+        if not offer_names.issuperset(offer):
+            for name in offer.keys() - offer_names:
+                del offer[name]
+    return fields
