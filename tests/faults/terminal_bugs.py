@@ -3,6 +3,7 @@
 import math
 
 from fedbandit.client.background.engine import Engine
+from fedbandit.client.results import SaveProgress
 from fedbandit.client.terminal.decision_channel import DecisionChannel
 from fedbandit.client.terminal.report_queue import ReportQueue
 from fedbandit.client.terminal.terminal_client import TerminalClient
@@ -27,8 +28,8 @@ def delete_sent_reports() -> None:
     mark_sent = ReportQueue.mark_sent
 
     def mark_and_confirm(self, end_number, progress) -> None:
-        mark_sent(self, end_number, None)
-        self.confirm_deliveries(None)
+        mark_sent(self, end_number, progress)
+        self.confirm_deliveries(SaveProgress(progress.instance_id, synced_count=progress.started_count + 1))
 
     ReportQueue.mark_sent = mark_and_confirm
 

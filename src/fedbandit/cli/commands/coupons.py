@@ -153,7 +153,7 @@ def _send_outcomes(
     ]
     if replies:
         click.echo("Waiting up to 30 s for the agent to sync its disk.", err=True)
-        _wait_for_save(endpoint, connection, [each.save_progress for each in replies if each.save_progress is not None])
+        _wait_for_save(endpoint, connection, [each.save_progress for each in replies])
     return [result for reply in replies for result in reply.results if result is not None]
 
 

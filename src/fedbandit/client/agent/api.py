@@ -26,7 +26,6 @@ METRICS_PATH = "/metrics"
 
 CHECKOUT_ID_HEADER = "Checkout-Id"
 TERMINAL_ID_HEADER = "Terminal-Id"
-"""Both are headers, which an agent of release 0.2 ignores. It refuses an unknown field of a body."""
 TERMINAL_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
 DEFAULT_HOST = "127.0.0.1"
@@ -73,18 +72,18 @@ class Receipt(msgspec.Struct, frozen=True):
     """Like a single decision in a reply, each also has the key `coupon_code`."""
 
     decisions: list[Decision]
-    offers_revision: OffersRevision | None = None
+    offers_revision: OffersRevision
     """Read after the decisions."""
-    view_version: ViewVersion | msgspec.UnsetType | None = msgspec.UNSET
-    """Also without `decisions`, so that no refresh depends on eligibility. An agent of release 0.2 omits it."""
+    view_version: ViewVersion | None
+    """Also without `decisions`, so that no refresh depends on eligibility."""
 
 
 class DecisionReply(Decision, frozen=True):
-    offers_revision: OffersRevision | None = None
+    offers_revision: OffersRevision
 
     def convert_to_receipt(self) -> Receipt:
         decision = Decision(self.decision_id, self.offer_id, self.view_version, self.view_age_s)
-        return Receipt([decision], self.offers_revision)
+        return Receipt([decision], self.offers_revision, self.view_version)
 
 
 class Outcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -111,8 +110,8 @@ class Reports(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ReportsReply(msgspec.Struct, frozen=True):
     results: list[OutcomeResult | None]
-    save_progress: SaveProgress | None = None
-    """After the last report. An agent of release 0.2 has none."""
+    save_progress: SaveProgress
+    """After the last report."""
 
 
 class AllowedOffersRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

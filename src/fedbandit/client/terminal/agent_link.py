@@ -64,9 +64,7 @@ class AgentLink:
         known_version = self.dated_ranking.ranking.view_version
 
         def check_reply(receipt: api.Receipt, connection: HTTPConnection) -> None:
-            ranking = self.dated_ranking.ranking
-            if (version := receipt.view_version) is UNSET:
-                version = receipt.decisions[0].view_version if receipt.decisions else known_version
+            ranking, version = self.dated_ranking.ranking, receipt.view_version
             _check_version(version, known_version)
             if (version, receipt.offers_revision) != (ranking.view_version, ranking.offers_revision):
                 _check_version(self._refresh_ranking(connection).view_version, version)
@@ -87,7 +85,7 @@ class AgentLink:
         except Exception as error:  # Whatever the cause, the connections' state is unknown.
             self.error = describe_error(error)
             if isinstance(error, _OlderViewError):
-                with suppress(AgentError):  # An agent of release 0.2 lacks the path.
+                with suppress(AgentError):  # The next refresh repeats it.
                     self._refresh_allowed_offers(timeout_s)
             self._close_connections()
         return start_s + REFRESH_INTERVAL_S - read_uptime_s()

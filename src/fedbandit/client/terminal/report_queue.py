@@ -23,7 +23,7 @@ class ReportQueue:
         self._reports = dict(enumerate(reports, first_number))
         self._retained_number = self._unsent_number = first_number
         self._end_number = first_number + len(self._reports)
-        self._deliveries: deque[tuple[SaveProgress | None, int]] = deque()
+        self._deliveries: deque[tuple[SaveProgress, int]] = deque()
         """The agent's progress and the end number after each batch whose reports are retained."""
         self._written_number = first_number
         self.dropped_count = 0
@@ -65,20 +65,23 @@ class ReportQueue:
             numbers = (*range(start, min(saved_numbers.start, end)), *range(max(start, saved_numbers.stop), end))
             return range(start, end), {number: self._reports[number] for number in numbers}
 
-    def mark_sent(self, end_number: int, progress: SaveProgress | None) -> None:
+    def mark_sent(self, end_number: int, progress: SaveProgress) -> None:
         with self._lock:
             self._unsent_number = max(self._unsent_number, end_number)
-            if len(self._deliveries) >= MAX_DELIVERY_COUNT and _has_same_instance(self._deliveries[-1][0], progress):
+            if (
+                len(self._deliveries) >= MAX_DELIVERY_COUNT
+                and self._deliveries[-1][0].instance_id == progress.instance_id
+            ):
                 self._deliveries.pop()  # The snapshot that confirms this batch also confirms that one.
             self._deliveries.append((progress, end_number))
 
-    def confirm_deliveries(self, progress: SaveProgress | None) -> None:
+    def confirm_deliveries(self, progress: SaveProgress) -> None:
         """Delete the reports that the agent has synced, and requeue the others if it has restarted."""
-        if not all(_has_same_instance(earlier, progress) for earlier, _ in self._deliveries):
+        if any(earlier.instance_id != progress.instance_id for earlier, _ in self._deliveries):
             self.requeue_retained()
         with self._lock:
             for earlier, end_number in list(self._deliveries):
-                if progress is None or earlier is None or progress.has_synced(earlier):
+                if progress.has_synced(earlier):
                     self._delete_reports(self._deliveries.popleft()[1])
                 elif progress.has_written(earlier):
                     self._written_number = max(self._written_number, end_number)
@@ -88,17 +91,8 @@ class ReportQueue:
             self._unsent_number = self._written_number = self._retained_number
             self._deliveries.clear()
 
-    def requeue_unconfirmable(self) -> None:
-        """Call it after a failure. An agent of release 0.2 reports no progress, which would show its restart."""
-        if any(progress is None for progress, _ in self._deliveries):
-            self.requeue_retained()
-
     def _delete_reports(self, end_number: int) -> None:
         for number in range(self._retained_number, end_number):
             del self._reports[number]
         self._retained_number = max(self._retained_number, end_number)
         self._unsent_number = max(self._unsent_number, end_number)
-
-
-def _has_same_instance(progress: SaveProgress | None, other: SaveProgress | None) -> bool:
-    return (progress and progress.instance_id) == (other and other.instance_id)

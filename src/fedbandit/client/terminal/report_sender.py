@@ -44,7 +44,6 @@ class ReportSender:
             self.error = describe_error(error)
             self._next_poll_s, self._batch_report_count = start_s + POLL_INTERVAL_S, MIN_BATCH_REPORT_COUNT
             self._connection.close()
-            self._queue.requeue_unconfirmable()
         return 0.0 if self._queue and self.error is None else self._next_poll_s - read_uptime_s()
 
     def flush_reports(self, end_s: float, needs_confirmation: Callable[[], bool]) -> None:
@@ -67,6 +66,6 @@ class ReportSender:
         elif len(reports) == self._batch_report_count:
             self._batch_report_count = min(api.MAX_REPORT_COUNT, 2 * len(reports))
 
-    def _post_reports(self, reports: list[api.Report]) -> SaveProgress | None:
+    def _post_reports(self, reports: list[api.Report]) -> SaveProgress:
         connection, message = self._connection.ensure_open(), api.Reports(reports)
         return self._endpoint.send_request(connection, api.REPORTS_PATH, message, api.ReportsReply).save_progress
