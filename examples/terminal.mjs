@@ -208,7 +208,7 @@ export class Terminal {
 
   async #findAgentBlocklist() {
     const path = this.#ranking.blocklist_path;
-    if (!path || !isLocalHost(new URL(this.#options.url).hostname)) return undefined;
+    if (!path || !(this.#ranking.is_local || isLocalHost(new URL(this.#options.url).hostname))) return undefined;
     const isMissingOrForbidden = (error) => isMissing(error) || ["EACCES", "EPERM"].includes(error.code);
     return (await fs.promises.access(`${dirname(path)}/.`).catch(isMissingOrForbidden)) ? undefined : path;
   }

@@ -755,6 +755,11 @@ def test_terminal_obeys_a_recall_in_the_largest_catalogue(store, agent, run_term
 class TestAgentUrlWithoutLoopback:
     """The terminal's machine has the mock name `Till-1` and address 192.0.2.1. No request is sent to `host`."""
 
+    @pytest.fixture(autouse=True)
+    def report_remote_peers(self, monkeypatch):
+        """Only the URL then shows whether the agent is local."""
+        monkeypatch.setattr(api, "is_local_peer", lambda *_: False)
+
     def test_python_terminal_reads_only_a_local_blocklist(
         self, store, open_terminal, tmp_path, monkeypatch, host, is_withheld
     ):
@@ -801,16 +806,43 @@ def test_terminal_starts_after_one_error_while_it_opens_its_state(agent, open_te
             assert terminal.select_offer().offer_id in OFFER_IDS
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/n-local-terminal-ignores-blocklist.md")
-def test_terminal_reads_the_blocklist_of_a_local_agent_with_a_dns_alias(store, open_terminal, tmp_path, monkeypatch):
-    def refuse_connection(_):
-        raise ConnectionRefusedError
+@pytest.mark.parametrize(
+    ("peer_host", "own_host", "expected"),
+    [
+        ("127.0.0.1", "127.0.1.1", True),
+        ("::ffff:127.0.0.1", "::ffff:127.0.1.1", True),
+        ("192.0.2.1", "192.0.2.1", True),
+        ("192.0.2.2", "192.0.2.1", False),
+        ("fe80::2%eth0", "fe80::1%eth0", False),
+    ],
+)
+def test_agent_recognizes_a_peer_on_its_own_machine(peer_host, own_host, expected):
+    assert api.is_local_peer(peer_host, own_host) == expected
 
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+def test_javascript_terminal_reads_the_blocklist_of_a_local_agent_with_a_dns_alias(store, agent, tmp_path):
+    """No request is sent to the alias."""
+    (store.directory / "blocklist.txt").write_text("\n".join(OFFER_IDS))
+    script = """
+const restarted = new Terminal({ url: "http://agent.invalid", statePath: "terminal.json", timeoutMs: 60000 });
+console.log(String((await restarted.selectOffer()).offer_id));
+"""
+    assert run_javascript(agent, tmp_path, script) == "null"
+
+
+def test_terminal_reads_the_blocklist_of_a_local_agent_with_a_dns_alias(store, agent, tmp_path, monkeypatch):
+    def open_terminal():
+        return TerminalClient("http://agent.invalid", state_path=tmp_path / "terminal")
+
+    def fail_lookup(*arguments, **options):
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    agent_addresses = socket.getaddrinfo(*agent.server_address, type=socket.SOCK_STREAM)
+    monkeypatch.setattr("socket.getaddrinfo", lambda *_, **__: agent_addresses)
     with open_terminal() as terminal:
         wait_for_delivery(terminal)
     (store.directory / "blocklist.txt").write_text("\n".join(OFFER_IDS))
-    loopback_addresses = socket.getaddrinfo("127.0.0.1", 0)
-    monkeypatch.setattr("socket.getaddrinfo", lambda *_, **__: loopback_addresses)
-    monkeypatch.setattr("http.client.HTTPConnection.connect", refuse_connection)
-    with TerminalClient("http://agent.invalid", state_path=tmp_path / "terminal") as terminal:
+    monkeypatch.setattr("socket.getaddrinfo", fail_lookup)
+    with open_terminal() as terminal:
         assert terminal.select_offer().offer_id is None

@@ -53,6 +53,11 @@ def is_loopback_host(host: str) -> bool:
         return host == "localhost"
 
 
+def is_local_peer(peer_host: str, own_host: str) -> bool:
+    """Take the IP addresses of a connection's two ends. A connection to a local address has that source address."""
+    return peer_host == own_host or is_loopback_host(peer_host.removeprefix("::ffff:"))
+
+
 class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """An unknown field is refused, because a misspelled `customer_key` would weaken the privacy guarantee."""
 
@@ -136,6 +141,8 @@ class Ranking(msgspec.Struct, frozen=True):
     """Only a terminal sets it, while its agent has an older view. Its ends count from this ranking's request."""
     recall_version: ViewVersion | None = None
     """Above `view_version` while the agent obeys recalls from a view that it has not saved."""
+    is_local: bool = False
+    """Whether the request came from the agent's machine, whichever name it used."""
 
     @property
     def catalogue_version(self) -> ViewVersion | None:

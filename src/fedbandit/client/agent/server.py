@@ -49,6 +49,7 @@ class _Request(NamedTuple):
     body: bytes
     headers: Message
     terminals: TerminalRegistry | None
+    is_local: bool
 
     def get_terminal_id(self) -> str | None:
         terminal_id: str | None = self.headers.get(api.TERMINAL_ID_HEADER)
@@ -127,6 +128,7 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
         offers_revision,
         client.get_substitute_offers(),
         recall_version=recall_version,
+        is_local=request.is_local,
     )
 
 
@@ -237,7 +239,8 @@ class _Handler(BaseHTTPRequestHandler):
             if not is_public:
                 self._check_access()
             route = self._find_route()
-            request = _Request(self._read_body(), self.headers, self.server.terminals)
+            is_local = api.is_local_peer(self.client_address[0], self.connection.getsockname()[0])
+            request = _Request(self._read_body(), self.headers, self.server.terminals, is_local)
             if not is_public:
                 self.server.connections.record_request(self.connection)
             self._send_reply(HTTPStatus.OK, route(self.server.client, request))

@@ -83,7 +83,7 @@ class TerminalClient:
             state_path: A file of this terminal's own, which keeps the ranking and the queued reports across a restart.
                 Without it, a terminal that starts while the agent is down has no offer to serve.
             blocklist_path: Offers to withhold while the agent is down. The default is the agent's blocklist, if
-                `url` has this machine's name or address, and this process may enter the agent's state directory.
+                the agent runs on this machine, and this process may enter the agent's state directory.
             ca_path: The certificates that an https `url` must match.
         """
         self._endpoint = AgentEndpoint(url, token, ca_path)
@@ -294,7 +294,11 @@ class TerminalClient:
 
     def _reload_blocklist(self) -> float:
         ranking = self._link.dated_ranking.ranking
-        if self._blocklist is None and ranking.blocklist_path is not None and _is_local_host(self._endpoint.host):
+        if (
+            self._blocklist is None
+            and ranking.blocklist_path is not None
+            and (ranking.is_local or _is_local_host(self._endpoint.host))
+        ):
             path = Path(ranking.blocklist_path)
             self._blocklist = None if _is_missing_or_forbidden(path.parent) else Blocklist(path)
         if self._blocklist is None:

@@ -43,7 +43,7 @@ class SavedRanking(msgspec.Struct, frozen=True):
             abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < RANKING_SAVE_INTERVAL_S
             and self.measured_age_s - other.measured_age_s < RANKING_SAVE_INTERVAL_S
             and (self.format_version, self.terminal_id) == (other.format_version, other.terminal_id)
-            and self.ranking.store_tag == other.ranking.store_tag
+            and (self.ranking.store_tag, self.ranking.is_local) == (other.ranking.store_tag, other.ranking.is_local)
             and self.ranking.has_same_revision(other.ranking)
             and self.ranking.has_same_limits(other.ranking)
             and [offer.offer_id for offer in self.ranking.offers] == [offer.offer_id for offer in other.ranking.offers]
