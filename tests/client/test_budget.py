@@ -3,6 +3,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.client.decisions.traffic import RECENT_CHECKOUT_COUNT, Traffic
+from fedbandit.client.storage.migrations import MigrationContext, migrate_records
+from fedbandit.client.storage.records import Records, Section
 from fedbandit.coordinator.operator_changes.changes import SetBudgets, SetHoldout
 from fedbandit.learning.store.planner import Seal, StorePlanner
 from fedbandit.protocol.clock import DAY_S
@@ -161,6 +163,12 @@ def test_holdout_with_new_customers_is_not_exhausted(store):
 
 
 def test_keys_of_a_state_from_release_0_2_count_as_recent():
+    def has_recent_keys(fields):
+        saved = Records()
+        saved.put_section(Section.TRAFFIC, fields)
+        migrate_records(saved, MigrationContext(create_config(), list))
+        return saved.decode_section(Section.TRAFFIC, Traffic).has_recent_keys
+
     released_fields = [5_000, 0, 0.0, 0.0, 0.0, 0, 3_000, 0]
-    assert decode_message(encode_message(released_fields), Traffic).has_recent_keys
-    assert not decode_message(encode_message([*released_fields, 3_000]), Traffic).has_recent_keys
+    assert has_recent_keys(released_fields)
+    assert not has_recent_keys([*released_fields, 3_000])

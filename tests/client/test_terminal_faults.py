@@ -833,11 +833,12 @@ console.log(String((await restarted.selectOffer()).offer_id));
 
 def test_terminal_reads_the_blocklist_of_a_local_agent_with_a_dns_alias(store, agent, tmp_path, monkeypatch):
     def open_terminal():
-        return TerminalClient("http://agent.invalid", state_path=tmp_path / "terminal")
+        return TerminalClient("http://agent.invalid", state_path=tmp_path / "terminal", token=agent.token)
 
     def fail_lookup(*arguments, **options):
         raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
 
+    agent.token = "0123456789abcdef"
     agent_addresses = socket.getaddrinfo(*agent.server_address, type=socket.SOCK_STREAM)
     monkeypatch.setattr("socket.getaddrinfo", lambda *_, **__: agent_addresses)
     with open_terminal() as terminal:

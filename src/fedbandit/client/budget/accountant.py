@@ -17,6 +17,7 @@ from fedbandit.client.results import ReachedLimit
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.privacy.budget import compute_min_cost, convert_to_own_budget
 from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.store_config import PrivacyConfig
 
@@ -36,7 +37,7 @@ class _Account(msgspec.Struct, array_like=True):
     ledger: Ledger | None = None
     """The coordinator's latest."""
     is_filtered: bool = False
-    """False in a record of state format 3, which kept no keys and ends with `ledger`."""
+    """False only in a record that `migrations` has not converted."""
     common_cost: int = 0
     keyless_cost: int = 0
     max_key_cost: int = 0
@@ -62,12 +63,9 @@ class Accountant:
         self._unsaved = unsaved
         self.min_cost = compute_min_cost(self._own_limit)
         self.keys = KeyCharges(saved, unsaved)
-        self._account = account = saved.decode_section(Section.ACCOUNT, _Account) or _Account()
+        self._account = account = saved.decode_section(Section.ACCOUNT, _Account) or _Account(is_filtered=True)
         if not account.is_filtered:
-            account.is_filtered, account.common_cost = True, account.period_cost
-            account.closed_cost = account.lifetime_cost - account.period_cost
-            account.ledger_period_index = self.ledger_period_index if account.period_cost else None
-            account.max_sealed_cost = self.period_cost
+            raise ProtocolError("the account record has the layout of state format 3")
         if 0 < account.unknown_grant_cost < self._own_limit:  # The other copy may have had this limit too.
             added_cost, account.unknown_grant_cost = self._own_limit - account.unknown_grant_cost, self._own_limit
             self._charge_common_cost(added_cost)

@@ -7,6 +7,7 @@ import msgspec
 from fedbandit.client.budget.accountant import Accountant
 from fedbandit.client.budget.sealed_increments import IncrementState, SealedIncrement
 from fedbandit.client.storage.database import FILE_NAME
+from fedbandit.client.storage.migrations import MigrationContext, migrate_records
 from fedbandit.client.storage.overflow_file import read_saved_records
 from fedbandit.client.storage.records import Records, Table
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
@@ -79,6 +80,7 @@ def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditRepor
     if not path.exists():
         raise StorageError(f"{path} does not exist, so store {config.store_id} has never run with this state directory")
     records = read_saved_records(state_directory, [Table.SECTIONS, Table.INCREMENTS, Table.KEY_CHARGES])
+    migrate_records(records, MigrationContext(config, lambda: filter(None, records.tables[Table.INCREMENTS].values())))
     accountant = Accountant(config.privacy, records, Records())
     increments = [_describe_increment(sealed) for sealed in records.decode_rows(Table.INCREMENTS, SealedIncrement)]
     return AuditReport(

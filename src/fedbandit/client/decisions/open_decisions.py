@@ -20,7 +20,6 @@ from fedbandit.client.decisions.decision_blocks import (
     REDEEMED,
     Block,
     LearnerSave,
-    migrate_blocks,
 )
 from fedbandit.client.decisions.offer_codes import NO_OFFER_CODE, OfferCodes
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
@@ -80,10 +79,6 @@ class OpenDecisions:
         for block in self._blocks.values():
             if block.learner_save_count < learner_save.count:
                 block.learned_states = None
-        if learner_save.watermarks_s is not None:  # The first snapshot saves the learner, and the blocks with it.
-            windows_s_by_code = {offer_codes.codes[offer_id]: window_s for offer_id, window_s in windows_s.items()}
-            migrate_blocks(self._blocks.values(), learner_save, windows_s_by_code)
-            self._unsaved.update(self._blocks)
         self._unlearned = {prefix: each for prefix, each in self._blocks.items() if each.learned_states is not None}
         for block in self._unlearned.values():
             self._replay_block(block, block.learned_states or b"")

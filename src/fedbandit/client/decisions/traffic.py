@@ -22,16 +22,11 @@ class Traffic(msgspec.Struct, array_like=True):
     updated_count: int = 0
     keyed_checkout_count: int = 0
     keyless_shared_decision_count: int = 0
-    last_keyed_checkout_number: int = -1
-    """The state of release 0.2.0 lacks it, and counts its last checkout as keyed if any was."""
+    last_keyed_checkout_number: int = 0
     recent_count: float = 0.0
     """Checkouts, with weights that decay so that their sum is at most `RECENT_CHECKOUT_COUNT`."""
     recent_unspent_count: float = 0.0
     """Those that are not private, and have a key whose own charges do not exclude it from the next increment."""
-
-    def __post_init__(self) -> None:
-        if self.last_keyed_checkout_number < 0:
-            self.last_keyed_checkout_number = self.checkout_count
 
     @property
     def has_recent_keys(self) -> bool:

@@ -14,10 +14,12 @@ import msgspec
 
 from fedbandit.client.storage.database import Database
 from fedbandit.client.storage.database_reader import convert_read_errors, retry_read
+from fedbandit.client.storage.migrations import MigrationContext, migrate_records
 from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError, StorageError
 from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.store_config import StoreConfig
 
 logger = logging.getLogger(__name__)
 
@@ -32,8 +34,8 @@ class _Backup(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ChargeBackup:
-    def __init__(self, database: Database, directory: Path) -> None:
-        self._database = database
+    def __init__(self, config: StoreConfig, database: Database, directory: Path) -> None:
+        self._config, self._database = config, database
         self._path = directory.absolute() / FILE_NAME
 
     def load_charges(self, store_id: str) -> Records:
@@ -50,6 +52,7 @@ class ChargeBackup:
                 raise ProtocolError(f"it has format version {backup.format_version}; expected {FORMAT_VERSION}")
             for table, rows in backup.tables.items():
                 records.tables[table].update(rows)
+            migrate_records(records, MigrationContext(self._config, list))  # Release 0.3.0 copied unconverted rows.
         except (StorageError, ProtocolError) as error:
             logger.warning("ignoring %s: %s", self._path, error)
         return records if records.decode_section(Section.STORE_ID, str) == store_id else Records()

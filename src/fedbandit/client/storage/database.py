@@ -18,14 +18,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedbandit.client.storage import database_reader as reader
-from fedbandit.client.storage.database_reader import (
-    FORMAT_VERSION,
-    TABLES_BY_VERSION,
-    FileStamp,
-    ReadMode,
-    read_file_stamp,
-)
+from fedbandit.client.storage.database_reader import FileStamp, ReadMode, read_file_stamp
 from fedbandit.client.storage.log_link import LogLink
+from fedbandit.client.storage.migrations import FORMAT_VERSION, list_new_tables
 from fedbandit.client.storage.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.protocol.files import write_atomically
@@ -100,7 +95,7 @@ class Database:
                 return reader.read_rows(self._connection, self._path, table, after_id, max_count)
             with reader.open_reader(self._path, reader.select_owner_mode(self._path)) as connection:
                 self._check_snapshot_number(connection)
-                has_table = table in TABLES_BY_VERSION.get(reader.read_format_version(connection), ())
+                has_table = table not in list_new_tables(reader.read_format_version(connection))
                 return reader.read_rows(connection, self._path, table, after_id, max_count) if has_table else {}
 
     def commit_records(self, records: Records, *, is_durable: bool) -> None:
@@ -295,8 +290,7 @@ class Database:
         for pragma in _WRITER_PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")
         if (version := reader.read_format_version(connection)) != FORMAT_VERSION:
-            new_tables = [table for table in Table if table not in TABLES_BY_VERSION.get(version, ())]
-            statements = "".join(f"{reader.define_table(table)};" for table in new_tables)
+            statements = "".join(f"{reader.define_table(table)};" for table in list_new_tables(version))
             connection.executescript(f"BEGIN; {statements} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
         self._log_paths = reader.resolve_log_paths(self._path)
         self._file_descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND)

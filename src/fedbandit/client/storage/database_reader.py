@@ -16,18 +16,12 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from fedbandit.client.storage.migrations import FORMAT_VERSION, FORMAT_VERSIONS
 from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.protocol.errors import ProtocolError, StorageError
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 4
-TABLES_BY_VERSION = {
-    0: (),
-    3: (Table.SECTIONS, Table.DECISION_BLOCKS, Table.SHARED_DECISIONS, Table.INCREMENTS),
-    FORMAT_VERSION: tuple(Table),
-}
-"""Version 0 is a new file. The first write upgrades a file to `FORMAT_VERSION`."""
 MAX_READ_ATTEMPT_COUNT = 5
 READ_RETRY_DELAYS_S = (0.05, 0.25, 1.0)
 _LOG_HEADER_BYTES = 32
@@ -91,15 +85,15 @@ def read_tables(path: Path, tables: Collection[Table], mode: ReadMode) -> Record
     records = Records()
     with convert_read_errors(path), open_reader(path, mode) as connection:
         version = read_format_version(connection)
-        if version not in TABLES_BY_VERSION:
+        if version not in FORMAT_VERSIONS:
             raise StorageError(f"{path} has format version {version}; 3 to {FORMAT_VERSION} are supported")
         schema = {sql for (sql,) in connection.execute("SELECT sql FROM sqlite_master WHERE name NOT LIKE 'sqlite%'")}
-        if schema != set(map(define_table, TABLES_BY_VERSION[version])):
+        if schema != set(map(define_table, FORMAT_VERSIONS[version].tables)):
             raise StorageError(f"{path} is damaged: its schema is not that of format version {version}")
         (check_result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
         if check_result != "ok":
             raise StorageError(f"{path} is damaged: {check_result}")
-        for table in set(tables).intersection(TABLES_BY_VERSION[version]):
+        for table in set(tables).intersection(FORMAT_VERSIONS[version].tables):
             records.tables[table].update(read_rows(connection, path, table))
     return records
 

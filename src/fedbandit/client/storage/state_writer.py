@@ -17,6 +17,7 @@ from fedbandit.client.storage.charge_backup import ChargeBackup
 from fedbandit.client.storage.copy_detector import CopyDetector
 from fedbandit.client.storage.database import FILE_NAME, Database
 from fedbandit.client.storage.file_task import QUICK_IO_TIMEOUT_S
+from fedbandit.client.storage.migrations import MigrationContext, migrate_records
 from fedbandit.client.storage.overflow_file import OverflowFile
 from fedbandit.client.storage.recall_file import RecallFile
 from fedbandit.client.storage.records import Records, Section, Table
@@ -48,7 +49,8 @@ class StateWriter:
         self._path = directory.absolute() / FILE_NAME
         self._database, self._copy_detector = database, copy_detector
         self._overflow = OverflowFile(directory)
-        self.charge_backup = ChargeBackup(database, directory)
+        self.charge_backup = ChargeBackup(config, database, directory)
+        self._migration_context = MigrationContext(config, lambda: database.read_rows(Table.INCREMENTS, 0, -1).values())
         self._recall_file = RecallFile(directory, config)
         self._database_worker = Worker("fedbandit-database", is_threaded=is_threaded)
         self._overflow_worker = Worker("fedbandit-overflow", is_threaded=is_threaded)
@@ -74,6 +76,8 @@ class StateWriter:
         self.recovered = self._overflow.load_records(self._committed_number)
         self._has_overflow = bool(self.recovered.tables)
         saved.apply_changes(self.recovered)
+        for table, rows in migrate_records(saved, self._migration_context).tables.items():
+            self.recovered.tables[table].update(rows)
         self._snapshot_number = saved.snapshot_number
         return saved
 

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedbandit.client.agent import api
+from fedbandit.client.storage.migrations import extract_terminal_reports
 from fedbandit.client.terminal.report_queue import ReportQueue
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ConfigurationError, ProtocolError
@@ -30,8 +31,6 @@ COMMIT;
 class SavedRanking(msgspec.Struct, frozen=True):
     ranking: api.Ranking
     ranking_unix_time_s: float
-    reports: list[api.Report] = []
-    """Format version 1 kept the queue here."""
     format_version: Literal[1, 2] = 2
     measured_age_s: float = 0.0
     """The part of the ranking's age that terminals measured while they ran, up to this save."""
@@ -147,9 +146,10 @@ class TerminalStateFile:
 
     def _load_state(self) -> None:
         self._connection.executescript(_SCHEMA)
+        old_reports = []
         if row := self._connection.execute("SELECT CAST(state AS BLOB) FROM terminal").fetchone():
-            self.ranking = decode_message(row[0], SavedRanking)
+            self.ranking, old_reports = decode_message(row[0], SavedRanking), extract_terminal_reports(row[0])
         rows = self._connection.execute("SELECT number, CAST(report AS BLOB) FROM reports ORDER BY number").fetchall()
         self._saved_numbers = range(rows[0][0], rows[0][0] + len(rows)) if rows else range(0)
         reports = [decode_message(report, api.Report) for _, report in rows]
-        self.queue = ReportQueue(self._saved_numbers.start, reports + self.ranking.reports)
+        self.queue = ReportQueue(self._saved_numbers.start, reports + old_reports)
