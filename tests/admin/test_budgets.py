@@ -13,7 +13,7 @@ from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.refusals import RefusedError
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
-from tests.admin.harness import STORES, run_chain
+from tests.admin.harness import STORES, run_chain, wait_for_sync
 
 
 @pytest.fixture
@@ -49,6 +49,32 @@ def test_new_store_gets_a_budget_that_was_lowered_from_another_directory(chain, 
     import_store(chain, "004")
     chain.run_command("stores", "write-configs")
     assert read_budget(chain, "004") == read_budget(chain, "001") == (0.5, None)
+
+
+def test_status_announces_a_renewal_only_once_the_stores_have_it(chain):
+    def list_differing_ids():
+        return [record.store_id for record in chain.admin.get_stores(condition="budget-differs")]
+
+    assert "3 have not reported" in chain.run_command("status")
+    with chain.open_store("001") as first, chain.open_store("002") as second:
+        chain.run_command("stores", "set-budget", "--renew-every-days", "28", "--epsilon", "2000")
+        wait_for_sync(first, lambda _: "001" in list_differing_ids())
+        wait_for_sync(second, lambda _: "002" in list_differing_ids())
+        assert first.get_status().epsilon_limit == 1000
+    output = chain.run_command("status")
+    assert "not in force in 2 stores" in output and "2 stores have another limit" in output
+    assert "renews in" not in output
+    assert "epsilon 1000 without renewal" in chain.run_command("stores", "list", "--condition", "budget-differs")
+
+    shutil.rmtree(chain.get_store_path("003").parent)
+    assert "Warning" not in chain.run_command("stores", "write-configs")
+    assert {read_budget(chain, store_id) for store_id in STORES} == {(2000, 28)}
+    for store_id in ("001", "002"):
+        with chain.open_store(store_id) as store:
+            wait_for_sync(store, lambda _, store_id=store_id: store_id not in list_differing_ids())
+            assert store.get_status().epsilon_limit == 2000
+    output = chain.run_command("status")
+    assert "renews in 28 d" in output and "Warning" not in output
 
 
 def test_coordinator_alone_raises_the_budget_of_no_file(chain):

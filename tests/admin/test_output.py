@@ -80,7 +80,7 @@ def run_init(directory, host):
 )
 def test_init_refuses_a_host_that_no_store_can_reach(tmp_path, host):
     result = run_init(tmp_path / "chain", host)
-    assert result.exit_code == 2 and repr(host) in result.output
+    assert result.exit_code == 1 and repr(host) in result.output
     assert not (tmp_path / "chain").exists()
 
 

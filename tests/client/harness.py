@@ -89,6 +89,8 @@ class ManualClock:
 
 
 class Coordinator:
+    clock_error_s = 0.0
+
     def __init__(
         self, clock, *, catalogue=CATALOGUE, period_limit=BUDGET, renewal_ms=None, upload_interval_s=600, segments=None
     ):
@@ -118,7 +120,8 @@ class Coordinator:
         apply_change(self.machine.state, change)
 
     def answer_request(self, path, body):
-        self.apply_command(Tick("replica", 1, round(self.clock.true_s * 1000)))
+        time_ms, logged_time = round((self.clock.true_s + self.clock_error_s) * 1000), self.machine.state.logged_time
+        self.apply_command(Tick("replica", 1, time_ms, time_correction_number=logged_time.correction_number))
         request = PARSERS[path](hash_token(TOKEN), body)
         if answer_request(self.machine.state, request) is None:
             self.apply_command(request.command)

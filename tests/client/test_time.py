@@ -13,7 +13,7 @@ from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.client.storage.database import Database
 from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.client.timeline import LOGGED_TIME_LAG_REAL_S, Timeline
-from fedbandit.coordinator.operator_changes.changes import UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import SetTime, UpsertOffers
 from fedbandit.coordinator.state.commands import Tick
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
@@ -188,12 +188,42 @@ def test_store_sides_with_the_right_clock_of_a_bare_majority(tmp_path, replica_c
     assert decision.offer_id is None
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a disputed clock never moves a store's time forward")
-def test_store_that_adopted_a_slow_clock_follows_its_correction():
+def test_store_that_adopted_a_slow_clock_follows_the_operator_but_no_disputed_clock():
     timeline = Timeline(ManualClock(), Records())
     for disputed_lag_s in (0, DAY_S):
         timeline.set_coordinator_time(START_S - DAY_S, *[timeline.get_elapsed_s()] * 2, disputed_lag_s)
+    assert timeline.get_campaign_s() == pytest.approx(START_S - DAY_S, abs=LOGGED_TIME_LAG_REAL_S)
+    timeline.set_coordinator_time(START_S, *[timeline.get_elapsed_s()] * 2, correction_number=1)
     assert timeline.get_campaign_s() == pytest.approx(START_S, abs=LOGGED_TIME_LAG_REAL_S)
+
+
+@pytest.mark.parametrize("wall_error_s", [0, DAY_S])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_store_adopts_a_step_back_and_keeps_uploading(coordinator, store, wall_error_s, is_restarted):
+    coordinator.apply_change(UpsertOffers((Offer("dates", end_s=START_S + 2 * HOUR_S),)))
+    coordinator.clock_error_s, store.clock.wall_error_s = DAY_S, wall_error_s
+    store.run_for(120)
+    store.upload_increment()
+    assert store.client.select_offer(["dates"]).offer_id is None
+    coordinator.clock_error_s = 0
+    coordinator.apply_change(SetTime(store.clock.true_s))
+    if is_restarted:
+        store.restart_after_crash()
+    store.run_for(120)
+    assert store.client.select_offer(["dates"], is_private=True).offer_id == "dates"
+    assert 0 <= store.status.view_age_s < 120
+    store.upload_increment()
+    assert (store.status.acknowledged_sequence, coordinator.account.merged_count) == (2, 2)
+
+
+def test_correction_overrules_a_stores_clocks_only_once():
+    timeline, saved = Timeline(clock := ManualClock(), Records()), Records()
+    for time_s, number in [(START_S, 0), (START_S - DAY_S, 1)]:
+        timeline.set_coordinator_time(time_s, *[timeline.get_elapsed_s()] * 2, correction_number=number)
+    timeline.save_state(saved)
+    timeline = Timeline(clock, saved)
+    timeline.set_coordinator_time(START_S - 2 * DAY_S, *[timeline.get_elapsed_s()] * 2, correction_number=1)
+    assert timeline.get_campaign_s() == pytest.approx(START_S - DAY_S, abs=LOGGED_TIME_LAG_REAL_S)
 
 
 def test_store_sides_with_the_only_replica_that_reports_its_clock(tmp_path):

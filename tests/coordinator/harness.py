@@ -125,7 +125,11 @@ class InMemoryCoordinator(StoreApi):
 
     def advance_time(self, duration_s=INTERVAL_S):
         self.time_s += duration_s
-        self.apply(Tick("replica", 1, round(self.time_s * 1000)))
+        self.apply(self.create_tick("replica", 1, self.time_s))
+
+    def create_tick(self, replica_name, replica_count, time_s):
+        number = self.state.logged_time.correction_number
+        return Tick(replica_name, replica_count, round(time_s * 1000), time_correction_number=number)
 
     def apply_change(self, change, command_id=None):
         command_id = command_id or os.urandom(8).hex()

@@ -6,6 +6,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fedbandit.coordinator.operator_changes.changes import SetTime
+from fedbandit.coordinator.operator_changes.operator_commands import apply_change
 from fedbandit.coordinator.serving.clock_reporter import MAX_LAG_S, ClockReporter, is_time_confirmed
 from fedbandit.coordinator.state.commands import Tick
 from fedbandit.coordinator.state.genesis import decode_state
@@ -31,6 +33,10 @@ class FakeGroupCommit:
 
     async def wait_for_state(self):
         pass
+
+    def correct_time(self, clock):
+        self.state.logged_time = self.state.logged_time.apply_correction(round(1000 * clock.get_time_s()))
+        self.state.time_ms = self.state.logged_time.time_ms
 
     async def commit(self, tick):
         self.state.logged_time = self.state.logged_time.apply_tick(tick)
@@ -123,8 +129,8 @@ def test_first_start_of_an_epoch_refuses_a_clock_that_is_ahead():
     assert group_commit.state.time_ms == 1000 * START_S
 
 
-async def step_single_clock(uptime_s, step_s):
-    """Return the logged time after the clock's step."""
+async def step_single_clock(uptime_s, step_s, *, is_corrected=False):
+    """Return the logged time after the clock's step, and with `is_corrected` 100 s after the operator's correction."""
     clock, group_commit = ManualClock(), FakeGroupCommit(0, START_S)
     task = asyncio.create_task(ClockReporter(group_commit, clock, "a", 1).run())
     await group_commit.has_committed.wait()
@@ -132,13 +138,19 @@ async def step_single_clock(uptime_s, step_s):
     clock.advance_time(uptime_s)
     clock.true_s += step_s
     await group_commit.has_committed.wait()
+    if is_corrected:
+        group_commit.correct_time(clock)
+        for duration_s in (0, 100):
+            clock.advance_time(duration_s)
+            group_commit.has_committed.clear()
+            await group_commit.has_committed.wait()
     task.cancel()
     return group_commit.state.logged_time
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a single replica cannot tell a correction from a wrong jump")
-def test_single_replica_follows_a_correction_of_its_clock_soon_after_its_start():
-    assert asyncio.run(step_single_clock(5, 2 * DAY_S)).time_ms / 1000 == START_S + 5 + 2 * DAY_S
+@pytest.mark.parametrize("step_s", [2 * DAY_S, -2 * DAY_S])
+def test_single_replica_follows_a_step_of_its_clock_once_the_operator_confirms_it(step_s):
+    assert asyncio.run(step_single_clock(5, step_s, is_corrected=True)).time_ms / 1000 == START_S + 105 + step_s
 
 
 @pytest.mark.parametrize(("uptime_s", "step_s"), [(5, 6 * DAY_S), (5, 8 * DAY_S), (HOUR_S, 2 * DAY_S)])
@@ -159,10 +171,12 @@ def test_single_replica_leaves_a_step_of_its_clock_to_the_stores(uptime_s, step_
         (0, [DAY_S, 0, 0]),
         (DAY_S, [DAY_S + 600, 0, 0]),
         (DAY_S, [DAY_S + 600, 0, 0, 0, 0]),
-        pytest.param(DAY_S, [0], marks=pytest.mark.xfail(raises=AssertionError, reason="one clock against another")),
+        (DAY_S, [0]),
     ],
 )
 def test_one_wrong_clock_at_init_or_at_the_first_start_moves_no_time(tmp_path, init_error_s, clock_errors_s):
+    """Against the clock of `init`, a single replica needs the operator's correction."""
+
     class MachineGroupCommit(FakeGroupCommit):
         async def commit(self, tick):
             CoordinatorMachine(self.state).apply_commands(self.state.version.position + 1, [tick])
@@ -177,6 +191,9 @@ def test_one_wrong_clock_at_init_or_at_the_first_start_moves_no_time(tmp_path, i
     for name, clock.wall_error_s in list(zip("abcde", clock_errors_s, strict=False)) * 2:
         group_commit.has_committed = asyncio.Event()
         asyncio.run(commit_first_ticks(group_commit, clock, name, len(clock_errors_s)))
+    if init_error_s and len(clock_errors_s) == 1:
+        assert state.time_ms / 1000 == pytest.approx(now_s + init_error_s, abs=HOUR_S)
+        apply_change(state, SetTime(time.time()))
     times_ms = state.time_ms, state.created_ms, state.accounts["store-0"].enrolment_ms
     times_s = [state.catalogue.campaign_start_s, *(time_ms / 1000 for time_ms in times_ms)]
     assert times_s == [pytest.approx(now_s, abs=HOUR_S)] * 4
@@ -202,14 +219,16 @@ def test_single_replica_starts_after_a_downtime_that_the_operator_permits():
     assert (lead_s, error) == (pytest.approx(60 * DAY_S, abs=HOUR_S), "")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a single replica takes a clock that is a day ahead for an outage")
-def test_clock_error_below_max_downtime_days_does_not_move_logged_time():
-    assert asyncio.run(restart_single_replica(DAY_S))[0] < HOUR_S
+def test_single_replica_takes_a_clock_error_below_max_downtime_days_for_an_outage():
+    """`test_time_correction.py` corrects it."""
+    assert asyncio.run(restart_single_replica(DAY_S)) == (pytest.approx(DAY_S, abs=HOUR_S), "")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="two replicas cannot tell one slow clock from one fast clock")
-def test_two_replicas_skip_an_outage_although_one_clock_is_behind():
+def test_two_replicas_follow_the_slower_clock_until_the_operator_decides():
     logged_time = LoggedTime(0).apply_tick(Tick("right", 3, 10**7)).apply_tick(Tick("slow", 3, 1_000))
+    assert (logged_time.time_ms, logged_time.compute_disputed_lag_s()) == (1_000, 9_999)
+    logged_time = logged_time.apply_correction(10**7)
+    logged_time = logged_time.apply_tick(Tick("slow", 3, 2_000, time_correction_number=logged_time.correction_number))
     assert logged_time.time_ms == 10**7
 
 

@@ -14,6 +14,7 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
 from fedbandit.coordinator.restore.settings import encode_settings
+from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.coordinator.state.commands import ApplyChange, ReportSettings, Tick
 from fedbandit.coordinator.state.coordinator_state import add_to_totals
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE, view_rows
@@ -85,6 +86,7 @@ def describe_state(state):
         "merged_count": state.merged_count,
         "missing_count": sum(account.missing_count for account in state.accounts.values()),
         "catalogue": (replace(state.catalogue, offers=()), offers),
+        "default_budget": state.default_budget,
         "holdout_offer_ids": state.holdout_offer_ids,
         "admin_token_hash": state.admin_token_hash,
         "aggregator_key": state.aggregation.aggregator_keys[-1:],
@@ -99,7 +101,7 @@ class WrongClockCoordinator(InMemoryCoordinator):
     def advance_time(self, duration_s=INTERVAL_S):
         self.time_s += duration_s
         for index, error_s in enumerate((self.clock_error_s, 0, 0)):
-            self.apply(Tick(f"replica-{index + 1}", 3, (self.time_s + error_s) * 1000))
+            self.apply(self.create_tick(f"replica-{index + 1}", 3, self.time_s + error_s))
 
 
 class History:
@@ -199,6 +201,12 @@ class History:
             private_key = X25519PrivateKey.from_private_bytes(self.source.randbytes(32))
             self.aggregators = {each: InMemoryAggregator(private_key=private_key) for each in self.aggregators}
             self.run_command(changes.SetAggregator(previous_key, self.aggregators[self.restored].public_key, True))
+
+    def set_default_budget(self):
+        self.run_command(changes.SetDefaultBudget(Budget(1_000, None, self.source.randint(100, 200))))
+
+    def correct_time(self):
+        self.run_command(changes.SetTime(self.reference.time_s))
 
     def set_clock_error(self):
         self.restored.clock_error_s = self.source.choice([-900_000, 0, 900_000])
@@ -305,10 +313,18 @@ def run_history(directory, seed):
     steps += [history.restore_without_status, history.deliver_delayed_command, history.set_clock_error]
     steps += [history.run_batch_step]
     steps = steps * 3 + [history.replace_catalogue, history.confirm_new_stores, history.replace_aggregator]
+    steps += [history.set_default_budget, history.correct_time]
     for step in [*history.source.choices(steps, k=180), history.restore_backup]:
         step()
         restored, reference = describe_state(history.restored.state), describe_state(history.reference.state)
-        for name in ("stores", "catalogue", "holdout_offer_ids", "admin_token_hash", "aggregator_key"):
+        for name in (
+            "stores",
+            "catalogue",
+            "default_budget",
+            "holdout_offer_ids",
+            "admin_token_hash",
+            "aggregator_key",
+        ):
             assert restored[name] == reference[name], (name, step.__name__)
     for store_id in history.reference.state.accounts:
         history.submit_change(store_id, changes.SetStoreToken(store_id, hash_token(store_id)))

@@ -7,6 +7,8 @@ from typing import Any, TypeVar
 
 import click
 
+from fedbandit.protocol.errors import InputError
+
 Command = TypeVar("Command", bound=Callable[..., Any])
 
 DEFAULT_REPLICA_COUNT = 3
@@ -22,16 +24,16 @@ def parse_host(text: str) -> str:
     except ValueError:
         if len(text) <= MAX_HOST_NAME_LENGTH and text.isascii() and _HOST_NAME.fullmatch(text.lower()):
             return text.lower()
-        raise ValueError(
+        raise InputError(
             f"{text[:300]!r} is neither a host name nor an IP address; give it without a scheme, port or final dot"
         ) from None
     if isinstance(address, ipaddress.IPv6Address):
         if address.ipv4_mapped:
-            raise ValueError(f"{text!r} is an IPv4-mapped address; write it as {address.ipv4_mapped}")
+            raise InputError(f"{text!r} is an IPv4-mapped address; write it as {address.ipv4_mapped}")
         if address.is_link_local:
-            raise ValueError(f"{text!r} is link-local, and no certificate can name its zone; use another address")
+            raise InputError(f"{text!r} is link-local, and no certificate can name its zone; use another address")
     if address.is_unspecified or address.is_multicast or text == "255.255.255.255":
-        raise ValueError(f"{text!r} is not the address of one host, so no client can connect to it")
+        raise InputError(f"{text!r} is not the address of one host, so no client can connect to it")
     return str(address)
 
 
