@@ -24,6 +24,17 @@ CASES = [
     (12_000, 0.01, 0.0),
     (12_000, 0.05, 0.0),
 ]
+SKEWED_CASES = [
+    (400, 0.05, 1.0, 0.35),
+    (400, 0.05, 1.2, 0.5),
+    (400, 0.05, 2.0, 0.35),
+    (400, 0.05, 2.0, 1.0),
+    (400, 0.05, 0.7, 1.5),
+    (400, 0.05, 3.0, 1.0),
+    (100, 0.2, 2.0, 1.0),
+    (2_000, 0.05, 2.0, 1.0),
+]
+"""The stores, the share, and the standard deviations of the logarithms of the stores' traffic and levels."""
 
 
 def measure_coverage(
@@ -67,6 +78,11 @@ def measure_coverage(
 def main(run_count: int) -> None:
     rows = [(*case, *(f"{value:.1%}" for value in measure_coverage(*case, run_count))) for case in CASES]
     print_table(("stores", "share", "missing", "coverage", "median width"), rows)
+    rows = [
+        (*case, *(f"{value:.1%}" for value in measure_coverage(*case[:2], 0, run_count, *case[2:])))
+        for case in SKEWED_CASES
+    ]
+    print_table(("stores", "share", "traffic log sd", "level log sd", "coverage", "median width"), rows)
 
 
 if __name__ == "__main__":

@@ -83,9 +83,9 @@ def test_interval_of_two_or_four_stores_is_not_too_narrow(store_count):
     assert measure_coverage(store_count, 0.05, 0, 600)[0] >= 0.95 - 0.027
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a holdout without the few dominant stores understates its variance")
-def test_interval_covers_the_true_gain_of_very_skewed_stores():
-    assert measure_coverage(400, 0.05, 0, 600, traffic_log_sd=2, level_log_sd=1)[0] >= 0.95 - 0.027
+@pytest.mark.parametrize(("traffic_log_sd", "level_log_sd"), [(2, 1), (0.7, 1.5)])
+def test_interval_covers_the_true_gain_of_very_skewed_stores(traffic_log_sd, level_log_sd):
+    assert measure_coverage(400, 0.05, 0, 600, traffic_log_sd, level_log_sd)[0] >= 0.95 - 0.027
 
 
 @pytest.mark.parametrize(

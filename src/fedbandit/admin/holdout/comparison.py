@@ -3,6 +3,9 @@
 Each group's value per checkout is a stratified ratio estimate for all stores of the experiment. The interval is for the
 log of their ratio, with Neyman's variance of the linearized estimate and Satterthwaite's degrees of freedom. Its only
 source of randomness is the assignment, so it assumes nothing about customers.
+
+If a few stores have most of the value, a small holdout usually lacks them, and its own variance is then too low. The
+learning stores include them, so their spread within each block gives a second interval, and the wider one counts.
 """
 
 import math
@@ -13,9 +16,12 @@ import msgspec
 import numpy as np
 
 from fedbandit.admin.holdout.assignment import STORES_PER_GROUP, Block
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.protocol.errors import InputError
 
 CONFIDENCE = 0.95
+MIN_EFFECTIVE_SHARE = 1 / 3
+"""A few stores dominate if Kish's effective number of stores, by value, is below this share of all."""
 
 StoreTotals = Mapping[str, Sequence[float]]
 """Each store's checkout count and redeemed value."""
@@ -32,38 +38,46 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     gain_lower: float
     gain_upper: float
     gained_value: float
+    has_dominant_stores: bool = False
 
 
-class _GroupEstimate(NamedTuple):
-    value_per_checkout: float
-    log_variance: float
-    variance_of_variance: float
-    """Half of it, which is the denominator of Satterthwaite's formula."""
-    degrees: int
-    """Stores minus blocks. It caps that formula, which is too high when a few stores are similar by chance."""
+class _Variance(NamedTuple):
+    """Of the logarithm of a group's value per checkout, by block."""
+
+    terms: FloatArray
+    degrees: IntArray
 
 
 def compare_groups(blocks: Iterable[Block], totals: StoreTotals) -> Comparison:
     """Stores that `totals` lacks are left out."""
     blocks = _merge_small_blocks(blocks, totals)
     sizes = [len(block.holdout_ids) + len(block.learning_ids) for block in blocks]
-    learning = _estimate_group([block.learning_ids for block in blocks], sizes, totals, "learning")
-    holdout = _estimate_group([block.holdout_ids for block in blocks], sizes, totals, "holdout")
-    variance = learning.log_variance + holdout.log_variance
-    degrees = variance**2 / (learning.variance_of_variance + holdout.variance_of_variance) if variance else 1.0
-    margin = compute_t_quantile(min(degrees, learning.degrees, holdout.degrees)) * math.sqrt(variance)
-    ratio = learning.value_per_checkout / holdout.value_per_checkout
+    learning_value, learning = _estimate_group([block.learning_ids for block in blocks], sizes, totals, "learning")
+    holdout_value, holdout = _estimate_group([block.holdout_ids for block in blocks], sizes, totals, "holdout")
+    margin, ratio = _compute_margin(learning, holdout), learning_value / holdout_value
+    values = np.array([totals[each][1] for block in blocks for each in block.holdout_ids + block.learning_ids], float)
+    if has_dominant_stores := bool(values.mean() ** 2 < MIN_EFFECTIVE_SHARE * np.mean(values**2)):
+        borrowed = _Variance(learning.terms * (learning.degrees + 1) / (holdout.degrees + 1), learning.degrees)
+        margin = max(margin, _compute_margin(learning, borrowed))
     learning_ids = [store_id for block in blocks for store_id in block.learning_ids]
     return Comparison(
         learning_store_count=len(learning_ids),
         holdout_store_count=sum(sizes) - len(learning_ids),
-        learning_value_per_checkout=learning.value_per_checkout,
-        holdout_value_per_checkout=holdout.value_per_checkout,
+        learning_value_per_checkout=learning_value,
+        holdout_value_per_checkout=holdout_value,
         gain=ratio - 1,
         gain_lower=ratio * math.exp(-margin) - 1,
         gain_upper=ratio * math.exp(margin) - 1,
         gained_value=(1 - 1 / ratio) * sum(totals[store_id][1] for store_id in learning_ids),
+        has_dominant_stores=has_dominant_stores,
     )
+
+
+def _compute_margin(*groups: _Variance) -> float:
+    """Each group's degrees cap Satterthwaite's formula, which is too high when a few stores are alike by chance."""
+    variance = sum(float(group.terms.sum()) for group in groups)
+    degrees = variance**2 / sum(float(np.sum(each.terms**2 / each.degrees)) for each in groups) if variance else 1.0
+    return compute_t_quantile(min(degrees, *(int(group.degrees.sum()) for group in groups))) * math.sqrt(variance)
 
 
 def compute_t_quantile(degrees: float) -> float:
@@ -89,8 +103,10 @@ def _merge_small_blocks(blocks: Iterable[Block], totals: StoreTotals) -> list[Bl
     return merged
 
 
-def _estimate_group(groups: list[list[str]], sizes: list[int], totals: StoreTotals, name: str) -> _GroupEstimate:
-    """`groups` holds the group's stores in each block, and `sizes` the number of all stores in that block."""
+def _estimate_group(
+    groups: list[list[str]], sizes: list[int], totals: StoreTotals, name: str
+) -> tuple[float, _Variance]:
+    """Return the value per checkout. `groups` has the group's stores in each block, and `sizes` counts all stores."""
     counts = np.array([len(group) for group in groups])
     block_indexes, weights = np.repeat(np.arange(len(groups)), counts), np.repeat(np.array(sizes) / counts, counts)
     checkouts, values = weights * np.array([totals[store_id] for group in groups for store_id in group]).T
@@ -99,9 +115,4 @@ def _estimate_group(groups: list[list[str]], sizes: list[int], totals: StoreTota
     residuals = values / values.sum() - checkouts / checkouts.sum()
     residuals -= (np.bincount(block_indexes, residuals) / counts)[block_indexes]
     variances = np.bincount(block_indexes, residuals**2) * counts / (counts - 1)
-    return _GroupEstimate(
-        float(values.sum() / checkouts.sum()),
-        float(variances.sum()),
-        float(np.sum(variances**2 / (counts - 1))),
-        int(np.sum(counts - 1)),
-    )
+    return float(values.sum() / checkouts.sum()), _Variance(variances, counts - 1)

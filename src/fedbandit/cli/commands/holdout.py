@@ -132,6 +132,12 @@ def compare_holdout(
     ]
     print_table(("group", "stores", "value per checkout"), rows)
     click.echo(f"Gain: {result.gain:+.1%} (95% interval {result.gain_lower:+.1%} to {result.gain_upper:+.1%})")
+    if result.has_dominant_stores:
+        click.echo(
+            "Warning: a few stores have most of the value, which widens the interval. For a narrower one, start a new "
+            "holdout without them in TRAFFIC.csv.",
+            err=True,
+        )
     if result.gain_lower <= 0 <= result.gain_upper:
         click.echo("The interval includes 0, so these totals show no difference.")
     else:
