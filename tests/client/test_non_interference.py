@@ -33,6 +33,7 @@ from tests.client.harness import (
     limit_increment_cost,
 )
 from tests.client.holding_link import HoldingLink
+from tests.client.test_event_journal import write_journal
 
 CUSTOMER_KEYS = ("ann", "bob", "cy")
 NEW_KEY = "new"
@@ -76,7 +77,20 @@ rounds = st.builds(
     Round,
     st.lists(st.sampled_from([None, None, NEW_KEY, NEW_KEY, *CUSTOMER_KEYS]), min_size=1, max_size=5),
     st.sampled_from(
-        ["none", "none", "crash", "restart", "reboot", "cut_link", "pause_offer", "copy", "renew", "upgrade", "holdout"]
+        [
+            "none",
+            "none",
+            "crash",
+            "replay",
+            "restart",
+            "reboot",
+            "cut_link",
+            "pause_offer",
+            "copy",
+            "renew",
+            "upgrade",
+            "holdout",
+        ]
     ),
     st.sampled_from([0.2, 1.0, 10.0, 33.0]),
     st.sampled_from([1, 1, 3]),
@@ -126,6 +140,9 @@ def observe_history(directory, script, get_secret, client_class=StoreClient, cos
         for due_index, reference, redeemed in outcomes:
             if due_index == round_index:
                 store.client.record_outcome(reference, redeemed)
+        if event == "replay":
+            write_journal(store)
+            store.restart_after_crash()
         store.run_for(duration_s)
         if event == "crash":
             store.restart_after_crash()

@@ -40,9 +40,7 @@ class Process:
         self.max_window_s = max(WINDOWS_S[offer_id] for offer_id in offer_ids)
         self.learner = CountingLearner(saved.decode_section(Section.LEARNER, dict[str, int]))
         self.now_s = 0.0
-        self.decisions = OpenDecisions(
-            self.learner, self.offer_codes, WINDOWS_S, lambda: self.now_s, saved, "0123456789"
-        )
+        self.decisions = OpenDecisions(self.learner, self.offer_codes, WINDOWS_S, saved, "0123456789")
 
     def add_checkout(self, offer_id, now_s):
         return self.decisions.add_checkout(offer_id, now_s, self.max_window_s)
@@ -83,7 +81,7 @@ def test_learner_takes_each_decision_and_outcome_once(offer_count, actions):
         elif action == "report" and offers:
             decision_id, redeemed = list(offers)[-1 - number % len(offers)], number % 3 > 0
             expected = OutcomeResult.DUPLICATE if decision_id in outcomes else OutcomeResult.RECORDED
-            assert process.decisions.record_outcome(decision_id, redeemed) is expected
+            assert process.decisions.record_outcome(decision_id, redeemed, process.now_s) is expected
             outcomes.setdefault(decision_id, (redeemed, now_s))
         elif action == "wait":
             now_s += (0.0, 3.0, 30.0, 0.5 * DAY_S)[number % 4]

@@ -14,8 +14,6 @@ from tests.client.harness import START_S, Coordinator, ManualClock, Store
 from tests.client.holding_link import HoldingLink
 from tests.client.test_held_downloads import RarePlanner
 
-OVERRUN = pytest.mark.xfail(raises=AssertionError, reason="a step and its padding last over a second")
-
 
 def create_store(directory, offer_count, commit_duration_s):
     """Return a store that holds a download and makes a decision after each commit, and the commits' end times."""
@@ -47,9 +45,10 @@ def run_until_before_snapshot(store, lead_s):
 
 @pytest.mark.parametrize(
     ("offer_count", "is_down"),
-    [(60, False), (1_000, False), (5_000, False), (5_000, True), pytest.param(10_000, False, marks=OVERRUN)],
+    [(60, False), (1_000, False), (5_000, False), (5_000, True)],
 )
 def test_outcomes_are_saved_every_second_whenever_a_request_ends(tmp_path, offer_count, is_down):
+    """Without the journal's thread. test_event_journal.py covers the longer padding of more offers."""
     store, commit_times_s = create_store(tmp_path, offer_count, 0.0)
     commit_times_s.clear()
     for index, lead_s in enumerate([0.001, 0.03, 0.103, 0.16, 0.3, 0.5]):

@@ -17,6 +17,7 @@ from fedbandit.client.background import engine
 from fedbandit.client.background.engine import Engine
 from fedbandit.client.budget.key_charges import KeyCharges
 from fedbandit.client.decisions.open_decisions import OpenDecisions
+from fedbandit.client.storage.event_journal import EventJournal
 from fedbandit.client.store_client import StoreClient
 from fedbandit.client.sync.uploader import Uploader
 from fedbandit.privacy.masking import CohortLayout
@@ -219,6 +220,7 @@ def _skip_periodic_writes() -> None:
     """A store writes its outcomes only with a seal or a reply."""
     Engine._persist_if_due = lambda self, now_s: None
     engine.MAX_SLOT_DELAY_REAL_S = math.inf
+    EventJournal.write_events = lambda self: None
 
 
 def _number_blocks_sequentially() -> None:

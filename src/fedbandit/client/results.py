@@ -29,7 +29,7 @@ class OutcomeResult(enum.StrEnum):
     FOREIGN = "foreign"
     """Another store made the decision. This store keeps the outcome for `fedbandit coupons export`."""
     UNKNOWN = "unknown"
-    """The ID is mistyped, was never issued, was evicted, or was issued in the last second before a crash."""
+    """The ID is mistyped, was never issued, was evicted, or was issued just before a crash."""
 
 
 class RankedOffer(msgspec.Struct, frozen=True):

@@ -22,11 +22,12 @@ from fedbandit.client.decisions.decision_log import DecisionLog
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.client.http.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.offers import blocklist
-from fedbandit.client.process_hooks import ProcessHooks
+from fedbandit.client.process_hooks import ForkedError, ProcessHooks
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
 from fedbandit.client.storage.copy_detector import CopyDetector
 from fedbandit.client.storage.database import FILE_NAME, Database
 from fedbandit.client.storage.database_reader import retry_read
+from fedbandit.client.storage.event_journal import EventJournal
 from fedbandit.client.storage.recall_file import RecallFile
 from fedbandit.client.storage.records import Records
 from fedbandit.client.storage.state_writer import StateWriter
@@ -106,11 +107,12 @@ class StoreClient:
             copy_detector=self.copy_detector_class(state_directory),
             blocklist=blocklist.Blocklist(state_directory / blocklist.FILE_NAME),
             decision_log=None if decision_log_path is None else DecisionLog(Path(decision_log_path).absolute()),
+            journal=EventJournal(state_directory, lambda: self._database.is_directory_locked()),
             is_threaded=start_thread,
             has_file_workers=has_workers,
             get_report_lag_real_s=get_report_lag_real_s,
         )
-        self._database = self.database_class(state_directory)
+        self._database: Database = self.database_class(state_directory)
         copy_detector = self._dependencies.copy_detector
         self._writer = StateWriter(config, state_directory, self._database, copy_detector, is_threaded=has_workers)
         try:
@@ -126,6 +128,8 @@ class StoreClient:
         self._close_error: Exception | None = None
         self._step_lock = threading.Lock()
         self._wakeup = self.wakeup_class()
+        if has_workers and self._engine.store.database is not None:
+            self._dependencies.journal.start_thread()
         if start_thread:
             threading.Thread(target=self._run_thread, name="fedbandit-store", daemon=True).start()
             self._process.close_at_exit(self.close)
@@ -155,7 +159,8 @@ class StoreClient:
                 eligibility: for "never the same coupon twice", set it for each customer who has visited before.
             checkout_id: A terminal's ID of the checkout, which the agent passes for `withdraw_checkout`.
         """
-        self._process.check_owner()
+        if self._process.is_inherited:  # A call of `check_owner` takes 1% of a decision.
+            raise ForkedError
         return self._decider.select_offer(check_checkout(eligible_offer_ids, customer_key, is_private, checkout_id))
 
     def select_offers(
@@ -187,11 +192,12 @@ class StoreClient:
         return self._decider.select_offers(check_offer_count(count), checkout)
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult:
-        """Report whether a decision's offer was redeemed. The first report counts, and is on disk within a second.
+        """Report whether a decision's offer was redeemed. The first report counts, and is written within 0.25 s.
 
         `decision_id` may also be a `Decision.coupon_code`, of this store or of another.
         """
-        self._process.check_owner()
+        if self._process.is_inherited:
+            raise ForkedError
         check_outcome(decision_id, redeemed)
         if decision_id is None:
             return OutcomeResult.UNKNOWN

@@ -60,7 +60,7 @@ class Committer:
 
     def commit_state(self, now_s: float, on_wait: OnWait, *, is_request_near: bool) -> bool:
         """Take a snapshot and commit it. Return False if that fails, or if nothing has changed."""
-        store = self._store
+        store, journal = self._store, self._store.dependencies.journal
         self.take_snapshot(now_s)
         is_checkpoint_due = now_s >= self._next_checkpoint_s
         if is_checkpoint_due:
@@ -75,11 +75,13 @@ class Committer:
             return False
         if store.database is None:
             store.unsaved.tables.clear()
+            journal.confirm_commit(journal.snapshot_position)
             self._recall_task.run_unless_busy()
         else:
             if is_checkpoint_due:  # Before the commit, or an outcome could decide which step syncs the log's header.
                 self._checkpoint_log(store.database, on_wait)
             snapshot_count, grant_state = self._started_count, store.uploader.grant_state
+            journal_position = journal.snapshot_position
             try:
                 store.database.commit_records(
                     store.unsaved,
@@ -95,6 +97,7 @@ class Committer:
                 return False
             self.storage_error = self._write_error = None
             self._saved_grant_state = grant_state
+            journal.confirm_commit(journal_position)
             self._written_count, self._saved_real_s = snapshot_count, time.monotonic()
             if self.is_durable_commit_due:
                 self._synced_count = snapshot_count
@@ -108,6 +111,7 @@ class Committer:
             self._saved_real_s = time.monotonic()
 
     def close(self) -> None:
+        self._store.dependencies.journal.close()
         self._recall_task.close()
         log = self._store.dependencies.decision_log
         if log is not None and not self._log_task.run_last_time(DECISION_LOG_CLOSE_TIMEOUT_S):

@@ -14,6 +14,7 @@ from fedbandit.client.offers.blocklist import Blocklist
 from fedbandit.client.offers.views import load_latest_catalogue, load_view
 from fedbandit.client.results import ReachedLimit
 from fedbandit.client.storage.copy_detector import CopyDetector
+from fedbandit.client.storage.event_journal import EventJournal
 from fedbandit.client.storage.file_task import FileTask
 from fedbandit.client.storage.recall_file import RecallFile
 from fedbandit.client.storage.records import Records, Section
@@ -48,6 +49,7 @@ class Dependencies:
     copy_detector: CopyDetector
     blocklist: Blocklist
     decision_log: DecisionLog | None
+    journal: EventJournal
     is_threaded: bool
     """If False, the caller runs the steps at its own pace."""
     has_file_workers: bool
@@ -99,6 +101,10 @@ class Components:
             self.uploader.mark_as_rebuilt()
         if self.has_recovered_records:  # The recovered records can hold a seal, which needs a new marker.
             dependencies.copy_detector.expire_marker()
+        if self.database is None:
+            dependencies.journal.events.clear()
+        else:
+            dependencies.journal.load_events(saved)
         view = load_view(saved)
         self.blocklist_task = FileTask(
             "fedbandit-blocklist", self._reload_blocklist, is_threaded=dependencies.has_file_workers
@@ -117,6 +123,7 @@ class Components:
             is_original=bool(is_original),
             blocklist=dependencies.blocklist,
             decision_log=dependencies.decision_log,
+            journal=dependencies.journal,
         )
         if is_read_late:
             first_read.add_done_callback(lambda _: self.decider.apply_blocklist())

@@ -14,7 +14,7 @@ def build_status(store: Components, acknowledged_sequence: int, storage_error: s
     decision_log = store.dependencies.decision_log
     timeline = store.timeline
     errors = (
-        storage_error,
+        storage_error or store.dependencies.journal.error,
         store.synchronizer.last_error,
         accountant.error,
         None if view is None else view.model_error,

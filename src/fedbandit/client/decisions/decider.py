@@ -4,6 +4,7 @@ Invariant: the planner is asked once for each checkout that could contribute. Th
 budget, never on eligibility, and the planner is told nothing but public information.
 """
 
+import itertools
 import math
 import random
 import threading
@@ -25,6 +26,7 @@ from fedbandit.client.offers.blocklist import Blocklist
 from fedbandit.client.offers.views import DecodedView, LatestCatalogue
 from fedbandit.client.offers.withholding import Withholding, restrict_catalogue
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer
+from fedbandit.client.storage.event_journal import DecisionEvent, EventJournal, OutcomeEvent, WithdrawalEvent
 from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.client.timeline import Timeline
 from fedbandit.learning.store.learner import StoreLearner
@@ -36,7 +38,8 @@ from fedbandit.protocol.view import ViewVersion
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
 LEARNER_SAVE_INTERVAL_REAL_S = 60.0
-_UNKNOWN = OutcomeResult.UNKNOWN  # Looking up an enum's member takes 2% of a decision.
+# Looking up an enum's member takes 2% of a decision.
+_RECORDED, _UNKNOWN = OutcomeResult.RECORDED, OutcomeResult.UNKNOWN
 
 
 class Decider:
@@ -55,6 +58,7 @@ class Decider:
         is_original: bool,
         blocklist: Blocklist,
         decision_log: DecisionLog | None,
+        journal: EventJournal,
     ) -> None:
         self._lock = threading.RLock()
         """Reentrant for a signal handler, which can run within a call."""
@@ -63,6 +67,7 @@ class Decider:
         self._timeline = timeline
         self._accountant = accountant
         self._decision_log = decision_log
+        self._journal, self._events = journal, journal.events
         self._initial_catalogue = catalogue
         self._blocklist = blocklist
         self.recall_version: ViewVersion | None = None
@@ -84,14 +89,13 @@ class Decider:
         self.offers_revision = 0
         """Rises whenever the active offers or their ends may have changed, which does not always take a new view."""
         self._set_offers(timeline.get_campaign_s())  # Without a refresh, so that replayed decisions keep their bucket.
-        self._open = OpenDecisions(
-            self._learner, self._offer_codes, self._all_windows_s, timeline.get_elapsed_s, saved, self._store_tag
-        )
-        self._advance_learner(timeline.get_campaign_s())
+        self._open = OpenDecisions(self._learner, self._offer_codes, self._all_windows_s, saved, self._store_tag)
         self._kept = KeptOutcomes(saved)
         self._last_checkouts = LastCheckouts(saved)
         self.max_receipt_offer_count = 1
         self._shared = SharedDecisions(saved, is_unsealed=is_original)
+        self._replay_events()
+        self._advance_learner(timeline.get_campaign_s())
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
             planner.cancel_plan()
 
@@ -122,9 +126,11 @@ class Decider:
 
     def select_offer(self, checkout: Checkout) -> Decision:
         with self._lock:
-            decision = self._decide_checkout(checkout)
-            if checkout.checkout_id is not None:
-                self._last_checkouts.add_checkout(checkout.checkout_id, [decision])
+            now_s, checkout_id = self._timeline.get_elapsed_s(), checkout.checkout_id
+            decision = self._decide_checkout(checkout, now_s)
+            self._events.append(DecisionEvent(now_s, decision.decision_id, decision.offer_id, checkout_id))
+            if checkout_id is not None:
+                self._last_checkouts.add_checkout(checkout_id, [decision])
             if self._is_closed:  # By a signal handler, whose snapshot may lack the decision.
                 raise ClosedError
             return decision
@@ -136,19 +142,23 @@ class Decider:
         change many shared outcomes.
         """
         with self._lock:
-            first = self._decide_checkout(checkout)
+            now_s, checkout_id = self._timeline.get_elapsed_s(), checkout.checkout_id
+            first = self._decide_checkout(checkout, now_s)
             self.max_receipt_offer_count = max(self.max_receipt_offer_count, count)
             is_shared = first.decision_id in self._shared.awaiting_indexes
             candidates = dict.fromkeys(self._public_ranking)
             if checkout.eligible_offer_ids is not None:
                 candidates = {each: None for each in candidates if each in checkout.eligible_offer_ids}
-            now_s, offer_id, decisions = self._timeline.get_elapsed_s(), first.offer_id, [first]
+            offer_id, decisions = first.offer_id, [first]
             for _ in range(count - 1):  # Also without candidates, so that no block's size depends on eligibility.
                 candidates.pop(offer_id or "", None)
                 offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates)
                 decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
-            if checkout.checkout_id is not None:
-                self._last_checkouts.add_checkout(checkout.checkout_id, decisions)
+            self._events.extend(
+                [DecisionEvent(now_s, each.decision_id, each.offer_id, checkout_id) for each in decisions]
+            )
+            if checkout_id is not None:
+                self._last_checkouts.add_checkout(checkout_id, decisions)
             if self._is_closed:
                 raise ClosedError
             return decisions
@@ -157,20 +167,17 @@ class Decider:
         with self._lock:
             if self._is_closed:
                 raise ClosedError
-            for decision_id in self._last_checkouts.withdraw_checkout(checkout_id):
-                if decision_id in self._shared.awaiting_indexes:
-                    self._shared.withdraw_decision(decision_id)
-                if self._open.withdraw_decision(decision_id) and self._decision_log is not None:
-                    self._decision_log.add_withdrawal(self._timeline.get_campaign_s(), decision_id)
+            self._withdraw_checkout(checkout_id, self._timeline.get_elapsed_s())
 
     def record_outcome(self, reference: str, redeemed: bool) -> OutcomeResult:
         """`reference` is a decision ID or a coupon code, of any store."""
         with self._lock:
             if self._is_closed:
                 raise ClosedError
-            result = self._record_own_outcome(reference, redeemed)
+            now_s = self._timeline.get_elapsed_s()
+            result = self._record_own_outcome(reference, redeemed, now_s)
             if result is _UNKNOWN:
-                result = self._record_coupon_outcome(reference, redeemed)
+                result = self._record_coupon_outcome(reference, redeemed, now_s)
             if self._is_closed:  # By a signal handler, whose snapshot may lack the outcome.
                 raise ClosedError
             return result
@@ -179,16 +186,7 @@ class Decider:
         with self._lock:
             if self._is_closed:
                 raise ClosedError
-            coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")
-            if coupon is not None and coupon.store_tag != self._store_tag:
-                return coupon.decision_id
-            is_new = not self._open.has_decision(decision)
-            decision_id = self._open.import_decision(decision, self._timeline.get_elapsed_s(), self._max_window_s)
-            if is_new and self._decision_log is not None:
-                self._decision_log.add_decision(self._timeline.get_campaign_s(), decision_id, decision.offer_id, False)
-            if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
-                self._record_own_outcome(decision_id, outcome.redeemed)
-            return decision_id
+            return self._import_decision(decision, self._timeline.get_elapsed_s())
 
     def get_ranking(self) -> list[RankedOffer]:
         with self._lock:
@@ -323,6 +321,7 @@ class Decider:
             self._last_checkouts.save_state(unsaved)
             self._open.save_state(now_s, unsaved)
             self._shared.save_state(unsaved)
+            self._journal.save_position(unsaved)
             self.traffic.update_rate(now_s)
             if self.traffic.checkout_count != self._saved_checkout_count:
                 unsaved.put_section(Section.TRAFFIC, self.traffic)
@@ -331,12 +330,11 @@ class Decider:
                 unsaved.put_section(Section.PLAN, plan)
                 self._saved_plan = plan
 
-    def _decide_checkout(self, checkout: Checkout) -> Decision:
+    def _decide_checkout(self, checkout: Checkout, now_s: float) -> Decision:
         if self._is_closed:
             raise ClosedError
         if checkout.checkout_id is not None:
             self._last_checkouts.check_request(checkout.checkout_id)
-        now_s = self._timeline.get_elapsed_s()
         campaign_s = now_s + self._timeline.campaign_offset_s
         if not self._active_since_s <= campaign_s < self._active_until_s:
             self._advance_learner(campaign_s)
@@ -377,25 +375,74 @@ class Decider:
             return Decision(decision_id, offer_id, None, None)
         return Decision(decision_id, offer_id, view.version, now_s - view.confirmed_s + self._timeline.missing_s)
 
-    def _record_own_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
+    def _replay_events(self) -> None:
+        """The decisions after the last snapshot are private, and the planner and `traffic` do not count them."""
+        events = self._events[:]
+        for checkout_id, group in itertools.groupby(
+            events, lambda each: isinstance(each, DecisionEvent) and each.checkout_id
+        ):
+            decisions = []
+            for event in group:
+                if isinstance(event, WithdrawalEvent):
+                    self._withdraw_checkout(event.checkout_id, event.time_s)
+                elif isinstance(event, OutcomeEvent):
+                    if self._record_own_outcome(event.reference, event.redeemed, event.time_s) is _UNKNOWN:
+                        self._record_coupon_outcome(event.reference, event.redeemed, event.time_s)
+                elif event.decision_id is not None and event.offer_id is not None:
+                    prefix, _, index_text = event.decision_id.partition("-")
+                    self._import_decision(OfflineDecision(prefix, int(index_text), event.offer_id), event.time_s)
+                    decisions.append(event)
+            if checkout_id:
+                self._last_checkouts.add_checkout(checkout_id, decisions)
+        self._events[:] = events
+
+    def _import_decision(self, decision: OfflineDecision, now_s: float) -> str:
+        coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")
+        if coupon is not None and coupon.store_tag != self._store_tag:
+            return coupon.decision_id
+        is_new = not self._open.has_decision(decision)
+        decision_id = self._open.import_decision(decision, now_s, self._max_window_s)
+        if is_new:
+            self._events.append(DecisionEvent(now_s, decision_id, decision.offer_id, None))
+        if is_new and self._decision_log is not None:
+            self._decision_log.add_decision(
+                now_s + self._timeline.campaign_offset_s, decision_id, decision.offer_id, False
+            )
+        if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
+            self._record_own_outcome(decision_id, outcome.redeemed, now_s)
+        return decision_id
+
+    def _withdraw_checkout(self, checkout_id: str, now_s: float) -> None:
+        if decision_ids := self._last_checkouts.withdraw_checkout(checkout_id):
+            self._events.append(WithdrawalEvent(now_s, checkout_id))
+        for decision_id in decision_ids:
+            if decision_id in self._shared.awaiting_indexes:
+                self._shared.withdraw_decision(decision_id)
+            if self._open.withdraw_decision(decision_id) and self._decision_log is not None:
+                self._decision_log.add_withdrawal(now_s + self._timeline.campaign_offset_s, decision_id)
+
+    def _record_own_outcome(self, decision_id: str, redeemed: bool, now_s: float) -> OutcomeResult:
         # Eviction depends on the terminals' offline decisions, so a shared outcome does not rely on it.
-        if decision_id in self._shared.awaiting_indexes:
+        if is_shared := decision_id in self._shared.awaiting_indexes:
             self._shared.record_outcome(decision_id, redeemed)
-        result = self._open.record_outcome(decision_id, redeemed)
-        if self._decision_log is not None and result is OutcomeResult.RECORDED:
-            self._decision_log.add_outcome(self._timeline.get_campaign_s(), decision_id, redeemed)
+        result = self._open.record_outcome(decision_id, redeemed, now_s)
+        if is_shared or result is _RECORDED:
+            self._events.append(OutcomeEvent(now_s, decision_id, bool(redeemed)))
+        if self._decision_log is not None and result is _RECORDED:
+            self._decision_log.add_outcome(now_s + self._timeline.campaign_offset_s, decision_id, redeemed)
         return result
 
-    def _record_coupon_outcome(self, reference: str, redeemed: bool) -> OutcomeResult:
+    def _record_coupon_outcome(self, reference: str, redeemed: bool, now_s: float) -> OutcomeResult:
         if (coupon := Coupon.parse_reference(reference)) is None:
             return OutcomeResult.UNKNOWN
-        if coupon.store_tag != self._store_tag:
-            self._kept.add_outcome(coupon.code, redeemed, self._timeline.get_elapsed_s())
+        if is_own := coupon.store_tag == self._store_tag:
+            result = self._record_own_outcome(coupon.decision_id, redeemed, now_s)
+            if result is not OutcomeResult.UNKNOWN or not coupon.is_offline:
+                return result
+        if is_new := self._kept.add_outcome(coupon.code, redeemed, now_s):  # For an export, or for `import_decision`.
+            self._events.append(OutcomeEvent(now_s, coupon.code, bool(redeemed)))
+        if not is_own:
             return OutcomeResult.FOREIGN
-        result = self._record_own_outcome(coupon.decision_id, redeemed)
-        if result is not OutcomeResult.UNKNOWN or not coupon.is_offline:
-            return result
-        is_new = self._kept.add_outcome(coupon.code, redeemed, self._timeline.get_elapsed_s())  # For `import_decision`.
         return OutcomeResult.RECORDED if is_new else OutcomeResult.DUPLICATE
 
     def _draw_shared_decision(self, customer_key: str | None, now_s: float, campaign_s: float) -> SharedDecision | None:

@@ -13,6 +13,7 @@ from collections.abc import Iterable
 import msgspec
 
 from fedbandit.client.results import Decision
+from fedbandit.client.storage.event_journal import DecisionEvent
 from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import InputError
@@ -48,7 +49,7 @@ class LastCheckouts:
         if checkout_id in self._withdrawn_ids or (last is not None and last.checkout_id == checkout_id):
             raise InputError(f"checkout {checkout_id} is already decided or withdrawn")
 
-    def add_checkout(self, checkout_id: str, decisions: Iterable[Decision]) -> None:
+    def add_checkout(self, checkout_id: str, decisions: Iterable[Decision | DecisionEvent]) -> None:
         stream_id = _get_stream_id(checkout_id)
         if (previous := self._checkouts.pop(stream_id, None)) is not None:
             row_id = previous.row_id

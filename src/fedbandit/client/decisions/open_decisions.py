@@ -4,11 +4,10 @@ Invariants:
 - The learner takes each decision and its first outcome once, also across a crash. It is saved less often than the
   decisions, so a block keeps the states that the saved learner has seen, and a restart replays the difference.
 - A checkout without an offer has an entry too. The sizes of blocks and their eviction therefore depend only on the
-  times of checkouts and of terminals' offline decisions.
+  times of checkouts, and on the decisions that terminals report or that a start replays.
 """
 
 import bisect
-from collections.abc import Callable
 
 from fedbandit.client.coupons.coupon_codes import MAX_BLOCK_ENTRY_COUNT, draw_block_tags
 from fedbandit.client.decisions.decision_blocks import (
@@ -61,12 +60,11 @@ class OpenDecisions:
         learner: StoreLearner,
         offer_codes: OfferCodes,
         windows_s: dict[str, float],
-        get_time_s: Callable[[], float],
         saved: Records,
         store_tag: str,
     ) -> None:
         self._learner, self._offer_codes, self.windows_s = learner, offer_codes, windows_s
-        self._get_time_s, self._store_tag = get_time_s, store_tag
+        self._store_tag = store_tag
         self._blocks = {block.prefix: block for block in saved.decode_rows(Table.DECISION_BLOCKS, Block)}
         self._last_row_id = max((block.row_id for block in self._blocks.values()), default=0)
         self._current: Block | None = None
@@ -126,7 +124,7 @@ class OpenDecisions:
         self._learner.ranking.add_decision(offer_id)
         return decision_id
 
-    def record_outcome(self, decision_id: str, redeemed: bool) -> OutcomeResult:
+    def record_outcome(self, decision_id: str, redeemed: bool, now_s: float) -> OutcomeResult:
         prefix, _, index_text = decision_id.partition("-")
         try:
             block, index = self._blocks[prefix], int(index_text)
@@ -143,7 +141,7 @@ class OpenDecisions:
             block.states[index] = NOT_REDEEMED
             return _RECORDED
         offer_id, decision_s = self._decode_entry(block, index)
-        delay_s = self._get_time_s() - decision_s
+        delay_s = now_s - decision_s
         delay_bin = bisect.bisect_left(_DELAY_BIN_END_S, delay_s)
         block.states[index] = FIRST_DELAY_BIN + delay_bin
         self._learner.add_redemption(offer_id, decision_s, delay_bin)

@@ -68,6 +68,9 @@ class Database:
             self._lock_directory()
         self._was_locked_at_start = self._lock_descriptor is not None
 
+    def is_directory_locked(self) -> bool:
+        return self._lock_descriptor is not None
+
     def load_records(self) -> Records:
         """Return every table but `Table.INCREMENTS`, which only grows, and is read with `read_rows`."""
         with reader.convert_read_errors(self._path):

@@ -45,6 +45,7 @@ class Section(enum.IntEnum):
     """Of the last start, for `coupons import`."""
     WINDOW_HISTORY = 83
     SNAPSHOT_NUMBER = 90
+    JOURNAL_POSITION = 91
     FIRST_LAST_CHECKOUT = 10_000
     """Starts the range of `last_checkouts`, which has one row for each stream."""
 
