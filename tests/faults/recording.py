@@ -14,7 +14,6 @@ from tests.faults import events
 from tests.faults.planner import Customers, PlanIdFile
 
 DECISION_RECORD_INTERVAL_S = 0.5
-STALL_SAMPLE_INTERVAL_S = 0.2
 
 
 class Recorder:
@@ -113,7 +112,7 @@ def create_stall_meter(write_event: Callable[[events.Event], None], caller_name:
         if (stall_s := stall_s - PlanIdFile.sum_write_durations_s(time.time() - stall_s)) > MAX_STALL_S:
             write_event(events.CallStalled(time.time(), caller_name, stall_s))
 
-    return StallMeter(report_stall, STALL_SAMPLE_INTERVAL_S)
+    return StallMeter(report_stall)
 
 
 def list_reported_decision_ids(recorded_events: Iterable[events.Event]) -> list[str]:

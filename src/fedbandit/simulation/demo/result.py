@@ -32,6 +32,8 @@ class DemoResult:
     in_flight_count: int
     """Increments that had been sent and had no final answer when the leader was killed."""
     max_lag_s: float
+    max_call_duration_s: float
+    """The longest call on the decision path, in real seconds, including its waits for a core."""
     peak_pss_bytes: int
     workload_name: str
     log_backend: str

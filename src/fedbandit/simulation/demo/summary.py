@@ -78,6 +78,7 @@ def summarize_campaign(
         backlog_count=_count_backlog(campaign, histories),
         in_flight_count=sum(start_s < leader_outage.start_s < end_s for start_s, end_s in intervals),
         max_lag_s=max((sample.max_lag_s for sample in samples), default=0.0),
+        max_call_duration_s=max(summary.max_call_duration_s for summary in decisions),
         peak_pss_bytes=max((sample.pss_bytes for sample in samples), default=0),
         workload_name=campaign.name,
         log_backend="etcd" if setup.replica_count > 1 else "embedded SQLite log",

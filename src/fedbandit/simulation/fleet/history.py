@@ -42,6 +42,8 @@ class DecisionSummary(msgspec.Struct, array_like=True):
     """Regret in equal parts of the campaign."""
     max_stall_s: float = 0.0
     """Of a call on the decision path, by `StallMeter`. 0 if none exceeded its limit."""
+    max_call_duration_s: float = 0.0
+    """In real seconds, including the waits for a core."""
 
 
 class StoreHistory(msgspec.Struct, array_like=True):

@@ -36,7 +36,6 @@ MAINTENANCE_INTERVAL_S = 0.9
 MAX_SLEEP_S = 1.0
 DRAIN_TIMEOUT_S = 60.0
 AGE_TOLERANCE_S = 1e-3
-STALL_SAMPLE_INTERVAL_S = 5.0
 
 
 def _create_client_class(history: StoreHistory) -> type[StoreClient]:
@@ -81,7 +80,7 @@ class SimulatedStore:
         self._view_version = ViewVersion(0, 0)
         self._outage_end_s = self._link.get_outage_end_s(-math.inf)
         self._next_maintenance_s = 0.0
-        self._stall_meter = StallMeter(self._record_stall, STALL_SAMPLE_INTERVAL_S)
+        self._stall_meter = StallMeter(self._record_stall)
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
         clock = StoreClock(self._clock.scale, self._clock.origin_s, start_s=self._start.start_s, cursor=self._cursor)
@@ -95,6 +94,7 @@ class SimulatedStore:
             self._cursor.time_s = math.inf
             self._drain_uploads()
             self._publish_counters()
+        self._summary.max_call_duration_s = self._stall_meter.max_duration_s
         self._recorder.history.sealed = [sealed.sealed_bytes for sealed in read_increments(state_directory)]
         return self._recorder.history
 
