@@ -9,7 +9,8 @@ from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.admin.operator_records import CHANGES_FILE_NAME, ChangeRecords
 from fedbandit.coordinator.admin.schema import CHANGES_PATH
 from fedbandit.coordinator.operator_changes.changes import SetBudgets, SetHoldout, UpdateOffers
-from fedbandit.coordinator.restore.settings import SETTINGS_PATH, decode_settings
+from fedbandit.coordinator.restore.settings import SETTINGS_PATH
+from fedbandit.coordinator.restore.settings_file import decode_settings
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from tests.admin.harness import run_chain
 

@@ -13,6 +13,7 @@ import pytest
 from fedbandit.admin import log_replay, recovery
 from fedbandit.coordinator.operator_changes import operator_commands
 from fedbandit.coordinator.operator_changes.changes import SetStoreToken, UpsertOffers
+from fedbandit.coordinator.restore.settings_mirror import read_settings_file
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import ProtocolError
 from tests.admin.harness import (
@@ -191,8 +192,21 @@ def test_stores_that_never_ran_are_reported_and_share_once_they_are_confirmed(tm
         assert "stores confirm-new" not in chain.run_command("status")
         with chain.open_store("002") as store:
             upload_increments(store, 1)
-        csv_path = chain.write_file("new.csv", "id,segment\n004,city\n")
-        assert "stores confirm-new" in chain.run_command("stores", "import", csv_path)
+
+
+def test_import_after_a_restore_confirms_only_the_stores_that_never_had_a_token(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        old_records = (chain.directory / "changes.sqlite").read_bytes()
+        chain.run_command("stores", "import", chain.write_file("new.csv", "id,segment\n004,city\n"))
+        (chain.directory / "changes.sqlite").write_bytes(old_records)
+        restore_after_loss(chain, backup_path, ["data", "settings.*"])
+        csv_path = chain.write_file("new.csv", "id,segment\n003,rural\n004,city\n005,city\n")
+        assert "1 stores may have lost their grants" in chain.run_command("stores", "import", csv_path)
+        unconfirmed_ids = [record.store_id for record in chain.admin.get_stores(condition="unconfirmed")]
+        assert unconfirmed_ids == ["001", "002", "003", "004"]
+        with chain.open_store("005") as store:
+            upload_increments(store, 1)
 
 
 def test_status_copies_changes_of_the_api_for_a_restore(tmp_path):
@@ -204,13 +218,31 @@ def test_status_copies_changes_of_the_api_for_a_restore(tmp_path):
         assert chain.admin.get_store("003").token_hash is None
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no surviving file has a record of the change")
-def test_restore_keeps_a_change_of_the_api_that_is_in_no_copy_of_the_settings(tmp_path):
+def test_change_of_the_api_survives_a_restore_while_a_mirrored_copy_does(tmp_path):
     with run_chain(tmp_path / "chain") as chain:
         chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
-        chain.admin.submit_change(SetStoreToken("003", None))
-        restore_after_loss(chain, backup_path, ["data", "settings.*"])
+        for store_id in ("002", "003"):
+            assert chain.admin.submit_command(store_id, SetStoreToken(store_id, None), None).is_mirrored
+        restore_after_loss(chain, backup_path, ["data"])
         assert chain.admin.get_store("003").token_hash is None
+        output = restore_after_loss(chain, backup_path, ["data", "settings.*"])
+        assert "through the API or from another directory is lost" in output
+        assert chain.admin.get_store("003").token_hash is not None
+
+
+def test_reply_says_whether_a_majority_has_mirrored_the_change(tmp_path, caplog):
+    chain = Chain(tmp_path / "chain", 3)
+    paths = [path.with_name("settings.backup") for path in chain.cluster.config_paths]
+    paths[0].mkdir()
+    with chain.cluster:
+        assert chain.admin.submit_command("first", SetStoreToken("003", None), None).is_mirrored
+        for config in chain.cluster.configs[1:]:
+            assert read_settings_file(config).accounts[2].token_hash is None
+        paths[1].unlink()
+        paths[1].mkdir()
+        assert not chain.admin.submit_command("second", SetStoreToken("002", None), None).is_mirrored
+        assert chain.admin.get_store("002").token_hash is None
+        assert "settings.backup lack it" in chain.run_command("stores", "exclude", "001") + caplog.text
 
 
 def test_restore_repeats_the_recorded_commands_if_the_operators_copy_is_damaged(tmp_path):

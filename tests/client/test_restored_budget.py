@@ -74,33 +74,15 @@ def test_wiped_store_spends_nothing_in_the_period_of_a_restore(tmp_path, is_rene
     assert (spend_budget(store), store.status.lifetime_epsilon) == ((5, 2) if is_renewed else (0, 1))
 
 
-@pytest.mark.parametrize("is_confirmed_by_operator", [False, True])
-def test_store_that_is_known_to_be_new_shares_after_a_restore(coordinator, tmp_path, is_confirmed_by_operator):
+def test_store_that_no_copy_has_seen_shares_after_a_restore_only_once_it_is_confirmed(coordinator, tmp_path):
     settings = capture_settings(coordinator.machine.state)
     coordinator.restore_backup(coordinator.create_backup())
-    coordinator.apply_command(ReportSettings("replica-1", 3, settings))
+    for name in ("replica-1", "replica-2", "replica-3"):
+        coordinator.apply_command(ReportSettings(name, 3, settings))
     store = Store(coordinator, tmp_path)
     assert spend_budget(store) == 0
-    if is_confirmed_by_operator:
-        coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
-    else:
-        coordinator.apply_command(ReportSettings("replica-2", 3, settings))
+    coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
     assert spend_budget(store) == 5
-
-
-@pytest.mark.parametrize(("first_reporter", "expected_count"), [("replica-1", 5), ("replica-3", 0)])
-def test_second_restore_counts_only_copies_that_cover_the_first_epoch(
-    coordinator, tmp_path, first_reporter, expected_count
-):
-    """The copy of replica-1 is from the second epoch. That of replica-2 is from the first."""
-    backup, first_settings = coordinator.create_backup(), capture_settings(coordinator.machine.state)
-    coordinator.restore_backup(backup)
-    coordinator.apply_command(ReportSettings(first_reporter, 3, first_settings))
-    second_settings = capture_settings(coordinator.machine.state)
-    coordinator.restore_backup(backup)
-    coordinator.apply_command(ReportSettings("replica-1", 3, second_settings))
-    coordinator.apply_command(ReportSettings("replica-2", 3, first_settings))
-    assert spend_budget(Store(coordinator, tmp_path)) == expected_count
 
 
 def test_snapshot_spends_nothing_if_a_copy_of_the_settings_shows_later_grants(store, coordinator, tmp_path):
@@ -235,8 +217,8 @@ def test_wiped_store_whose_enrolment_was_lost_spends_nothing(tmp_path, is_restor
     assert spend_budget(Store(coordinator, tmp_path / "new")) == 0
 
 
-@pytest.mark.parametrize("event", ["earlier report", "later report", "confirmation"])
-def test_new_store_that_is_enrolled_after_a_restore_shares(tmp_path, event):
+@pytest.mark.parametrize("event", ["earlier report", "later report"])
+def test_new_store_that_is_enrolled_after_a_restore_shares_once_it_is_confirmed(tmp_path, event):
     coordinator = Coordinator(ManualClock(), segments={"other": "all"})
     report = ReportSettings("replica", 1, capture_settings(coordinator.machine.state))
     coordinator.restore_backup(coordinator.create_backup())
@@ -244,10 +226,10 @@ def test_new_store_that_is_enrolled_after_a_restore_shares(tmp_path, event):
         coordinator.apply_command(report)
     enrol_store(coordinator)
     store = Store(coordinator, tmp_path)
+    assert spend_budget(store) == 0
+    coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
     if event == "later report":
         coordinator.apply_command(report)
-    elif event == "confirmation":
-        coordinator.apply_change(ConfirmNewStores((STORE_ID,)))
     assert spend_budget(store) == 5
 
 

@@ -37,6 +37,7 @@ def test_original_charges_a_grant_under_its_own_sequence_number(
     assert list_sums(clone) == [1] + [0] * (clone_count - 1)
     assert sum(list_sums(store)[original_count:]) == 0
     assert coordinator.account.merged_count == original_count
+    assert coordinator.machine.state.merged_count == original_count + clone_count
 
 
 @pytest.mark.parametrize(("field_count", "expected_merged_count"), [(1, 3), (2, 2)])

@@ -14,7 +14,7 @@ from fedbandit.coordinator.operator_changes.changes import (
 )
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
-from fedbandit.coordinator.restore.settings import encode_settings
+from fedbandit.coordinator.restore.settings_file import encode_settings
 from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.protocol.errors import InputError
 from tests.coordinator.harness import InMemoryCoordinator

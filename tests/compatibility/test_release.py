@@ -99,8 +99,13 @@ def test_forced_start_reads_the_released_log(released_chain):
     chain = released_chain
     changes_path = chain.directory / "changes.sqlite"
     chain.run_command("replicas", "force-start", chain.cluster.config_paths[0], "--changes", changes_path)
+    expected = chain.expected["final"]
+    for record in expected["stores"]:
+        record.pop("is_unconfirmed", None)
     with chain.cluster:
-        check_chain(chain, chain.expected["final"])
+        check_chain(chain, expected)
+        for record in chain.admin.get_stores():  # A new epoch cannot know that a store has never run.
+            assert record.is_unconfirmed == (record.last_contact_s is None and not record.granted_sequence)
 
 
 def test_restore_repeats_the_released_changes_and_stores_resend(released_chain):

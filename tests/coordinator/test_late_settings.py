@@ -14,6 +14,7 @@ from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+from tests.coordinator.settings_reports import report_copy
 from tests.coordinator.test_change_conflicts import build_command
 
 
@@ -141,9 +142,10 @@ def test_copies_of_several_epochs_give_all_changes_in_any_order(seed):
             coordinator.advance_time(1)
             coordinator.restore_backup(source.choice(backups))
         elif (settings := source.choice(copies)).version.epoch != coordinator.state.version.epoch:
-            coordinator.apply(ReportSettings("replica-3", 3, settings))
+            report_copy(coordinator, settings)
     source.shuffle(copies)
-    coordinator.apply(*(ReportSettings("replica-3", 3, settings) for settings in copies))
+    for index, settings in enumerate(copies):
+        report_copy(coordinator, settings, f"replica-{index}")
     assert describe_settings(coordinator.state) == describe_settings(reference.state)
 
     coordinator.machine = CoordinatorMachine(decode_state(source.choice(backups)))

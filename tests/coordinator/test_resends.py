@@ -34,10 +34,12 @@ def test_repeated_resend_gets_the_same_acknowledgements_and_charges_once():
 def test_conflict_shows_the_other_digest_and_delays_later_increments_by_one_request():
     coordinator, sealed = restore_after_uploads(3)
     other_digest = coordinator.exchange(seal_increment("a", 1)).acknowledgement.digest
-    refusal = coordinator.resend(*sealed)
-    assert (refusal.code, refusal.ledger.granted_digest) == (RefusalCode.CONFLICT, other_digest)
+    reply = coordinator.resend(*sealed)
+    assert (reply.acknowledgements, reply.ledger.granted_digest) == ((), other_digest)
+    assert reply.superseded_digests == (compute_digest(sealed[0].sealed_bytes),)
     assert [each.sequence for each in coordinator.resend(*sealed[1:]).acknowledgements] == [2, 3]
-    assert coordinator.resend(sealed[0]).code is RefusalCode.CONFLICT
+    coordinator.resend(sealed[0])
+    assert coordinator.state.merged_count == 4
 
 
 def test_resend_without_a_restore_obeys_the_upload_interval():

@@ -13,7 +13,7 @@ from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
-from fedbandit.coordinator.restore.settings import encode_settings
+from fedbandit.coordinator.restore.settings_file import encode_settings
 from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.coordinator.state.commands import ApplyChange, ReportSettings, Tick
 from fedbandit.coordinator.state.coordinator_state import add_to_totals
@@ -27,6 +27,7 @@ from fedbandit.protocol.view import KnownSections
 from fedbandit.server.http import hash_token
 from tests.aggregator.harness import MASK, InMemoryAggregator, InMemoryDriver
 from tests.coordinator.harness import INTERVAL_S, START_S, InMemoryCoordinator, seal_increment
+from tests.coordinator.settings_reports import report_copy
 
 STORE_IDS = "abcde"
 OFFER_IDS = ("tea", "coffee", "cocoa", "soap", "rice")
@@ -293,7 +294,7 @@ class History:
         self.restored.machine = CoordinatorMachine(decode_state(encode_state(state)))
         reports = [newest] * self.has_unrecorded_change + [lagging] * source.randrange(2)
         for index, settings in enumerate(source.sample(reports, len(reports))):
-            self.restored.apply(ReportSettings(f"replica-{index + 2}", 3, settings))
+            report_copy(self.restored, settings, f"replica-{index + 2}")
         if source.random() < 0.5 and (increments := self.acknowledged["a"][:32]):
             self.restored.call(messages.RESEND_PATH, messages.ResendRequest("a", tuple(increments), KnownSections()))
         self.restored.advance_time(0)
@@ -483,9 +484,9 @@ def test_late_copies_fill_the_gaps_between_repeated_changes(tmp_path, seed, has_
     for _ in range(source.randint(1, 3)):
         history.restore_backup()
         history.create_backup()
-    for settings in source.sample(copies, len(copies)):
+    for index, settings in enumerate(source.sample(copies, len(copies))):
         previous, change_count = describe_state(history.restored.state), history.restored.state.change_count
-        history.restored.apply(ReportSettings("replica-3", 3, settings, counts_filled_gap=True))
+        report_copy(history.restored, settings, f"replica-{index}")
         # The estimator, the held downloads and the operator's copy are refreshed only by a new `change_count`.
         assert describe_state(history.restored.state) == previous or history.restored.state.change_count != change_count
     assert describe_state(history.restored.state) == describe_state(history.reference.state)

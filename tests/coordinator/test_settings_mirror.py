@@ -29,6 +29,9 @@ class InMemoryGroupCommit:
     async def confirm_state(self):
         pass
 
+    async def wait_for_next_entry(self):
+        await asyncio.sleep(0.01)
+
     async def commit(self, command):
         self.replicated.apply(command)
 

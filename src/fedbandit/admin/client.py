@@ -136,6 +136,9 @@ class AdminClient(ServiceClient[AdminConfig]):
     def get_status(self) -> schema.ChainStatus:
         return decode_body(self.send_request(schema.STATUS_PATH), schema.ChainStatus)
 
+    def get_position(self) -> ChangePosition:
+        return decode_body(self.send_request(schema.POSITION_PATH), ChangePosition)
+
     def get_catalogue(self) -> Catalogue:
         return decode_body(self.send_request(schema.OFFERS_PATH), Catalogue)
 

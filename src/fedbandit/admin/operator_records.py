@@ -16,7 +16,8 @@ import msgspec
 
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReceipt
 from fedbandit.coordinator.restore.change_record import ChangeRecord
-from fedbandit.coordinator.restore.settings import Settings, decode_settings
+from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.coordinator.restore.settings_file import decode_settings
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.http import hash_token
@@ -24,6 +25,8 @@ from fedbandit.server.http import hash_token
 TOKENS_FILE_NAME = "tokens.sqlite"
 CHANGES_FILE_NAME = "changes.sqlite"
 FIRST_FORMAT_VERSION = 2
+MAX_RENEWED_COPY_BYTES = 1_000_000
+"""A larger copy of the settings is not downloaded again after a change that is recorded here."""
 
 
 class IssuedToken(NamedTuple):
@@ -146,9 +149,14 @@ class ChangeRecords(_RecordFile):
             ]
 
     def has_settings(self, epoch: int, change_count: int) -> bool:
+        """Return whether a copy has every change up to `change_count`, or a large one and the records after it do."""
+        query = """SELECT 1 FROM settings WHERE epoch = :epoch AND (change_number >= :count
+            OR length(content) > :size AND :count - change_number = (
+                SELECT count(DISTINCT change_count) FROM changes WHERE changes.epoch = :epoch AND time_ms IS NOT NULL
+                AND change_count >= settings.change_number AND change_count < :count))"""
         with self._open_transaction() as connection:
-            query = "SELECT 1 FROM settings WHERE epoch = ? AND change_number >= ?"
-            return connection.execute(query, [epoch, change_count]).fetchone() is not None
+            parameters = {"epoch": epoch, "count": change_count, "size": MAX_RENEWED_COPY_BYTES}
+            return connection.execute(query, parameters).fetchone() is not None
 
     def save_settings(self, content: bytes) -> None:
         """Keep the encoded settings instead of the earlier copies, except those that have a later change.

@@ -132,12 +132,10 @@ def _start_epoch(
     copies: list[Settings],
     warnings: list[str],
 ) -> Recovery:
-    cluster_id, reporter, is_copy_unread = config.replication.cluster_id, None, False
+    cluster_id, is_copy_unread = config.replication.cluster_id, False
     try:
         if (own_copy := read_settings_file(config)) is not None:
             copies = [*copies, own_copy]
-            if own_copy.has_all_contacts(config.name):
-                reporter = (config.name, len(config.replication.members))
     except (FedbanditError, OSError) as error:
         warnings.append(f"this replica's copy of the settings is not used: {error}")
         is_copy_unread = isinstance(error, OSError)
@@ -150,7 +148,6 @@ def _start_epoch(
         settings=copies,
         records=changes.list_changes(),
         known_epoch=max(options.min_epoch - 1, 0 if identity is None else identity.epoch),
-        reporter=reporter,
         applied_numbers=options.applied_numbers,
     )
     token_hash = None if options.admin_token is None else hash_token(options.admin_token)

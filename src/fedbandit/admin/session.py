@@ -3,14 +3,16 @@
 import contextlib
 import logging
 import secrets
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+from fedbandit.admin.change_parts import split_change
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME
 from fedbandit.admin.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.coordinator.admin.schema import ChainStatus
-from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeSummary
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary
 from fedbandit.coordinator.restore.settings import SETTINGS_PATH
 from fedbandit.protocol.errors import FedbanditError, InputError
 from fedbandit.protocol.refusals import RefusalCode, RefusedError
@@ -30,28 +32,44 @@ class AdminSession:
 
     def apply_change(self, change: Change) -> ChangeSummary:
         """Apply a change that does not depend on what the command has read."""
-        return self.run_transaction(lambda _: change)
+        return self._run_attempts(lambda: (self.client.get_position(), change))
 
     def run_transaction(self, plan_change: Callable[[ChainStatus], Change | None]) -> ChangeSummary:
         """Apply the result of `plan_change`, unless it is None. `plan_change` runs again after a conflict.
 
         It must itself read all that its result depends on. A request that arrives late never undoes a newer change.
         """
-        for attempt_index in range(MAX_ATTEMPT_COUNT):
-            status = self.client.get_status()
-            if (change := plan_change(status)) is None:
-                self.record_settings(status)  # An interrupted run of this command may have made the change.
-                return ChangeSummary()
-            try:
-                position = ChangePosition(status.epoch, status.change_count)
-                return self._submit_change(change, position, is_retry=attempt_index > 0)
-            except RefusedError as error:
-                if error.refusal.code is not RefusalCode.CONFLICT:
-                    raise
-            logger.warning("a concurrent change conflicts with this one, which is planned again")
-        raise InputError(f"nothing was changed, because concurrent changes conflicted {MAX_ATTEMPT_COUNT} times")
 
-    def _submit_change(self, change: Change, base_position: ChangePosition, *, is_retry: bool) -> ChangeSummary:
+        def plan_attempt() -> tuple[ChangePosition, Change | None]:
+            status = self.client.get_status()
+            return ChangePosition(status.epoch, status.change_count), plan_change(status)
+
+        return self._run_attempts(plan_attempt)
+
+    def _run_attempts(self, plan_attempt: Callable[[], tuple[ChangePosition, Change | None]]) -> ChangeSummary:
+        """The parts of a large change are applied one by one. Each conflicts with any concurrent change of a store."""
+        outcome = "nothing was changed"
+        for attempt_index in range(MAX_ATTEMPT_COUNT):
+            position, change = plan_attempt()
+            counts: Counter[str] = Counter()
+            try:  # Without a change, an interrupted run of this command may have made it.
+                for part in () if change is None else split_change(change):
+                    reply = self._submit_change(part, position, is_retry=attempt_index > 0)
+                    counts.update({name: getattr(reply, name) for name in ChangeSummary.__struct_fields__})
+                    position = ChangePosition(reply.receipt.epoch, reply.receipt.number) if reply.receipt else position
+                    outcome = "only a part of the stores was changed"
+            except FedbanditError as error:
+                if isinstance(error, RefusedError) and error.refusal.code is RefusalCode.CONFLICT:
+                    logger.warning("a concurrent change conflicts with this one, which is planned again")
+                    continue
+                if counts:
+                    logger.warning("%s; repeat the command to change the others", outcome)
+                raise
+            self.record_settings(position)
+            return ChangeSummary(**counts)
+        raise InputError(f"{outcome}, because concurrent changes conflicted {MAX_ATTEMPT_COUNT} times")
+
+    def _submit_change(self, change: Change, base_position: ChangePosition, *, is_retry: bool) -> ChangeReply:
         """Record `change` for a later restore, apply it, and record the cluster's confirmation."""
         command_id = secrets.token_hex(16)
         self.changes.add_change(command_id, ChangePosition(base_position.epoch, base_position.number + 1), change)
@@ -61,14 +79,18 @@ class AdminSession:
             self.changes.remove_change(command_id)
             raise
         self.changes.confirm_change(command_id, reply.receipt)
-        self.record_settings()
-        return ChangeSummary(reply.added_count, reply.updated_count, reply.retired_count, reply.unchanged_count)
+        if not reply.is_mirrored:
+            logger.warning(
+                "the change is in effect, but most replicas' settings.backup lack it; a restore needs %s to keep it",
+                self.changes.path,
+            )
+        return reply
 
-    def record_settings(self, status: ChainStatus | None = None) -> None:
-        """Copy the cluster's settings, with the changes made elsewhere, unless the records have those of `status`.
+    def record_settings(self, position: ChangePosition | None = None) -> None:
+        """Copy the cluster's settings, with the changes made elsewhere, unless the records reach `position`.
 
         A failure, as in a read-only directory, fails no command, because each replica keeps a copy too.
         """
         with contextlib.suppress(FedbanditError, OSError):
-            if status is None or not self.changes.has_settings(status.epoch, status.change_count):
+            if position is None or not self.changes.has_settings(*position):
                 self.changes.save_settings(self.client.send_request(SETTINGS_PATH))

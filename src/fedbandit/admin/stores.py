@@ -7,12 +7,13 @@ the last writer has the newest ones. No change to the cluster waits for that loc
 
 import functools
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedbandit.admin.change_parts import split_change
 from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.enrolment import (
     build_store_config,
@@ -24,7 +25,9 @@ from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_budgets import BudgetFields, get_coordinator_budget, has_same_budget, plan_budget
 from fedbandit.admin.store_settings import keep_own_settings
 from fedbandit.coordinator.admin.schema import ChainStatus, StoreRecord
+from fedbandit.coordinator.operator_changes.change_api import check_store_count
 from fedbandit.coordinator.operator_changes.changes import (
+    ConfirmNewStores,
     Enrolment,
     RevokePreviousTokens,
     RotateStoreTokens,
@@ -34,6 +37,7 @@ from fedbandit.coordinator.operator_changes.changes import (
 from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MAX_SEGMENT_COUNT
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.server.http import generate_token, hash_token
 
@@ -83,6 +87,9 @@ def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) ->
     }
     absent_ids = [store_id for store_id in old_segments if store_id not in segments]
     check_respelled_ids("store_id", added, absent_ids)
+    check_store_count(len(old_segments) + len(added))  # The cluster sees a large import only part by part.
+    if (segment_count := len(set({**old_segments, **segments}.values()))) > MAX_SEGMENT_COUNT:
+        raise InputError(f"the change would make {segment_count} segments, and the limit is {MAX_SEGMENT_COUNT}")
     return StoreImport(added, moved, len(segments) - len(added) - len(moved), absent_ids)
 
 
@@ -99,11 +106,25 @@ def prepare_import(
     enrolments += [Enrolment(store_id, segment, None, None) for store_id, (_, segment) in plan.moved.items()]
     change = UpsertStores(tuple(enrolments))
     if is_dry_run:
-        session.client.submit_change(change, is_dry_run=True)
+        for part in split_change(change):
+            session.client.submit_change(part, is_dry_run=True)
     elif enrolments:
         session.tokens.add_tokens(tokens.items(), privacy)
         return change
     return None
+
+
+def list_unissued_ids(session: AdminSession, store_ids: Collection[str]) -> set[str]:
+    """Return the stores for which this operator has never recorded a token."""
+    return set(store_ids) - session.tokens.list_tokens(store_ids).keys()
+
+
+def confirm_new_stores(session: AdminSession, stores: Sequence[StoreRecord], new_ids: Container[str]) -> int:
+    """After a restore, let the stores in `new_ids` share. Return how many of the others stay unconfirmed."""
+    unconfirmed_ids = [store.store_id for store in stores if store.is_unconfirmed]
+    if confirmed_ids := tuple(store_id for store_id in unconfirmed_ids if store_id in new_ids):
+        session.apply_change(ConfirmNewStores(confirmed_ids))
+    return len(unconfirmed_ids) - len(confirmed_ids)
 
 
 def rotate_token(session: AdminSession, store_id: str) -> Path:
@@ -116,8 +137,11 @@ def rotate_token(session: AdminSession, store_id: str) -> Path:
 
 
 def rotate_all_tokens(session: AdminSession) -> int:
-    """Begin a rotation and return 0. If one is under way, return the number of stores on their old token instead."""
-    waiting_count = 0
+    """Begin a rotation, or complete its interrupted start, and return 0.
+
+    If one is under way, return the number of stores on their old token instead.
+    """
+    waiting_count, has_issued_tokens = 0, False
 
     def is_under_way(status: ChainStatus) -> bool:
         nonlocal waiting_count
@@ -125,15 +149,26 @@ def rotate_all_tokens(session: AdminSession) -> int:
         return waiting_count > 0
 
     def plan_rotation(status: ChainStatus) -> RotateStoreTokens | None:
-        if is_under_way(status):
-            return None
-        return RotateStoreTokens(_issue_tokens(session, list(_get_token_hashes(session.client.get_stores()))))
+        nonlocal has_issued_tokens
+        records = session.client.get_stores()
+        store_ids = _list_unrotated_ids(session, records) if is_under_way(status) else list(_get_token_hashes(records))
+        has_issued_tokens = bool(store_ids) or not waiting_count
+        return RotateStoreTokens(_issue_tokens(session, store_ids)) if has_issued_tokens else None
 
     # For a restore, which does not know that the last rotation ended.
     session.run_transaction(lambda status: None if is_under_way(status) else RevokePreviousTokens())
-    if not waiting_count:
-        session.run_transaction(plan_rotation)
-    return waiting_count
+    session.run_transaction(plan_rotation)
+    return 0 if has_issued_tokens else waiting_count
+
+
+def _list_unrotated_ids(session: AdminSession, stores: Sequence[StoreRecord]) -> list[str]:
+    """Return the stores that a rotation in parts has not reached: the cluster has an earlier one of their tokens."""
+    hashes = _get_token_hashes([store for store in stores if not store.has_previous_token])
+    return [
+        store_id
+        for store_id, issued in session.tokens.list_tokens(hashes).items()
+        if any(hash_token(each.token) == hashes[store_id] for each in issued[:-1])
+    ]
 
 
 def _issue_tokens(session: AdminSession, store_ids: Sequence[str]) -> dict[str, bytes]:

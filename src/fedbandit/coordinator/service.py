@@ -110,7 +110,8 @@ class Coordinator:
             command = decode_message(encode_message(command), ApplyChange)
             await self.group_commit.confirm_state()  # Answers the stores that waited while a large change was decoded.
             await self.group_commit.commit(command)
-        return build_change_reply(self.state, command)
+        reply = build_change_reply(self.state, command)
+        return replace(reply, is_mirrored=await self._settings_mirror.wait_for_majority())
 
     def handle_request(self, request: StoreRequest, respond: Respond) -> None:
         if not self.is_ready:

@@ -22,5 +22,13 @@ def merge_ranges(ranges: Iterable[tuple[int, int]]) -> SequenceRanges:
     return tuple(merged)
 
 
+def omit_merged_gaps(ranges: SequenceRanges) -> SequenceRanges:
+    """Return the part of a result of `merge_ranges` that certainly was in its input."""
+    if len(ranges) < MAX_RANGE_COUNT:
+        return ranges
+    (first, last), *others = ranges
+    return ((first, first), (last, last), *others)
+
+
 def contains_sequence(ranges: SequenceRanges, sequence: int) -> bool:
     return any(first <= sequence <= last for first, last in ranges)

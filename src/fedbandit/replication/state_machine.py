@@ -14,8 +14,8 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.replication.log import Entry, Snapshot
 
-FORMAT_VERSION = 4
-READABLE_VERSIONS = (2, 3, 4)
+FORMAT_VERSION = 5
+READABLE_VERSIONS = (2, 3, 4, 5)
 """They differ only in the commands, whose new fields a replica of an earlier version would ignore."""
 
 _LENGTH_BYTES = 4

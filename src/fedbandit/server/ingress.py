@@ -51,7 +51,7 @@ MAX_REQUESTS_PER_TOKEN = 8
 FLOOD_DELAY_S = 1.0
 """A token above its limit waits this long for its refusal, which slows a client that ignores Retry-After."""
 MIN_COMPRESSED_BYTES = 4_096
-MAX_AUTHORIZED_BODY_BYTES = 128 * 1024 * 1024
+MAX_AUTHORIZED_BODY_BYTES = 32 * 1024 * 1024
 
 _MESSAGE_HEADERS = [("content-type", CONTENT_TYPE)]
 _QUEUE_FULL = Refusal(RefusalCode.OVERLOADED, "the replica's request queue is full", 1.0)

@@ -23,6 +23,7 @@ from fedbandit.coordinator.admin.formatting import (
     format_range,
     format_share,
 )
+from fedbandit.coordinator.operator_changes.changes import ChangePosition
 from fedbandit.coordinator.state.time_correction import MAX_CLOCK_DIFFERENCE_S
 
 
@@ -59,7 +60,7 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
             "Warning: this epoch has not read the aggregator's batches yet, so masked uploads and resends wait. "
             "If that lasts, read the leader's log, and check the aggregator."
         )
-    session.record_settings(chain)
+    session.record_settings(ChangePosition(chain.epoch, chain.change_count))
     exit_if_degraded(reports)
     if chain.estimator_state == "failing":
         raise click.exceptions.Exit(DEGRADED_EXIT_CODE)

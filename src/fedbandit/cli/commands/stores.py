@@ -49,14 +49,14 @@ def command() -> None:
 def import_stores(
     csv_path: Path, session: AdminSession, is_dry_run: bool, json_path: Path | None, encoding: str
 ) -> None:
-    """Enrol the new stores of a CSV file and update segments, all or none.
+    """Enrol the new stores of a CSV file and update segments: all or none, or above 25,000 in parts.
 
     Columns: store_id, segment. Writes stores/STORE_ID/store.toml beside admin.toml for each listed store that has
     none. Enrolled stores keep their token and their budget. Repeat the command if it was interrupted.
     """
     segments = read_stores(csv_path, CsvOptions(encoding))
     plan, populated = stores.StoreImport({}, {}, 0, []), set[str]()
-    budget = convert_to_budget(session.client.config.privacy)
+    budget, new_ids = convert_to_budget(session.client.config.privacy), set[str]()
 
     def plan_change(status: schema.ChainStatus) -> Change | None:
         nonlocal plan, populated, budget
@@ -65,6 +65,7 @@ def import_stores(
         unified = unify_segments(csv_path, segments, {record.segment for record in enrolled})
         plan = stores.plan_import(unified, enrolled)
         populated = {*unified.values(), *(record.segment for record in enrolled if record.store_id not in unified)}
+        new_ids.update(stores.list_unissued_ids(session, plan.added))
         return stores.prepare_import(session, plan, budget, is_dry_run=is_dry_run)
 
     session.run_transaction(plan_change)
@@ -84,8 +85,9 @@ def import_stores(
         store_ids = {each for each in segments if each in plan.added or not stores.has_config_file(session, each)}
         if store_ids:
             records = [record for record in session.client.get_stores() if record.store_id in store_ids]
+            unconfirmed_count = stores.confirm_new_stores(session, records, new_ids)
             _write_configs(session, records)
-            if unconfirmed_count := sum(record.is_unconfirmed for record in records):
+            if unconfirmed_count:
                 click.echo(describe_unconfirmed_stores(unconfirmed_count), err=True)
     write_json(json_path, plan)
 

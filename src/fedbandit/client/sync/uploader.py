@@ -190,7 +190,9 @@ class Uploader:
         sealed = self._find_newly_granted_increment(ledger)
         if is_new_epoch:
             has_gap = ledger.merged_count != ledger.merged_sequence
-            settled_sequence = 0 if has_gap else ledger.merged_sequence
+            highest = self._increments.find_increment(ledger.granted_sequence)
+            has_copy = highest is None or highest.digest != ledger.granted_digest  # It may have reused own numbers.
+            settled_sequence = 0 if has_gap or has_copy else ledger.merged_sequence
             self.resends = self._read_resends(settled_sequence, version.epoch)
             progress.settled_sequence, self._granted = settled_sequence, None
             progress.explained_cost, progress.lost_cost = progress.explained_cost + progress.lost_cost, 0

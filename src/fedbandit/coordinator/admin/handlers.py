@@ -21,7 +21,7 @@ from fedbandit.coordinator.operator_changes.change_api import check_new_command
 from fedbandit.coordinator.operator_changes.changes import ChangeSummary, SetTime
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.restore.epochs import capture_settings
-from fedbandit.coordinator.restore.settings import encode_settings
+from fedbandit.coordinator.restore.settings_file import encode_settings
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.time_correction import check_clock_agrees
@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+MAX_CHANGE_COMMA_COUNT = 500_000
+"""It bounds the number of JSON values before they are decoded, which blocks the core for about 1 µs each."""
 CSV_TYPE = "text/csv; charset=utf-8"
 BINARY_TYPE = "application/octet-stream"
 METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -47,6 +49,10 @@ METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 async def get_status(coordinator: Coordinator, request: HttpRequest) -> Response:
     return build_json_response(await build_chain_status(coordinator.state, coordinator.clock.scale))
+
+
+async def get_position(coordinator: Coordinator, request: HttpRequest) -> Response:
+    return build_json_response(coordinator.state.change_position)
 
 
 async def get_replica(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -85,11 +91,18 @@ async def get_settings(coordinator: Coordinator, request: HttpRequest) -> Respon
     return build_operator_response(await asyncio.to_thread(encode_settings, settings, cluster_id), BINARY_TYPE)
 
 
-async def post_change(coordinator: Coordinator, request: HttpRequest) -> Response:
+def decode_change_request(content: bytes) -> schema.ChangeRequest:
+    if (comma_count := content.count(b",")) > MAX_CHANGE_COMMA_COUNT:
+        message = f"the request has {comma_count:,} commas, and the limit is {MAX_CHANGE_COMMA_COUNT:,}"
+        raise RefusedError(Refusal(RefusalCode.TOO_LARGE, f"{message}; send the change in parts"))
     try:
-        body = msgspec.json.decode(request.body or b"", type=schema.ChangeRequest)
+        return msgspec.json.decode(content, type=schema.ChangeRequest)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"invalid change request: {error}") from error
+
+
+async def post_change(coordinator: Coordinator, request: HttpRequest) -> Response:
+    body = decode_change_request(request.body or b"")
     command = ApplyChange(
         body.command_id,
         request.token_hash,

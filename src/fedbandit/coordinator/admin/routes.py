@@ -4,7 +4,7 @@ from fedbandit.coordinator.admin import dashboard, handlers, schema
 from fedbandit.coordinator.admin.dashboard import HTML_TYPE
 from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
-from fedbandit.coordinator.operator_changes.changes import ChangeReply
+from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReply
 from fedbandit.coordinator.restore.settings import SETTINGS_PATH
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.catalogue import Catalogue
@@ -63,6 +63,10 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
             {JSON_TYPE: ChangeReply},
             request=(JSON_TYPE, schema.ChangeRequest),
         ),
+    ),
+    (
+        Route(handlers.get_position),
+        Operation("GET", schema.POSITION_PATH, "Get the base_position for a change", {JSON_TYPE: ChangePosition}),
     ),
     (
         Route(handlers.get_backup),

@@ -1,7 +1,5 @@
 """The route for operator changes without I/O: checks a command before it is logged, and answers it from the state."""
 
-from collections.abc import Sequence
-
 import msgspec
 
 from fedbandit.coordinator.operator_changes import changes
@@ -9,7 +7,9 @@ from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.protocol import limits
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S, MIN_OFFER_VALUE, MIN_PERIOD_LIMIT
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
@@ -25,12 +25,14 @@ def check_new_command(state: CoordinatorState, command: ApplyChange) -> None:
 
 def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
     """Raise `InputError` for a change that must not enter the log, although an older log may hold it."""
+    _check_sizes(state, change)
     _check_minima(change)
     if isinstance(change, changes.UpsertOffers):
         listed = {offer.offer_id: offer for offer in state.catalogue.offers}
-        segments = state.list_populated_segments()
+        segments = set(state.list_populated_segments())
         for offer in change.offers:
             _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
+        _check_catalogue_size(state, change)
     elif isinstance(change, changes.SetHoldout) and change.offer_ids:
         _check_holdout(state, change)
     elif isinstance(change, changes.SetAggregator) and not change.is_forced:
@@ -66,34 +68,77 @@ def _is_in_effect(state: CoordinatorState, change: changes.Change) -> bool:
     return not has_writes and plan.holdout_offer_ids in (None, state.holdout_offer_ids)
 
 
-def _check_minima(change: changes.Change) -> None:
-    limits: list[int | None] = []
+def check_store_count(store_count: int) -> None:
+    if store_count > limits.MAX_ENROLLED_STORE_COUNT:
+        raise InputError(
+            f"the change would make {store_count:,} stores, and the limit is {limits.MAX_ENROLLED_STORE_COUNT:,}"
+        )
+
+
+def _check_sizes(state: CoordinatorState, change: changes.Change) -> None:
+    """Every replica stops answering while it applies a change, for about 10 µs per store."""
     match change:
         case changes.UpsertStores():
-            limits = [enrolment.period_limit for enrolment in change.stores]
+            store_count = len(change.stores)
+        case changes.RotateStoreTokens():
+            store_count = len(change.token_hashes)
+        case changes.SetBudgets() | changes.SetHoldout() | changes.ConfirmNewStores():
+            store_count = len(change.store_ids)
+        case _:
+            return
+    if store_count > limits.MAX_STORES_PER_CHANGE:
+        advice = "choose a smaller holdout" if isinstance(change, changes.SetHoldout) else "send it in parts"
+        raise InputError(
+            f"the change names {store_count:,} stores, and the limit is {limits.MAX_STORES_PER_CHANGE:,}; {advice}"
+        )
+    enrolments = change.stores if isinstance(change, changes.UpsertStores) else ()
+    if added_count := sum(each.store_id not in state.accounts for each in enrolments):
+        check_store_count(len(state.accounts) + added_count)
+
+
+def _check_catalogue_size(state: CoordinatorState, change: changes.UpsertOffers) -> None:
+    """A store refuses a reply above `MAX_REPLY_BYTES`. A catalogue that is already too large may shrink."""
+    upserted_ids = {offer.offer_id for offer in change.offers}
+    listed = () if change.retires_others else state.catalogue.offers
+    byte_count = len(encode_message([*change.offers, *(each for each in listed if each.offer_id not in upserted_ids)]))
+    if byte_count > limits.MAX_CATALOGUE_BYTES and byte_count > len(encode_message(state.catalogue.offers)):
+        raise InputError(
+            f"the change would make a catalogue of {byte_count:,} bytes, and the limit is "
+            f"{limits.MAX_CATALOGUE_BYTES:,}; shorten the offers' names or lists of segments, or retire offers"
+        )
+
+
+def _check_minima(change: changes.Change) -> None:
+    period_limits: list[int | None] = []
+    match change:
+        case changes.UpsertStores():
+            period_limits = [enrolment.period_limit for enrolment in change.stores]
         case changes.SetBudgets():
-            limits = [change.period_limit]
+            period_limits = [change.period_limit]
         case changes.SetDefaultBudget():
-            limits = [change.budget.period_limit]
+            period_limits = [change.budget.period_limit]
         case changes.UpdateOffers() if change.value is not None and change.value < MIN_OFFER_VALUE:
             raise InputError(f"value must be at least {MIN_OFFER_VALUE:g}")
-    if any(limit is not None and limit < MIN_PERIOD_LIMIT for limit in limits):
+    if any(limit is not None and limit < MIN_PERIOD_LIMIT for limit in period_limits):
         raise InputError(f"period_limit is in nanoepsilon, and must be at least {MIN_PERIOD_LIMIT}")
 
 
 def _check_holdout(state: CoordinatorState, change: changes.SetHoldout) -> None:
     """`plan_change` reports the unknown IDs."""
-    offers = [offer for offer in state.catalogue.limit_to_campaign().offers if offer.offer_id in change.offer_ids]
+    offer_ids = set(change.offer_ids)
+    offers = [offer for offer in state.catalogue.limit_to_campaign().offers if offer.offer_id in offer_ids]
     time_s = max(state.time_ms / 1000, state.catalogue.campaign_start_s)
     for offer in offers:
         if not offer.is_active(time_s):
             raise InputError(f"offer_id {offer.offer_id!r} is paused or outside its dates, so no holdout can serve it")
-    for segment in sorted({state.accounts[each].segment for each in change.store_ids if each in state.accounts}):
-        if offers and not any(offer.is_in_segment(segment) for offer in offers):
-            raise InputError(f"none of the holdout's offers {list(change.offer_ids)} is served in segment {segment!r}")
+    if offers and all(offer.segments for offer in offers):
+        segments = {state.accounts[each].segment for each in change.store_ids if each in state.accounts}
+        if unserved := segments.difference(*(offer.segments for offer in offers)):
+            listed_ids = list(change.offer_ids[:20])
+            raise InputError(f"none of the holdout's offers {listed_ids} is served in segment {min(unserved)!r}")
 
 
-def _check_offer(offer: Offer, previous: Offer, segments: Sequence[str]) -> None:
+def _check_offer(offer: Offer, previous: Offer, segments: set[str]) -> None:
     """Check what differs from `previous`. `segments` is empty before the first store is enrolled."""
     if offer.outcome_window_s > max(MAX_OUTCOME_WINDOW_S, previous.outcome_window_s):
         raise InputError(
@@ -101,7 +146,7 @@ def _check_offer(offer: Offer, previous: Offer, segments: Sequence[str]) -> None
         )
     if offer.value < min(MIN_OFFER_VALUE, previous.value):
         raise InputError(f"offer_id {offer.offer_id!r}: value must be at least {MIN_OFFER_VALUE:g}")
-    if segments and (unknown := sorted(set(offer.segments).difference(segments, previous.segments))):
+    if segments and (unknown := sorted(set(offer.segments) - segments - set(previous.segments))):
         raise InputError(
             f"offer_id {offer.offer_id!r}: no store is in the segment {unknown[0]!r}; there are {sorted(segments)}"
         )

@@ -202,3 +202,5 @@ class ChangeReceipt(msgspec.Struct, frozen=True):
 
 class ChangeReply(ChangeSummary, frozen=True):
     receipt: ChangeReceipt | None = None
+    is_mirrored: bool = False
+    """Whether a majority's settings.backup has the change, so that a restore keeps it. It is in effect either way."""

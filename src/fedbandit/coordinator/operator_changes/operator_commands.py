@@ -48,18 +48,15 @@ class Plan:
     logged_time: LoggedTime | None = None
 
 
-def apply_operator_command(state: CoordinatorState, command: ApplyChange, *, limits_empty_segments: bool) -> None:
-    """Record the outcome of an authorized command in `state.change_outcomes`, unless it is there or conflicts.
-
-    `limits_empty_segments` is the rule of log format 2, in which they counted towards `MAX_SEGMENT_COUNT`.
-    """
+def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
+    """Record the outcome of an authorized command in `state.change_outcomes`, unless it is there or conflicts."""
     if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
         return
     if has_conflict(state, command):
         return
     previous_catalogue = state.catalogue
     try:
-        if limits_empty_segments and isinstance(command.change, changes.UpsertStores):
+        if state.log_format_version == 2 and isinstance(command.change, changes.UpsertStores):  # Empty ones counted.
             names = state.segments.keys() | {enrolment.segment for enrolment in command.change.stores}
             _check_limit("segments", len(names), MAX_SEGMENT_COUNT)
         summary = apply_change(state, command.change, command.keeps_period_start)
@@ -94,15 +91,18 @@ def apply_change(state: CoordinatorState, change: Change, keeps_period_start: bo
 
 
 def write_plan(state: CoordinatorState, plan: Plan) -> None:
-    _clear_confirmations(state, plan)
+    has_segment_offers = any(offer.segments for offer in state.catalogue.offers)
+    _clear_confirmations(state, plan, has_segment_offers)
     is_served_differently = plan.holdout_offer_ids is not None
     if plan.holdout_offer_ids is not None:
         state.holdout_offer_ids = plan.holdout_offer_ids
-    has_segment_offers = any(offer.segments for offer in state.catalogue.offers)
     for account in plan.accounts:
         if previous := state.accounts.get(account.store_id):
+            if previous.segment == account.segment:
+                state.accounts[account.store_id] = account
+                continue
             state.segments[previous.segment].store_count -= 1
-            is_served_differently |= has_segment_offers and previous.segment != account.segment
+            is_served_differently |= has_segment_offers
         state.accounts[account.store_id] = _record_history(state, previous, account)
         state.ensure_segment(account.segment).store_count += 1
     if plan.catalogue is not None and plan.catalogue != state.catalogue:
@@ -120,27 +120,36 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         state.default_budget = plan.default_budget
     if plan.logged_time is not None:
         write_time(state, plan.logged_time)
-    state.settings_revision += 1
+    if plan.logged_time is None:
+        state.record_settings_change(account.store_id for account in plan.accounts)
+    else:  # It can change every store's times.
+        state.settings_revision += 1
 
 
-def _clear_confirmations(state: CoordinatorState, plan: Plan) -> None:
+def _clear_confirmations(state: CoordinatorState, plan: Plan, has_segment_offers: bool) -> None:
     """A store can receive the result of `plan` unreported, and a later change can restore the confirmed tag."""
-    old, new = state.catalogue, plan.catalogue or state.catalogue
-    offers = set(old.offers) ^ set(new.offers)
-    segments = {name for names in {offer.segments for offer in offers} for name in names or state.segments}
-    if (old.limits_offers or new.limits_offers) and replace(old, offers=()) != replace(new, offers=()):
-        segments = set(state.segments)
-    has_other_fixed_offers = plan.holdout_offer_ids not in (None, state.holdout_offer_ids)
-    accounts = state.accounts.values() if segments or has_other_fixed_offers else ()
-    affected = [each for each in accounts if each.segment in segments or (has_other_fixed_offers and each.is_holdout)]
-    has_segment_offers = any(offer.segments for offer in old.offers)
     for account in plan.accounts:
         previous = state.accounts.get(account.store_id, account)
-        if previous.is_holdout != account.is_holdout or (has_segment_offers and previous.segment != account.segment):
-            affected.append(account)
-    for account in affected:
-        if (contact := state.contacts.get(account.store_id)) and contact.catalogue_tag:
-            state.contacts[account.store_id] = replace(contact, catalogue_tag=b"")
+        has_moved, has_other_role = previous.segment != account.segment, previous.is_holdout != account.is_holdout
+        if (
+            (has_moved or has_other_role)
+            and (contact := state.contacts.get(account.store_id))
+            and contact.catalogue_tag
+        ):
+            tag = b"" if has_other_role or has_segment_offers else state.get_catalogue_tag(account.store_id)
+            state.contacts[account.store_id] = replace(
+                contact, catalogue_tag=tag, tag_revision=state.catalogue_revision
+            )
+    revision = state.catalogue_revision + 1  # `write_plan` raises it in both cases below.
+    if plan.holdout_offer_ids not in (None, state.holdout_offer_ids):
+        state.holdout_revision = revision
+    if (new := plan.catalogue) is not None:
+        old = state.catalogue
+        offers = set(old.offers) ^ set(new.offers)
+        segments = {name for names in {offer.segments for offer in offers} for name in names or state.segments}
+        if (old.limits_offers or new.limits_offers) and replace(old, offers=()) != replace(new, offers=()):
+            segments = set(state.segments)
+        state.segment_revisions.update(dict.fromkeys(sorted(segments), revision))
 
 
 def _record_segment_limits(state: CoordinatorState, catalogue: Catalogue) -> None:

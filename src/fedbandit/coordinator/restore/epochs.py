@@ -5,6 +5,9 @@ Invariants:
 - An account has `recovery` unless it is known to have lost no grant, so a store without its own state spends nothing.
 """
 
+import operator
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from fedbandit.coordinator.operator_changes.change_conflicts import record_stripes
@@ -16,9 +19,9 @@ from fedbandit.coordinator.operator_changes.operator_commands import (
     write_plan,
 )
 from fedbandit.coordinator.restore.late_settings import combine_settings, is_confirmed_as_new, select_admin_token
-from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.coordinator.restore.settings import ContactTimes, Settings
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery
-from fedbandit.coordinator.state.commands import ReportSettings
+from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState, Recovery
 from fedbandit.protocol.view import ViewVersion
 
@@ -35,10 +38,15 @@ _SETTING_NAMES = (
     "is_holdout",
 )
 """The fields of an account that operator changes write. Resends rebuild the others."""
+get_store_settings = operator.attrgetter(*_SETTING_NAMES)
 
 
-def capture_settings(state: CoordinatorState) -> Settings:
-    """The result shares only immutable values with `state`."""
+def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = None) -> Settings:
+    """Include the stores in `store_ids`, by default all. The result shares only immutable values with `state`."""
+    accounts, contacts = state.accounts, state.contacts
+    if store_ids is not None:
+        accounts = {store_id: accounts[store_id] for store_id in store_ids if store_id in accounts}
+        contacts = {store_id: contacts[store_id] for store_id in accounts if store_id in contacts}
     return Settings(
         version=state.version,
         time_ms=state.time_ms,
@@ -51,14 +59,14 @@ def capture_settings(state: CoordinatorState) -> Settings:
         holdout_offer_ids=state.holdout_offer_ids,
         offer_ids=list(state.offer_numbers),
         segment_names=list(state.segments),
-        accounts=list(state.accounts.values()),
-        contacted_store_ids=list(state.contacts),
+        accounts=list(accounts.values()),
+        contacted_store_ids=list(contacts),
         reporter_names=() if state.recovery is None else state.recovery.reporter_names,
         aggregator_keys=state.aggregation.aggregator_keys,
         may_lack_stores=state.may_lack_stores,
         store_count=None if state.recovery is None else state.recovery.store_count,
         write_epochs={} if state.recovery is None else _copy_write_epochs(state.recovery),
-        contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in state.contacts.items()},
+        contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in contacts.items()},
         past_segment_limits=state.past_segment_limits.copy(),
         contiguous_counts={} if state.recovery is None else state.recovery.contiguous_counts,
         default_budget=state.default_budget,
@@ -68,7 +76,7 @@ def capture_settings(state: CoordinatorState) -> Settings:
 
 
 def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
-    settings = capture_settings(state)
+    settings = capture_settings(state, ())
     if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
         state.aggregation.unrecorded_replay_epoch = state.version.epoch
     state.version = ViewVersion(epoch, 0)
@@ -83,7 +91,8 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     state.resend_allowance += 1
     # A store can have received another catalogue since this state's time.
     state.contacts = {key: replace(contact, catalogue_tag=b"") for key, contact in state.contacts.items()}
-    _merge_ledgers(state, state.recovery, settings)
+    for store_id, account in state.accounts.items():
+        state.accounts[store_id] = _merge_ledger(state, account, account, store_id in state.contacts)
     return state.recovery
 
 
@@ -97,13 +106,17 @@ def mark_released_restore(state: CoordinatorState) -> None:
 
 
 def merge_settings(
-    state: CoordinatorState, recovery: Recovery, settings: Settings, *, counts_filled_gap: bool = False
+    state: CoordinatorState,
+    recovery: Recovery,
+    settings: Settings,
+    *,
+    counts_filled_gap: bool = False,
+    store_ids: Iterable[str] | None = None,
 ) -> None:
-    current = capture_settings(state)
+    """`store_ids` are the stores whose settings can change, by default all. `settings` may omit the others."""
+    current = capture_settings(state, store_ids)
     state.admin_token_hash, recovery.admin_token_epoch = select_admin_token(settings, current)
-    # A store ends the overlap of a rotation without an operator change, so any copy can be the one that shows it.
-    accounts = [*state.accounts.values(), *settings.accounts]
-    sole_tokens = {(each.store_id, each.token_hash) for each in accounts if each.previous_token_hash is None}
+    sole_tokens = {each.store_id: each.token_hash for each in current.accounts if each.previous_token_hash is None}
     if settings.includes_changes(current):
         fills_gap = settings.last_change.number == state.change_count and not current.includes_changes(settings)
         _write_settings(state, settings)
@@ -117,19 +130,39 @@ def merge_settings(
             record_stripes(state, None, state.catalogue)
     elif not current.includes_changes(settings):
         _adopt_late_settings(state, recovery, combine_settings(settings, current))
-    for source, account in zip(settings.accounts, state.accounts.values(), strict=False):
-        if source.store_id != account.store_id:
-            recovery.store_count = min(recovery.store_count, account.index)
-    for account in list(state.accounts.values()):
-        if account.previous_token_hash is not None and (account.store_id, account.token_hash) in sole_tokens:
-            state.accounts[account.store_id] = replace(account, previous_token_hash=None)
-    _merge_ledgers(state, recovery, settings)
+    for source in settings.accounts:
+        account = state.accounts.get(source.store_id)
+        if source.index < len(state.accounts) and (account is None or account.index != source.index):
+            recovery.store_count = min(recovery.store_count, source.index)
+        if account and account.previous_token_hash and sole_tokens.get(source.store_id, b"") == account.token_hash:
+            state.accounts[source.store_id] = replace(account, previous_token_hash=None)
+    _merge_stores(state, settings.accounts, settings.contacts)
     state.past_segment_limits = current.past_segment_limits  # `write_plan` has dated the copy's changes as new ones.
-    _merge_history(state, settings)
+    _merge_segment_limits(state, settings)
 
 
-def record_reporter(state: CoordinatorState, recovery: Recovery, replica_name: str, replica_count: int) -> None:
-    """Call it after merging a replica's copy. A store that no copy of a majority has seen has never had a grant."""
+def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> None:
+    if command.settings.version.epoch > state.version.epoch:  # Stores that have seen it would reject every reply.
+        begin_epoch(state, command.settings.version.epoch + 1)
+    if (recovery := state.recovery) is None or command.base_position not in (None, state.change_position):
+        return
+    settings, store_ids = command.settings, command.store_ids
+    merge_settings(state, recovery, settings, counts_filled_gap=command.counts_filled_gap, store_ids=store_ids)
+    if state.log_format_version >= 5:
+        recovery.report_versions[command.replica_name] = settings.version
+    elif settings.has_all_contacts(command.replica_name):
+        _record_reporter(state, recovery, command.replica_name, command.replica_count)
+    state.settings_revision += 1
+
+
+def apply_ledger_report(state: CoordinatorState, command: ReportLedgers) -> None:
+    if state.recovery is not None:
+        _merge_stores(state, command.accounts, command.contacts)
+        state.record_settings_change(source.store_id for source in command.accounts)
+
+
+def _record_reporter(state: CoordinatorState, recovery: Recovery, replica_name: str, replica_count: int) -> None:
+    """Log format 4 took a store as new once no copy of a majority had seen it, although the copies can be outdated."""
     if replica_name not in recovery.reporter_names:
         recovery.reporter_names += (replica_name,)
     if len(recovery.reporter_names) > replica_count // 2:
@@ -137,16 +170,6 @@ def record_reporter(state: CoordinatorState, recovery: Recovery, replica_name: s
         for account in list(state.accounts.values()):
             if account.recovery is not None and not account.recovery.may_have_connected:
                 state.accounts[account.store_id] = replace(account, recovery=None)
-
-
-def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> None:
-    if command.settings.version.epoch > state.version.epoch:  # Stores that have seen it would reject every reply.
-        begin_epoch(state, command.settings.version.epoch + 1)
-    if state.recovery is not None:
-        merge_settings(state, state.recovery, command.settings, counts_filled_gap=command.counts_filled_gap)
-        if command.settings.has_all_contacts(command.replica_name):
-            record_reporter(state, state.recovery, command.replica_name, command.replica_count)
-        state.settings_revision += 1
 
 
 def _adopt_late_settings(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
@@ -179,8 +202,11 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
     accounts, store_count = [], len(state.accounts)
     has_other_holdout = settings.holdout_offer_ids != state.holdout_offer_ids
     for source in settings.accounts:
-        fields = {name: getattr(source, name) for name in _SETTING_NAMES}
-        if (account := state.accounts.get(source.store_id)) is None:
+        account, values = state.accounts.get(source.store_id), get_store_settings(source)
+        if account is not None and get_store_settings(account) == values:
+            continue
+        fields = dict(zip(_SETTING_NAMES, values, strict=True))
+        if account is None:
             account, store_count = Account(source.store_id, store_count, **fields), store_count + 1
         has_other_holdout |= account.is_holdout != source.is_holdout
         accounts.append(replace(account, **fields))
@@ -191,32 +217,52 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
     )
 
 
-def _merge_ledgers(state: CoordinatorState, recovery: Recovery, settings: Settings) -> None:
-    contacted_ids = set(settings.contacted_store_ids)
-    for source in settings.accounts:
-        if (account := state.accounts.get(source.store_id)) is not None:
-            may_have_connected = source.store_id in contacted_ids or bool(source.grants)
-            digest = source.grants[-1].digest if source.grants else b""
-            shown = AccountRecovery(may_have_connected, (source.granted_sequence, digest), source.merged_count)
-            known = [each for each in (shown, source.recovery, account.recovery) if each is not None]
-            merged = AccountRecovery(*map(max, zip(*known, strict=True)))
-            may_have_grants = merged.may_have_connected or recovery.may_lack_stores
-            if merged.highest_grant[0] or (may_have_grants and not is_confirmed_as_new(state, source.store_id)):
-                state.accounts[source.store_id] = replace(account, recovery=merged)
-
-
-def _merge_history(state: CoordinatorState, settings: Settings) -> None:
-    """Add what views and estimates need to interpret the increments of the earlier epochs."""
-    for source in settings.accounts:
-        if (account := state.accounts.get(source.store_id)) is not None:
-            names = (*source.past_segments, source.segment) if source.grants else source.past_segments
-            account = account.add_past_segments(name for name in names if name in state.segments)
-            state.accounts[source.store_id] = replace(account, enrolment_ms=source.enrolment_ms)
-    for store_id, (first_ms, last_ms, version) in settings.contacts.items():
-        if store_id in state.accounts:
-            contact = state.contacts.get(store_id, Contact(last_ms, 0, version, first_ms, catalogue_tag=b""))
+def merge_store(state: CoordinatorState, source: Account, times: ContactTimes | None) -> tuple[Account, Contact | None]:
+    """Return the store's account and contact, with what a copy shows of it apart from operator changes."""
+    account, contact = state.accounts[source.store_id], state.contacts.get(source.store_id)
+    account = _merge_ledger(state, account, source, times is not None)
+    # A store ends the overlap of a rotation without an operator change, so any copy can be the one that shows it.
+    if account.previous_token_hash and (source.token_hash, source.previous_token_hash) == (account.token_hash, None):
+        account = replace(account, previous_token_hash=None)
+    # Views and estimates need the rest to interpret the increments of the earlier epochs.
+    if source.past_segments or source.segment != account.segment:
+        names = (*source.past_segments, source.segment) if source.grants else source.past_segments
+        account = account.add_past_segments(name for name in names if name in state.segments)
+    if source.enrolment_ms != account.enrolment_ms:
+        account = replace(account, enrolment_ms=source.enrolment_ms)
+    if times is not None:
+        first_ms, last_ms, version = times
+        if contact is None:
+            contact = Contact(last_ms, 0, version, first_ms, catalogue_tag=b"")
+        elif first_ms < contact.first_time_ms or last_ms > contact.time_ms:
             first_ms, last_ms = min(first_ms, contact.first_time_ms), max(last_ms, contact.time_ms)
-            state.contacts[store_id] = replace(contact, first_time_ms=first_ms, time_ms=last_ms)
+            contact = replace(contact, first_time_ms=first_ms, time_ms=last_ms)
+    return account, contact
+
+
+def _merge_stores(state: CoordinatorState, sources: Iterable[Account], contacts: dict[str, ContactTimes]) -> None:
+    for source in sources:
+        if (store_id := source.store_id) in state.accounts:
+            state.accounts[store_id], contact = merge_store(state, source, contacts.get(store_id))
+            if contact is not None:
+                state.contacts[store_id] = contact
+
+
+def _merge_ledger(state: CoordinatorState, account: Account, source: Account, is_contacted: bool) -> Account:
+    grant = (source.grants[-1].sequence, source.grants[-1].digest) if source.grants else (0, b"")
+    may_have_connected, merged_count = is_contacted or bool(source.grants), source.merged_count
+    for known in (source.recovery, account.recovery):
+        if known is not None:
+            may_have_connected |= known.may_have_connected
+            grant, merged_count = max(grant, known.highest_grant), max(merged_count, known.merged_count)
+    if account.recovery == (may_have_connected, grant, merged_count):
+        return account
+    if grant[0] or ((may_have_connected or state.may_lack_stores) and not is_confirmed_as_new(state, source.store_id)):
+        return replace(account, recovery=AccountRecovery(may_have_connected, grant, merged_count))
+    return account
+
+
+def _merge_segment_limits(state: CoordinatorState, settings: Settings) -> None:
     for source_number, source_limits in settings.past_segment_limits.items():
         if (number := state.offer_numbers.get(settings.offer_ids[source_number])) is not None:
             limits = list(dict.fromkeys((*source_limits, *state.past_segment_limits.get(number, ()))))

@@ -16,7 +16,7 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
 from fedbandit.coordinator.operator_changes.operator_commands import Plan, apply_change, record_outcome, write_plan
 from fedbandit.coordinator.restore.change_record import ChangeRecord
-from fedbandit.coordinator.restore.epochs import merge_settings, record_reporter
+from fedbandit.coordinator.restore.epochs import merge_settings
 from fedbandit.coordinator.restore.late_settings import record_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Recovery
@@ -34,8 +34,6 @@ class RestoreSources:
     records: Sequence[ChangeRecord] = ()
     known_epoch: int = 0
     """The highest that anything else names."""
-    reporter: tuple[str, int] | None = None
-    """This replica's name and the number of replicas, if `settings` has its own copy."""
     applied_numbers: Container[int] | None = None
     """The operator's answer to `_select_applied_records`."""
 
@@ -80,8 +78,6 @@ def restore_state(
             report.skipped.append((record, "its command was interrupted, so it may not have taken effect"))
     if admin_token_hash is not None:
         state.admin_token_hash, recovery.admin_token_epoch = admin_token_hash, state.version.epoch
-    if sources.reporter is not None:
-        record_reporter(state, recovery, *sources.reporter)
     report.revoked_store_ids = [
         account.store_id
         for account in state.accounts.values()
@@ -108,13 +104,14 @@ def _select_applied_records(sources: RestoreSources, last_change: tuple[int, int
 
 def _repeat_time_correction(state: CoordinatorState, sources: RestoreSources) -> None:
     """Step back a state from before the last correction. The replicas' clocks repeat a step forward."""
-    corrections = [(each.time_correction_number, each.time_ms) for each in sources.settings]
-    for record in sources.records:
-        if record.is_confirmed and isinstance(record.change, changes.SetTime):
-            corrections.append((int(record.change.time_s), to_milliseconds(record.change.time_s)))
-    number, time_ms = max(corrections, default=(0, 0))
-    if number > state.logged_time.correction_number:
-        logged_time = LoggedTime(min(time_ms, state.time_ms), correction_number=number)
+    copies = [LoggedTime(each.time_ms, correction_number=each.time_correction_number) for each in sources.settings]
+    latest = max([state.logged_time, *copies], key=lambda each: (each.correction_number, each.time_ms))
+    last_change = max([state.last_change, *(each.last_change for each in sources.settings)])
+    for record in sorted(sources.records, key=lambda record: record.position):
+        if record.is_confirmed and record.position > last_change and isinstance(record.change, changes.SetTime):
+            latest = latest.apply_correction(to_milliseconds(record.change.time_s))
+    if latest.correction_number > state.logged_time.correction_number:
+        logged_time = LoggedTime(min(latest.time_ms, state.time_ms), correction_number=latest.correction_number)
         catalogue = plan_campaign_start(state, logged_time.time_ms)
         write_plan(state, Plan(changes.ChangeSummary(), catalogue=catalogue, logged_time=logged_time))
         state.created_ms = min([state.created_ms, *filter(None, (each.created_ms for each in sources.settings))])

@@ -1,18 +1,19 @@
-"""The part of the coordinator's state that no store can send again after a restore, and its stored form."""
+"""The part of the coordinator's state that no store can send again after a restore."""
+
+from collections.abc import Iterable
+from typing import Self
 
 import msgspec
 
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.state.accounts import Account, Budget
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
-from fedbandit.protocol.codec import decode_message, encode_message
-from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import ViewVersion
-from fedbandit.replication.checksums import add_checksum, verify_checksum
-from fedbandit.replication.state_machine import check_format_version
 
-FORMAT_VERSION = 1
 SETTINGS_PATH = "/admin/v2/settings"
+
+ContactTimes = tuple[int, int, str | None]
+"""The `first_time_ms`, `time_ms` and `client_version` of a `Contact`."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -36,8 +37,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     may_lack_stores: bool = False
     store_count: int | None = None
     write_epochs: dict[str, dict[str, int]] = {}
-    contacts: dict[str, tuple[int, int, str | None]] = {}
-    """The `first_time_ms`, `time_ms` and `client_version` of each `Contact`."""
+    contacts: dict[str, ContactTimes] = {}
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
     contiguous_counts: dict[int, int] = {}
     default_budget: Budget | None = None
@@ -47,6 +47,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def last_change(self) -> ChangePosition:
         return ChangePosition(*max(self.change_counts.items()))
+
+    def omit_stores(self) -> Self:
+        return msgspec.structs.replace(self, accounts=[], contacted_store_ids=[], contacts={})
+
+    def select_contacts(self, accounts: Iterable[Account]) -> dict[str, ContactTimes]:
+        return {each.store_id: self.contacts[each.store_id] for each in accounts if each.store_id in self.contacts}
 
     def includes_changes(self, other: "Settings") -> bool:
         """An epoch that an earlier release began has no record of those before it, and supersedes them."""
@@ -64,23 +70,3 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     def has_all_contacts(self, replica_name: str) -> bool:
         """Return whether this copy of a replica covers the earlier epochs too, which a replacement's does not."""
         return replica_name in self.reporter_names or not self.may_lack_stores
-
-
-class _SettingsFile(msgspec.Struct, frozen=True, array_like=True):
-    format_version: int
-    cluster_id: str
-    settings: Settings
-
-
-def encode_settings(settings: Settings, cluster_id: str) -> bytes:
-    return add_checksum(encode_message(_SettingsFile(FORMAT_VERSION, cluster_id, settings)))
-
-
-def decode_settings(content: bytes, cluster_id: str | None, description: str) -> Settings:
-    """Raise `FedbanditError` if `content` is damaged or of another cluster. `description` names it in the message."""
-    encoded = verify_checksum(content, description)
-    check_format_version(encoded, (FORMAT_VERSION,), description)
-    file = decode_message(encoded, _SettingsFile)
-    if cluster_id not in (None, file.cluster_id):
-        raise ProtocolError(f"{description} is of cluster {file.cluster_id!r}, not of {cluster_id!r}")
-    return file.settings

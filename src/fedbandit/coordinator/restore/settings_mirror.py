@@ -1,20 +1,27 @@
 """Keeps a copy of the settings outside the replica's log, and reports it to the next epoch.
 
-Invariant: a copy from another epoch is replaced only after the log holds it.
+Invariants:
+- A copy from another epoch is replaced only after the log holds it.
+- The log says that a replica has mirrored a change only after its copy is on disk.
 """
 
 import asyncio
 import contextlib
 import logging
+import os
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
+from fedbandit.coordinator.operator_changes.changes import ChangePosition
 from fedbandit.coordinator.restore.epochs import capture_settings
-from fedbandit.coordinator.restore.settings import Settings, decode_settings, encode_settings
-from fedbandit.coordinator.state.commands import ReportSettings
+from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.coordinator.restore.settings_file import decode_settings, encode_settings, encode_update
+from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
+from fedbandit.coordinator.state.commands import ReportMirroredChange
 from fedbandit.coordinator.state.machine import CoordinatorMachine
+from fedbandit.coordinator.state.store_changes import StoreChangeCursor
 from fedbandit.protocol.errors import FedbanditError, StorageError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.protocol.view import ViewVersion
@@ -30,12 +37,16 @@ T = TypeVar("T")
 POLL_INTERVAL_S = 0.1
 MAX_DUTY_CYCLE = 0.05
 MAX_DELAY_S = 2.0
+"""Both limit the writes that first contacts cause. An operator change is written at once."""
 RETRY_DELAY_S = 30.0
 WRITE_TIMEOUT_S = 30.0
 """For the write, and for the read that precedes it."""
 START_TIMEOUT_S = 10.0
 LEDGER_INTERVAL_S = 600.0
-"""Uploads alone renew the copy only this often."""
+"""The whole copy, with the ledgers, is written this often. In between, changes are appended."""
+MIN_APPENDED_BYTES = 1_000_000
+"""The whole copy is also written once the appended bytes exceed both this and its own size."""
+MAJORITY_TIMEOUT_S = 3.0
 
 
 def read_settings_file(config: ReplicaConfig) -> Settings | None:
@@ -46,6 +57,35 @@ def read_settings_file(config: ReplicaConfig) -> Settings | None:
 
 def write_settings_file(config: ReplicaConfig, settings: Settings) -> None:
     write_atomically(Path(config.settings_path), encode_settings(settings, config.replication.cluster_id))
+
+
+def _append_settings(config: ReplicaConfig, settings: Settings, previous: Settings) -> None:
+    with Path(config.settings_path).open("ab") as file:
+        file.write(encode_update(settings, previous, config.replication.cluster_id))
+        file.flush()
+        os.fsync(file.fileno())
+
+
+class _FileStamp(NamedTuple):
+    device: int
+    inode: int
+    size: int
+    modified_ns: int
+
+
+def _read_stamp(config: ReplicaConfig) -> _FileStamp | None:
+    with contextlib.suppress(FileNotFoundError):
+        status = Path(config.settings_path).stat()
+        return _FileStamp(status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns)
+    return None
+
+
+class _LastWrite(NamedTuple):
+    settings: Settings
+    """Without stores."""
+    stamp: _FileStamp | None
+    max_size: int
+    expiry_s: float
 
 
 async def _call_in_daemon_thread(function: Callable[..., T], *arguments: object) -> T:
@@ -59,7 +99,9 @@ class SettingsMirror:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._config = config
-        self._reported_version: ViewVersion | None = None
+        self._cursor = StoreChangeCursor()
+        self._last_write: _LastWrite | None = None
+        self._mirrored_position: ChangePosition | None = None
         self._start_position: tuple[ViewVersion, int] | None = None
         """A single replica's `version` and `change_count` at its start, until this process first writes the copy."""
         self.error: str | None = None
@@ -95,50 +137,91 @@ class SettingsMirror:
                 "their increments"
             )
 
+    async def wait_for_majority(self) -> bool:
+        """Return whether the copies of a majority have every change up to now, within `MAJORITY_TIMEOUT_S`."""
+        expected = self._machine.state.change_position
+        replica_count = max(len(self._config.replication.members), self._group_commit.log.get_status().voter_count)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAJORITY_TIMEOUT_S):
+                while (
+                    sum(each >= expected for each in self._machine.state.mirrored_changes.values()) * 2 <= replica_count
+                ):
+                    await self._group_commit.wait_for_next_entry()
+                return True
+        return False
+
     async def run(self) -> None:
-        written_key = None
+        next_write_s = 0.0
         while True:
             state, start_s = self._machine.state, time.monotonic()
-            key = (state.version.epoch, state.settings_revision, len(state.contacts), start_s // LEDGER_INTERVAL_S)
-            try:
-                if key != written_key:  # A disk may have been mounted since the last write, with an unread copy.
-                    if (settings := await self._read_settings()) and settings.version.epoch != key[0]:
-                        await self._commit_settings(settings)
-                    self._check_log_position(settings)
-                    self._start_position = None
-                    await self._write_settings()
-                written_key, self.error = key, None
-            except OSError as error:
-                self._record_error(error)
-                await asyncio.sleep(RETRY_DELAY_S)
-            await asyncio.sleep(min(POLL_INTERVAL_S + (time.monotonic() - start_s) / MAX_DUTY_CYCLE, MAX_DELAY_S))
+            is_expired = self._last_write is None or start_s >= self._last_write.expiry_s
+            has_changes = self._cursor.has_changes(state) and start_s >= next_write_s
+            if is_expired or has_changes or state.change_position != self._mirrored_position:
+                try:
+                    await self._update_copy()
+                except OSError as error:
+                    self._record_error(error)
+                    await asyncio.sleep(RETRY_DELAY_S)
+                    continue
+                self.error, end_s = None, time.monotonic()
+                next_write_s = end_s + min(POLL_INTERVAL_S + (end_s - start_s) / MAX_DUTY_CYCLE, MAX_DELAY_S)
+            elif state.change_position != state.mirrored_changes.get(self._config.name):
+                try:
+                    await self._group_commit.commit(ReportMirroredChange(self._config.name, state.change_position))
+                except LogUnavailableError:
+                    await asyncio.sleep(POLL_INTERVAL_S)
+            else:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(POLL_INTERVAL_S if self._cursor.has_changes(state) else MAX_DELAY_S):
+                        await self._group_commit.wait_for_next_entry()
+
+    async def _update_copy(self) -> None:
+        last, self._last_write = self._last_write, None  # After a failed append, the whole copy is written.
+        stamp = await self._call_on_disk(_read_stamp)
+        if last is None or stamp is None or stamp != last.stamp:  # A disk with an unread copy may have been mounted.
+            last = None
+            if (copy := await self._read_settings()) and copy.version.epoch != self._machine.state.version.epoch:
+                await self._commit_settings(copy)
+            self._check_log_position(copy)
+            self._start_position = None
+        state = self._machine.state
+        position, store_ids = state.change_position, self._cursor.read_store_ids(state)
+        if last and stamp and store_ids is not None and stamp.size < last.max_size and time.monotonic() < last.expiry_s:
+            settings = capture_settings(state, store_ids)
+            await self._call_on_disk(_append_settings, settings, last.settings)
+            last = last._replace(settings=settings.omit_stores(), stamp=await self._call_on_disk(_read_stamp))
+        else:
+            settings = capture_settings(state)
+            await self._call_on_disk(write_settings_file, settings)
+            stamp = await self._call_on_disk(_read_stamp)
+            max_size = 0 if stamp is None else stamp.size + max(stamp.size, MIN_APPENDED_BYTES)
+            last = _LastWrite(settings.omit_stores(), stamp, max_size, time.monotonic() + LEDGER_INTERVAL_S)
+        self._last_write, self._mirrored_position = last, position
 
     async def _read_settings(self) -> Settings | None:
         """Return None if the copy is absent or invalid. Raises `OSError`."""
         try:
-            with self._report_timeout():
-                return await _call_in_daemon_thread(read_settings_file, self._config)
+            return await self._call_on_disk(read_settings_file)
         except FedbanditError as error:
             logger.warning("ignoring the copy of the settings: %s", error)
             return None
 
     async def _commit_settings(self, settings: Settings | None) -> None:
         await self._group_commit.wait_for_state()
+        name, replica_count = self._config.name, len(self._config.replication.members)
         while True:
-            with contextlib.suppress(LogUnavailableError):
+            try:
                 await self._group_commit.confirm_state()
-                epoch = self._machine.state.version.epoch
-                if settings and settings.version.epoch != epoch and settings.version != self._reported_version:
-                    replica_count = len(self._config.replication.members)
-                    report = ReportSettings(self._config.name, replica_count, settings, counts_filled_gap=True)
-                    await self._group_commit.commit(report)
-                    self._reported_version = settings.version
-                return
-            await asyncio.sleep(POLL_INTERVAL_S)
+                if settings is None or not needs_report(self._machine.state, name, settings):
+                    return
+                for command in plan_report(self._machine.state, name, replica_count, settings):
+                    await (asyncio.sleep(0) if command is None else self._group_commit.commit(command))
+            except LogUnavailableError:
+                await asyncio.sleep(POLL_INTERVAL_S)
 
-    async def _write_settings(self) -> None:
+    async def _call_on_disk(self, function: Callable[..., T], *arguments: object) -> T:
         with self._report_timeout():
-            await _call_in_daemon_thread(write_settings_file, self._config, capture_settings(self._machine.state))
+            return await _call_in_daemon_thread(function, self._config, *arguments)
 
     @contextlib.contextmanager
     def _report_timeout(self) -> Iterator[None]:

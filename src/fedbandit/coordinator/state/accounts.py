@@ -18,6 +18,8 @@ from fedbandit.protocol.view import ViewVersion
 RETAINED_MERGED_COUNT = 2
 RETAINED_UNMERGED_COUNT = 64
 RETAINED_GAP_COUNT = 64
+MAX_GAP_COUNT = 1_024
+"""With those that resends allow. A grant outside the usual order reads them all."""
 
 IncrementLimit = Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)]
 
@@ -104,6 +106,10 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The other segments whose totals can hold increments of this store."""
     period_origin_ms: int = 0
     """From the chain's creation to the time from which `renewal_ms` is counted."""
+    first_new_grant: tuple[int, int] = (0, 0)
+    """The last restored epoch that has granted a new increment, and the sequence number of its first one."""
+    grant_digests: bytes = b""
+    """See `reused_sequences`."""
 
     @property
     def missing_count(self) -> int:

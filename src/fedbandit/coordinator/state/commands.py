@@ -9,7 +9,8 @@ from typing import final
 import msgspec
 
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
-from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.coordinator.restore.settings import ContactTimes, Settings
+from fedbandit.coordinator.state.accounts import Account
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.sequence_ranges import SequenceRanges
@@ -209,6 +210,24 @@ class ReportSettings(LoggedCommand, frozen=True, tag=13):
     settings: Settings
     counts_filled_gap: bool = False
     """Whether a copy that only fills a gap between repeated changes raises `change_count`."""
+    base_position: ChangePosition | None = None
+    """It takes effect only at this `change_position`. None before log format 5."""
+    store_ids: list[str] | None = None
+    """The stores whose settings it can change. `settings` omits the others. None for all."""
+
+
+class ReportLedgers(LoggedCommand, frozen=True, tag=30):
+    """Some stores of a replica's copy, without their settings. It precedes that copy's `ReportSettings`."""
+
+    accounts: list[Account]
+    contacts: dict[str, ContactTimes]
+
+
+class ReportMirroredChange(LoggedCommand, frozen=True, tag=31):
+    """The replica's copy of the settings is on disk, up to this `change_position`."""
+
+    replica_name: str
+    position: ChangePosition
 
 
 class CloseCohorts(LoggedCommand, frozen=True, tag=6):
@@ -309,6 +328,8 @@ Command = (
     | FinishReplay
     | RecordDeletedSequences
     | ReportSettings
+    | ReportLedgers
+    | ReportMirroredChange
     | ReportEstimatorFailure
     | ReportRollback
 )

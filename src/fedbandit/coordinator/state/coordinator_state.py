@@ -4,7 +4,7 @@ Invariant: its size depends on the numbers of stores, offers and segments, never
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -26,6 +26,7 @@ from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, Section, TotalsR
 
 EMPTY_ESTIMATES = Section.from_bytes(b"")
 MAX_SEQUENCE_BOUND = 2**30
+RETAINED_REVISION_COUNT = 1_024
 
 
 def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> None:
@@ -79,6 +80,8 @@ class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """According to the store's last download."""
     own_budget: OwnBudget | None = None
     """The same. None until the store has reported it, which 0.3.0 does not."""
+    tag_revision: int = 0
+    """The `catalogue_revision` at which `catalogue_tag` was logged. See `CoordinatorState.get_catalogue_tag`."""
 
 
 class PendingIncrement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -156,14 +159,16 @@ class Recovery(msgspec.Struct):
     store_count: int = 0
     """A store index from this one on may have meant another store in the earlier epochs."""
     reporter_names: tuple[str, ...] = ()
-    """The replicas whose copies of the settings it includes."""
+    """The replicas whose copies of the settings it included in log format 4."""
     write_epochs: dict[str, dict[str, int]] = {}
     """For each group of fields in `late_settings` and each ID, the last restored epoch in which a change set it.
 
     `GROUP/EPOCH` holds the number of that change instead, if it was repeated after a gap.
     """
     may_lack_stores: bool = False
-    """Until `reporter_names` is a majority. A store that is enrolled meanwhile may have had grants under its ID."""
+    """Whether a store that is enrolled may have had grants under its ID. Only log format 4 clears it."""
+    report_versions: dict[str, ViewVersion] = {}
+    """By replica name, the version of the last copy of the settings that it has reported."""
     contiguous_counts: dict[int, int] = {}
     """For each epoch whose changes it includes only with a gap, the `change_count` before the first gap."""
 
@@ -175,6 +180,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     upload_interval_ms: int
     admin_token_hash: bytes
     logged_time: LoggedTime
+    log_format_version: int = 4
+    """Of the record that is being applied, or else of the last one. A rule that changes a replay depends on it."""
     resend_allowance: int = 0
     """How many grants a store can have lost in restores. That many resends are exempt from intervals and limits."""
     recovery: Recovery | None = None
@@ -188,6 +195,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     catalogue: Catalogue = Catalogue()
     catalogue_revision: int = 0
+    segment_revisions: dict[str, int] = {}
+    """By segment name, the last `catalogue_revision` that changed what its stores receive."""
+    holdout_revision: int = 0
+    """The same for the offers of the holdout."""
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
     """By offer number, oldest first."""
     holdout_offer_ids: tuple[str, ...] = ()
@@ -210,6 +221,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """The last change of each stripe of `change_conflicts`."""
     settings_revision: int = 0
     """Rises whenever a copy of the settings becomes outdated, except through uploads and first contacts."""
+    changed_store_ids: dict[int, tuple[str, ...]] = {}
+    """By recent `settings_revision`, for `StoreChangeCursor`. It is not in snapshots, and no command reads it."""
+    mirrored_changes: dict[str, ChangePosition] = {}
+    """By replica name, the `change_position` that its copy of the settings has reached."""
     estimates_revision: int = 0
     estimation_basis: EstimationBasis = EstimationBasis()
     offer_summaries: dict[int, OfferSummary] = {}
@@ -246,6 +261,17 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     @property
     def last_change(self) -> ChangePosition:
         return ChangePosition(*max(self.get_change_counts().items()))
+
+    @property
+    def change_position(self) -> ChangePosition:
+        return ChangePosition(self.version.epoch, self.change_count)
+
+    def record_settings_change(self, store_ids: Iterable[str]) -> None:
+        """Raising `settings_revision` directly instead says that every store may have changed."""
+        self.settings_revision += 1
+        self.changed_store_ids[self.settings_revision] = tuple(store_ids)
+        if len(self.changed_store_ids) > RETAINED_REVISION_COUNT:
+            del self.changed_store_ids[next(iter(self.changed_store_ids))]
 
     @property
     def may_lack_stores(self) -> bool:
@@ -301,7 +327,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         """Return whether the store has confirmed the catalogue that it would receive now."""
         if (contact := self.contacts.get(account.store_id)) is None:
             return False
-        if (tag := contact.catalogue_tag) is None:
+        if (tag := self.get_catalogue_tag(account.store_id)) is None:
             return contact.catalogue_revision == self.catalogue_revision
         return tag == self.get_store_catalogue(account).tag
 
@@ -342,8 +368,14 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return pending.received_ms + round(1000 * self.get_cohort_rule(pending).deadline_s)
 
     def get_catalogue_tag(self, store_id: str) -> bytes | None:
-        contact = self.contacts.get(store_id)
-        return None if contact is None else contact.catalogue_tag
+        """Return `Contact.catalogue_tag`, or an empty tag if the store's catalogue has changed since."""
+        if (contact := self.contacts.get(store_id)) is None:
+            return None
+        if contact.catalogue_tag and contact.tag_revision < self.catalogue_revision:
+            account = self.accounts[store_id]
+            revision = max(self.segment_revisions.get(account.segment, 0), account.is_holdout * self.holdout_revision)
+            return b"" if contact.tag_revision < revision else contact.catalogue_tag
+        return contact.catalogue_tag
 
     def has_reported_exhaustion(self, store_id: str) -> bool:
         contact = self.contacts.get(store_id)

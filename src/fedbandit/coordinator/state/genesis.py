@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from fedbandit.coordinator.operator_changes.change_api import check_new_change
+from fedbandit.coordinator.operator_changes.change_api import check_new_change, check_store_count
 from fedbandit.coordinator.operator_changes.changes import Enrolment, SetCampaign, UpsertOffers, UpsertStores
 from fedbandit.coordinator.operator_changes.operator_commands import apply_change
 from fedbandit.coordinator.restore.epochs import begin_epoch
@@ -12,7 +12,7 @@ from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.log import Snapshot
-from fedbandit.replication.state_machine import ReplicatedState, encode_genesis
+from fedbandit.replication.state_machine import FORMAT_VERSION, ReplicatedState, encode_genesis
 
 FIRST_EPOCH = 1
 
@@ -32,8 +32,10 @@ def create_state(
         admin_token_hash=admin_token_hash,
         logged_time=LoggedTime(to_milliseconds(time_s)),
         keeps_store_history=True,
+        log_format_version=FORMAT_VERSION,
     )
     apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s, catalogue.limits_offers))
+    check_store_count(len(enrolments))
     apply_change(state, UpsertStores(tuple(enrolments)))
     check_new_change(state, UpsertOffers(catalogue.offers))
     apply_change(state, UpsertOffers(catalogue.offers))
@@ -45,6 +47,7 @@ def start_epoch(state: CoordinatorState, *, unix_time_s: float) -> Recovery:
 
     The epoch is at least `unix_time_s`, so that two restores of one backup do not share an epoch.
     """
+    state.log_format_version = FORMAT_VERSION
     recovery = begin_epoch(state, max(state.version.epoch + 1, int(unix_time_s)))
     state.logged_time = LoggedTime(state.time_ms, correction_number=state.logged_time.correction_number)
     return recovery

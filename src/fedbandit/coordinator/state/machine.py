@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
 from fedbandit.coordinator.operator_changes.changes import SetCampaign
 from fedbandit.coordinator.operator_changes.operator_commands import apply_operator_command, plan_change, write_plan
-from fedbandit.coordinator.restore.epochs import apply_settings_report, mark_released_restore
+from fedbandit.coordinator.restore.epochs import apply_ledger_report, apply_settings_report, mark_released_restore
 from fedbandit.coordinator.state import snapshots
 from fedbandit.coordinator.state.commands import (
     ApplyChange,
@@ -22,6 +22,8 @@ from fedbandit.coordinator.state.commands import (
     PublishReleasedEstimates,
     RecordEstimates,
     ReportEstimatorFailure,
+    ReportLedgers,
+    ReportMirroredChange,
     ReportRollback,
     ReportSettings,
     Resend,
@@ -51,7 +53,7 @@ class CoordinatorMachine:
 
     def apply_commands(self, position: int, commands: Iterable[Command], format_version: int = FORMAT_VERSION) -> None:
         state = self.state
-        state.version = ViewVersion(state.version.epoch, position)
+        state.version, state.log_format_version = ViewVersion(state.version.epoch, position), format_version
         for command in commands:
             if type(command) is Reserve:  # A failing isinstance costs a call into the metaclass.
                 apply_reserve(state, command)
@@ -72,9 +74,13 @@ class CoordinatorMachine:
             elif isinstance(command, RecordEstimates):
                 state.history = state.history.add_point(command)
             elif isinstance(command, ApplyChange):
-                apply_operator_command(state, command, limits_empty_segments=format_version == 2)
+                apply_operator_command(state, command)
             elif isinstance(command, ReportSettings):
                 apply_settings_report(state, command)
+            elif isinstance(command, ReportLedgers):
+                apply_ledger_report(state, command)
+            elif isinstance(command, ReportMirroredChange):
+                state.mirrored_changes[command.replica_name] = command.position
             else:
                 apply_cohort_command(state, command)
 
@@ -112,7 +118,7 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
         )
     for store_id, tag in (tick.new_catalogue_tags or {}).items():
         if (previous := contacts.get(store_id)) is not None:
-            contacts[store_id] = replace(previous, catalogue_tag=tag)
+            contacts[store_id] = replace(previous, catalogue_tag=tag, tag_revision=state.catalogue_revision)
     for store_id, flag in tick.new_exhaustion_flags.items():
         if (previous := contacts.get(store_id)) is not None:
             contacts[store_id] = replace(previous, is_budget_exhausted=flag)
@@ -127,7 +133,7 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     for store_id, token_hash in tick.first_used_tokens.items():
         if (account := state.accounts.get(store_id)) and account.token_hash == token_hash:
             state.accounts[store_id] = replace(account, previous_token_hash=None)
-            state.settings_revision += 1
+            state.record_settings_change([store_id])
 
 
 def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None:

@@ -15,10 +15,10 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Section, TotalsRow
 from fedbandit.replication.state_machine import check_format_version
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 RELEASED_FORMAT_VERSION = 2
-READABLE_VERSIONS = (2, 3, 4)
-"""Version 4 only adds fields that have defaults."""
+READABLE_VERSIONS = (2, 3, 4, 5)
+"""Versions 4 and 5 only add fields that have defaults."""
 STORES_PER_PART = 2_000
 
 _ADDED_COLUMNS = {"keyless_share": 1.0, "wait_s": 0.0, "slot_id": 0, "owner_index": 0}
@@ -47,7 +47,15 @@ class _Stores(msgspec.Struct, frozen=True, array_like=True):
 
 def capture_state(state: CoordinatorState) -> Iterator[bytes]:
     state.flush_rows()
-    remainder = replace(state, accounts={}, contacts={}, segments={}, flushed_evidence=bytearray(), store_catalogues={})
+    remainder = replace(
+        state,
+        accounts={},
+        contacts={},
+        segments={},
+        flushed_evidence=bytearray(),
+        store_catalogues={},
+        changed_store_ids={},
+    )
     segments = [
         _Segment(name, item.estimates.encoded, [*state.get_totals(name).values()])
         for name, item in state.segments.items()

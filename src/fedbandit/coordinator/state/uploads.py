@@ -7,14 +7,15 @@ so they avoid calls where a comparison does (journal/storm-throughput.md).
 
 from msgspec.structs import replace
 
+from fedbandit.coordinator.restore import reused_sequences
 from fedbandit.coordinator.restore.resend_times import record_early_resend
-from fedbandit.coordinator.state.accounts import RETAINED_GAP_COUNT, Account, RetainedGrant
+from fedbandit.coordinator.state.accounts import MAX_GAP_COUNT, RETAINED_GAP_COUNT, Account, RetainedGrant
 from fedbandit.coordinator.state.commands import Merge, Resend, Reserve
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState, PendingIncrement
 from fedbandit.coordinator.state.evidence import INCREMENT_COLUMNS, view_rows
 from fedbandit.protocol.increment import list_totals_rows
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.sequence_ranges import contains_sequence
+from fedbandit.protocol.sequence_ranges import contains_sequence, omit_merged_gaps
 from fedbandit.protocol.view import compute_checksum
 
 MAX_LIFETIME_COST = 2**53
@@ -82,9 +83,11 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
     if not (is_exempt and command.period_index < account.period_index):
         period_cost += cost if has_keyless else 0
         count += command.has_keyless is not None
+    max_gap_count = RETAINED_GAP_COUNT + (account.resend_count if command.waives_resend_limits else 0)
+    if max_gap_count > MAX_GAP_COUNT and state.log_format_version >= 5:
+        max_gap_count = MAX_GAP_COUNT
     grants, gaps, forgotten_sequence = account.retain_grant(
-        RetainedGrant(sequence, command.digest, cost, None, False, has_keyless),
-        RETAINED_GAP_COUNT + (account.resend_count if command.waives_resend_limits else 0),
+        RetainedGrant(sequence, command.digest, cost, None, False, has_keyless), max_gap_count
     )
     granted = replace(
         account,
@@ -112,6 +115,8 @@ def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
     if not isinstance(granted, Account):
         return
     is_exempt = granted.resend_count > state.accounts[granted.store_id].resend_count
+    if state.recovery is not None and state.log_format_version >= 5:
+        granted = reused_sequences.record_grant(granted, command, state.version.epoch)
     state.accounts[granted.store_id] = granted
     if not is_exempt:
         is_keyless_store = command.has_keyless is not False and not granted.has_customer_keys
@@ -217,20 +222,66 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
 def check_resend(state: CoordinatorState, command: Resend) -> list[CheckResult]:
     """Return the result of each increment's next step, up to the first one whose sequence number has another digest."""
     commands = _truncate_after_conflict(state, command)
-    results = [check_reserve(state, reserve) for reserve, _ in commands]
-    return [
-        check_merge(state, merge) if isinstance(result, RetainedGrant) else result
-        for result, (_, merge) in zip(results, commands, strict=True)
-    ]
+    return [_check_reused_sequence(state, *pair) or _check_resent_increment(state, *pair) for pair in commands]
 
 
 def apply_resend(state: CoordinatorState, command: Resend) -> None:
     """All grants come first, because each evicts merged grants, and with them their acknowledgements."""
     commands = _truncate_after_conflict(state, command)
+    for reserve, merge in commands:
+        if isinstance(merged := _check_reused_sequence(state, reserve, merge), Account):
+            _merge_reused_sequence(state, merged, reserve, merge)
     for reserve, _ in commands:
         apply_reserve(state, reserve)
     for _, merge in commands:
         apply_merge(state, merge)
+
+
+def _check_resent_increment(state: CoordinatorState, reserve: Reserve, merge: Merge) -> CheckResult:
+    result = check_reserve(state, reserve)
+    return check_merge(state, merge) if isinstance(result, RetainedGrant) else result
+
+
+def _check_reused_sequence(state: CoordinatorState, reserve: Reserve, merge: Merge) -> Account | Refusal | None:
+    """Return None unless another increment may have had the resend's sequence number.
+
+    The account includes a grant of the next free number. A masked increment is counted from the aggregator's batches.
+    """
+    account, sequence = authenticate_store(state, reserve.store_id, reserve.token_hash), reserve.sequence
+    if state.log_format_version < 5 or merge.envelope or not 0 < reserve.granted_epoch < state.version.epoch:
+        return None
+    if account is None or sequence > account.granted_sequence or account.is_in_gap(sequence):
+        return None
+    if (grant := account.find_grant(sequence)) is not None and grant.digest == reserve.digest:
+        return None
+    prefixes = reused_sequences.list_digest_prefixes(account, sequence)
+    if reused_sequences.get_prefix(reserve.digest) in prefixes:
+        return _build_superseded_refusal(state, account, sequence)
+    if not prefixes:
+        message = f"sequence {sequence} was granted after a restore, to these bytes or to those of a copy of the store"
+        is_unknown = reused_sequences.may_be_reused(account, reserve)
+        return _build_refusal(state, account, RefusalCode.CONFLICT, message) if is_unknown else None
+    if not (account.has_resend_allowance(state.resend_allowance) and reused_sequences.can_add_digest(account)):
+        return _build_conflict_refusal(state, account, sequence)
+    free_sequence = account.granted_sequence + 1
+    granted = check_reserve(state, replace(reserve, sequence=free_sequence))
+    if isinstance(granted, Account):
+        granted = check_merge(
+            replace(state, accounts={account.store_id: granted}), replace(merge, sequence=free_sequence)
+        )
+    return granted if isinstance(granted, Account) else _build_conflict_refusal(state, account, sequence)
+
+
+def _merge_reused_sequence(state: CoordinatorState, granted: Account, reserve: Reserve, merge: Merge) -> None:
+    """Charge and merge the increment under the free number that `granted` has, which then stays free."""
+    account = state.accounts[granted.store_id]
+    state.accounts[granted.store_id] = granted
+    apply_merge(state, replace(merge, sequence=granted.granted_sequence))
+    prefixes = reused_sequences.list_digest_prefixes(account, reserve.sequence)
+    kept_names = ("grants", "gaps", "forgotten_sequence", "merged_sequence", "merged_count")
+    account = replace(state.accounts[account.store_id], **{name: getattr(account, name) for name in kept_names})
+    prefixes.add(reused_sequences.get_prefix(reserve.digest))
+    state.accounts[account.store_id] = reused_sequences.add_digests(account, reserve.sequence, prefixes)
 
 
 def _truncate_after_conflict(state: CoordinatorState, command: Resend) -> tuple[tuple[Reserve, Merge], ...]:
@@ -292,7 +343,8 @@ def _find_replayed_increment(state: CoordinatorState, command: Merge) -> bool | 
 def _is_merged_without_digest(state: CoordinatorState, command: Merge) -> bool:
     if 0 < command.granted_epoch < state.aggregation.unrecorded_replay_epoch:
         return True
-    return contains_sequence(state.aggregation.deleted_sequences.get(command.store_id, ()), command.sequence)
+    ranges = state.aggregation.deleted_sequences.get(command.store_id, ())
+    return contains_sequence(omit_merged_gaps(ranges) if state.log_format_version >= 5 else ranges, command.sequence)
 
 
 def _record_spending(state: CoordinatorState, cost: int) -> None:
@@ -324,7 +376,10 @@ def _check_masked_increment(
             message = "the coordinator is fetching the batches that its backup lacked"
             return _build_refusal(state, account, RefusalCode.PENDING, message, REPLAY_RETRY_MS)
         if grant.is_rejected and state.recovery is not None and not _find_replayed_increment(state, command):
-            message = "the increment is not counted: the aggregator has lost its batch, or its sum is out of range"
+            message = (
+                "the increment is not known to be counted: the aggregator has lost its batch or keeps no record of "
+                "it, or its sum is out of range"
+            )
             return _build_refusal(state, account, RefusalCode.CONFLICT, message)
         return None
     if len(state.aggregation.pending) >= MAX_PENDING_PER_STORE * len(state.accounts):

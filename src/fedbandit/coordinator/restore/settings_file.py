@@ -1,0 +1,115 @@
+"""The stored form of the settings: a header line, then updates, each of one or more checksummed frames.
+
+Invariant: the content decodes to the settings after one of its updates. The first update is complete. A later one holds
+only what has changed, and is ignored with all that follow it if it is truncated or damaged.
+"""
+
+import itertools
+import logging
+from collections.abc import Iterator
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from fedbandit.coordinator.restore.settings import ContactTimes, Settings
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
+from fedbandit.replication.state_machine import check_format_version
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION = 2
+STORES_PER_FRAME = 2_000
+"""Encoding a frame holds the GIL for about a millisecond."""
+
+_HEADER_PREFIX = b"fedbandit settings "
+_LENGTH_BYTES = 4
+
+
+class _Frame(msgspec.Struct, frozen=True, array_like=True):
+    cluster_id: str
+    accounts: list[Account]
+    contacts: dict[str, ContactTimes]
+    fields: dict[str, msgspec.Raw] | None
+    """The other fields of `Settings` that have changed. Only an update's last frame has them."""
+
+
+class _FirstFormat(msgspec.Struct, frozen=True, array_like=True):
+    format_version: int
+    cluster_id: str
+    settings: Settings
+
+
+def encode_settings(settings: Settings, cluster_id: str) -> bytes:
+    header = b"%s%d\n" % (_HEADER_PREFIX, FORMAT_VERSION)
+    return b"".join([header, *_encode_frames(settings, None, cluster_id)])
+
+
+def encode_update(settings: Settings, previous: Settings, cluster_id: str) -> bytes:
+    """Return what to append to a content whose last update was `previous`. `settings` needs only the changed stores."""
+    return b"".join(_encode_frames(settings, previous, cluster_id))
+
+
+def decode_settings(content: bytes, cluster_id: str | None, description: str) -> Settings:
+    """Raise `FedbanditError` if `content` is damaged or of another cluster. `description` names it in the message."""
+    decode_content = _decode_updates if content.startswith(_HEADER_PREFIX) else _decode_first_format
+    stored_cluster_id, settings = decode_content(content, description)
+    if cluster_id not in (None, stored_cluster_id):
+        raise ProtocolError(f"{description} is of cluster {stored_cluster_id!r}, not of {cluster_id!r}")
+    return settings
+
+
+def _encode_frames(settings: Settings, previous: Settings | None, cluster_id: str) -> Iterator[bytes]:
+    def encode_frame(frame: _Frame) -> bytes:
+        checked = add_checksum(encode_message(frame))
+        return len(checked).to_bytes(_LENGTH_BYTES) + checked
+
+    contacts = iter(settings.contacts.items())  # No more stores have a contact than an account.
+    for start in range(0, len(settings.accounts), STORES_PER_FRAME):
+        accounts = settings.accounts[start : start + STORES_PER_FRAME]
+        yield encode_frame(_Frame(cluster_id, accounts, dict(itertools.islice(contacts, STORES_PER_FRAME)), None))
+    fields = {
+        name: msgspec.Raw(encode_message(value))
+        for name, value in asdict(settings.omit_stores()).items()
+        if previous is None or value != getattr(previous.omit_stores(), name)
+    }
+    yield encode_frame(_Frame(cluster_id, [], {}, fields))
+
+
+def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
+    header, _, body = content.partition(b"\n")
+    if (version := header.removeprefix(_HEADER_PREFIX)) != b"%d" % FORMAT_VERSION:
+        raise ProtocolError(f"{description} has format version {version[:20]!r}; expected {FORMAT_VERSION}")
+    frames: list[_Frame] = []
+    complete_count = offset = 0
+    try:
+        while offset < len(body) or not complete_count:
+            start = offset + _LENGTH_BYTES
+            offset = start + int.from_bytes(body[offset:start])
+            if offset > len(body):
+                raise DamagedDataError(f"{description} is truncated, so it fails its checksum")
+            frames.append(decode_message(verify_checksum(body[start:offset], description), _Frame))
+            if frames[-1].fields is not None:
+                complete_count = len(frames)
+    except DamagedDataError as error:
+        if not complete_count:
+            raise
+        logger.warning("ignoring the updates from byte %d on: %s", len(header) + 1 + start - _LENGTH_BYTES, error)
+    del frames[complete_count:]
+    fields = {name: value for frame in frames for name, value in (frame.fields or {}).items()}
+    accounts = {account.store_id: account for frame in frames for account in frame.accounts}
+    contacts = {store_id: contact for frame in frames for store_id, contact in frame.contacts.items()}
+    settings = decode_message(encode_message(fields), Settings)
+    settings = replace(
+        settings, accounts=list(accounts.values()), contacted_store_ids=list(contacts), contacts=contacts
+    )
+    return frames[0].cluster_id, settings
+
+
+def _decode_first_format(content: bytes, description: str) -> tuple[str, Settings]:
+    encoded = verify_checksum(content, description)
+    check_format_version(encoded, (1,), description)
+    file = decode_message(encoded, _FirstFormat)
+    return file.cluster_id, file.settings

@@ -1,0 +1,156 @@
+"""Every documented limit works, what exceeds one is refused before it is logged, and small changes stay small."""
+
+from typing import get_args
+
+import msgspec
+import pytest
+
+from benchmarks import command_limits
+from fedbandit.coordinator.admin.handlers import MAX_CHANGE_COMMA_COUNT, decode_change_request
+from fedbandit.coordinator.admin.schema import ChangeRequest
+from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.operator_changes.change_api import check_new_change
+from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
+from fedbandit.coordinator.state.accounts import MAX_GAP_COUNT
+from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.store_changes import StoreChangeCursor
+from fedbandit.protocol import limits
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.refusals import RefusedError
+from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
+from tests.coordinator.settings_reports import report_copy
+
+STORE_IDS = tuple(map(str, range(limits.MAX_STORES_PER_CHANGE + 1)))
+
+
+class UnscannableDict(dict):
+    def refuse_scan(self):
+        raise AssertionError("all stores were scanned")
+
+    __iter__ = keys = values = items = copy = refuse_scan
+
+
+def test_benchmark_applies_every_type_of_change(monkeypatch):
+    def check_command(state, command):
+        applied_types.add(type(command.change))
+
+    applied_types = set()
+    monkeypatch.setattr(command_limits, "check_new_command", check_command)
+    monkeypatch.setattr(limits, "MAX_STORES_PER_CHANGE", 10)
+    assert not any(measurement.refusal for measurement in command_limits.measure_commands(30, 20))
+    assert applied_types == set(get_args(changes.Change))
+
+
+@pytest.mark.parametrize(
+    "build_change",
+    [
+        lambda ids: changes.UpsertStores(tuple(changes.Enrolment(each, "city", bytes(32), 10**9) for each in ids)),
+        lambda ids: changes.RotateStoreTokens(dict.fromkeys(ids, bytes(32))),
+        changes.SetBudgets,
+        changes.SetHoldout,
+        changes.ConfirmNewStores,
+    ],
+)
+def test_change_of_too_many_stores_is_refused(build_change):
+    state = InMemoryCoordinator().state
+    check_new_change(
+        state, decode_change_request(msgspec.json.encode(ChangeRequest("1", build_change(STORE_IDS[1:])))).change
+    )
+    with pytest.raises(InputError, match="names 25,001 stores"):
+        check_new_change(state, build_change(STORE_IDS))
+
+
+def test_chain_above_the_store_limit_may_change_but_not_grow(monkeypatch):
+    state = InMemoryCoordinator().state
+    monkeypatch.setattr(limits, "MAX_ENROLLED_STORE_COUNT", 2)
+    check_new_change(state, changes.UpsertStores((changes.Enrolment("a", "port", None, None),)))
+    with pytest.raises(InputError, match="would make 4 stores"):
+        check_new_change(state, changes.UpsertStores((changes.Enrolment("d", "port", bytes(32), 10**9),)))
+
+
+def test_request_with_too_many_values_is_refused_before_it_is_decoded():
+    with pytest.raises(RefusedError, match="commas"):
+        decode_change_request(b"[" + b"0," * (MAX_CHANGE_COMMA_COUNT + 1))
+
+
+def test_largest_accepted_catalogue_fits_a_reply():
+    def build_change(name):
+        offer_ids = (f"{index:064}" for index in range(limits.MAX_OFFER_COUNT))
+        return changes.UpsertOffers(tuple(Offer(each, name=name * limits.MAX_NAME_LENGTH) for each in offer_ids), True)
+
+    coordinator, change = InMemoryCoordinator(), build_change("\N{LATIN SMALL LETTER E WITH ACUTE}")
+    with pytest.raises(InputError, match="catalogue of"):
+        check_new_change(coordinator.state, build_change("\N{TEACUP WITHOUT HANDLE}"))
+    check_new_change(coordinator.state, change)
+    coordinator.apply_change(change)
+    coordinator.apply_change(changes.SetCampaign(START_S, START_S + 1, limits_offers=True))
+    coordinator.apply_change(changes.SetHoldout(("a",), tuple(offer.offer_id for offer in change.offers)))
+    catalogue = coordinator.state.get_store_catalogue(coordinator.state.accounts["a"])
+    assert limits.MAX_CATALOGUE_BYTES < len(catalogue.encoded) < limits.MAX_REPLY_BYTES * 7 / 8
+
+
+def test_resends_cannot_make_an_account_grow_without_a_bound():
+    coordinator = InMemoryCoordinator(budget=10**6)
+    coordinator.restore_backup(coordinator.create_backup())
+    coordinator.advance_time(365 * 86_400)
+    for start in range(2, 2 * MAX_GAP_COUNT + 200, 64):
+        coordinator.resend(*(seal_increment("a", sequence) for sequence in range(start, start + 64, 2)))
+    assert len(coordinator.state.accounts["a"].gaps) == MAX_GAP_COUNT
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize(
+    ("change", "expected_ids"),
+    [
+        (changes.UpdateOffers(("tea",), is_paused=True), []),
+        (changes.UpsertOffers((Offer("soap", segments=("city",)),)), []),
+        (changes.RetireOffers(("tea",)), []),
+        (changes.SetCampaign(START_S, START_S + 9, limits_offers=True), []),
+        (changes.SetStoreToken("b", None), ["b"]),
+        (changes.SetExcluded("b", True), ["b"]),
+        (changes.SetBudgets(("b",), 10**9), ["b"]),
+        (changes.UpsertStores((changes.Enrolment("d", "rural", bytes(32), 10**9),)), ["d"]),
+    ],
+)
+def test_change_of_one_record_and_a_first_contact_scan_no_stores(change, expected_ids, is_restored):
+    coordinator, cursor = InMemoryCoordinator(), StoreChangeCursor()
+    if is_restored:
+        coordinator.restore_backup(coordinator.create_backup())
+    state = coordinator.state
+    cursor.read_store_ids(state)
+    state.accounts, state.contacts = UnscannableDict(state.accounts), UnscannableDict(state.contacts)
+    check_new_change(state, change)
+    assert isinstance(coordinator.apply_change(change), changes.ChangeSummary)
+    coordinator.apply(Tick("replica", 1, state.time_ms, ("a",)))
+    store_ids = cursor.read_store_ids(state)
+    assert [account.store_id for account in capture_settings(state, store_ids).accounts] == [*expected_ids, "a"]
+
+
+def test_report_of_a_copy_logs_only_the_stores_to_which_it_adds_something():
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    coordinator.exchange(seal_increment("a", 1))
+    coordinator.apply_change(changes.SetStoreToken("b", None))
+    settings = capture_settings(coordinator.state)
+    coordinator.restore_backup(backup)
+    ledgers, report = report_copy(coordinator, settings, "replica-1")
+    assert [[each.store_id for each in part.accounts] for part in (ledgers, report.settings)] == [["a"], ["b"]]
+    assert [each.settings.accounts for each in report_copy(coordinator, settings, "replica-2")] == [[]]
+    assert not needs_report(coordinator.state, "replica-1", settings)
+
+
+def test_report_has_no_effect_after_a_concurrent_one():
+    """The newer copy agrees with the backup on store `a`, so its first report omits that store."""
+    coordinator, copies = InMemoryCoordinator(), []
+    backup = coordinator.create_backup()
+    for is_excluded in (True, False):
+        coordinator.apply_change(changes.SetExcluded("a", is_excluded))
+        copies.append(capture_settings(coordinator.state))
+    coordinator.restore_backup(backup)
+    delayed_commands = list(filter(None, plan_report(coordinator.state, "replica-1", 3, copies[1])))
+    report_copy(coordinator, copies[0], "replica-2")
+    coordinator.apply(*delayed_commands)
+    assert report_copy(coordinator, copies[1], "replica-1")
+    assert not coordinator.state.accounts["a"].is_excluded
