@@ -54,7 +54,7 @@ def test_refused_command_prints_only_its_error(chain):
     ]:
         assert chain.run_command(*arguments, exit_code=1).startswith("Error: ")
     stores_path.write_text("store_id,segment\n004,city\n")
-    chain.run_command("stores", "import", stores_path, "--json", chain.directory / "absent" / "a.json", exit_code=2)
+    chain.run_command("stores", "import", stores_path, "--json", chain.directory / "absent" / "a.json", exit_code=1)
     assert len(chain.admin.get_stores()) == 3
 
 

@@ -9,13 +9,15 @@ from pathlib import Path
 import click
 import msgspec
 
+from fedbandit.protocol.errors import InputError
+
 _JSON_STREAM_KEY = f"{__name__}.json_stream"
 
 
 def _reserve_stdout(context: click.Context, _parameter: click.Parameter, path: Path | None) -> Path | None:
     """With `--json -`, the command's text goes to standard error. A missing directory fails before the command acts."""
     if path is not None and not path.parent.is_dir():
-        raise click.BadParameter(f"{path.parent} is not a directory")
+        raise InputError(f"cannot write {path}: {path.parent} is not a directory")
     if path == Path("-"):
         context.meta[_JSON_STREAM_KEY] = sys.stdout
         context.with_resource(contextlib.redirect_stdout(sys.stderr))

@@ -11,6 +11,7 @@ import click
 from fedbandit.admin.deployment import DEFAULT_PRIVACY
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.cli.signals import exit_on_termination
+from fedbandit.coordinator.admin.formatting import format_number
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_STORE_COUNT
@@ -198,9 +199,9 @@ def _print_result(result: DemoResult) -> None:
         (
             (
                 name,
-                f"{figures['regret_per_store']:.1f}",
-                f"{figures['value_lost_percent']:.2f}%",
-                f"{figures['worst_decile_value_lost_percent']:.2f}%",
+                format_number(figures["regret_per_store"], 1),
+                f"{format_number(figures['value_lost_percent'], 2)}%",
+                f"{format_number(figures['worst_decile_value_lost_percent'], 2)}%",
             )
             for name, figures in result.learners.items()
         ),

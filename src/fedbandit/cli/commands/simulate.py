@@ -8,6 +8,7 @@ from typing import Any
 
 import click
 
+from fedbandit.coordinator.admin.formatting import format_number
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE
 from fedbandit.simulation.engine import Settings, run_learner, summarize_regret
@@ -93,8 +94,9 @@ def command(workload_path: Path, names: tuple[str, ...], json_path: Path | None,
         summary = summarize_regret(result.regret, result.best_value)
         summaries[name] = {**summary, **result.statistics, "run_time_s": run_time_s}
         click.echo(
-            f"{name:<16}{summary['regret_per_store']:>14.1f}{summary['value_lost_percent']:>11.3f}%"
-            f"{summary['worst_decile_value_lost_percent']:>13.3f}%{run_time_s:>8.1f} s"
+            f"{name:<16}{format_number(summary['regret_per_store'], 1):>14}"
+            f"{format_number(summary['value_lost_percent'], 3):>11}%"
+            f"{format_number(summary['worst_decile_value_lost_percent'], 3):>13}%{run_time_s:>8.1f} s"
         )
     if json_path:
         json_path.write_text(json.dumps({"settings": options, "learners": summaries}, indent=2) + "\n")

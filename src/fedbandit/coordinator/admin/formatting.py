@@ -117,7 +117,8 @@ def format_budget_forecast(budget: BudgetSummary, time_s: float) -> str:
     else:
         forecast = f"Runs out in {format_duration(budget.exhaustion_s - time_s)} at the current rate"
     if budget.renewal_s is not None:
-        return f"{forecast}; renews in {format_duration(budget.renewal_s - time_s)} at the earliest"
+        caveat = f", which {budget.unreported_count:,} stores have not confirmed" if budget.unreported_count else ""
+        return f"{forecast}; renews in {format_duration(budget.renewal_s - time_s)} at the earliest{caveat}"
     if budget.unrenewed_count:
         return f"{forecast}; the renewal is not in force in {budget.unrenewed_count:,} stores"
     return f"{forecast}; never renews"

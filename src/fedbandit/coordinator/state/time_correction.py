@@ -31,7 +31,7 @@ def check_clock_agrees(time_s: float, clock_s: float) -> None:
 def plan_campaign_start(state: CoordinatorState, time_ms: int) -> Catalogue:
     """Return the catalogue for a step to `time_ms`. Of its dates, only the default start was read from a clock."""
     catalogue = state.catalogue
-    if not catalogue.limits_offers and time_ms < state.created_ms == to_milliseconds(catalogue.campaign_start_s):
+    if time_ms < state.created_ms == to_milliseconds(catalogue.campaign_start_s):
         return replace(catalogue, campaign_start_s=max(0, time_ms - (state.time_ms - state.created_ms)) / 1000)
     return catalogue
 

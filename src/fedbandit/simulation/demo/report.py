@@ -5,6 +5,7 @@ import functools
 import jinja2
 import numpy as np
 
+from fedbandit.coordinator.admin.formatting import format_number
 from fedbandit.simulation.demo.charts import Annotation, Series, choose_time_unit, format_duration, render_chart
 from fedbandit.simulation.demo.result import DemoResult
 from fedbandit.simulation.demo.timeline import Quantiles
@@ -75,7 +76,7 @@ def _format_regret_ratio(result: DemoResult, learner_name: str) -> str:
 
 def format_conclusion(result: DemoResult) -> str:
     """Return one sentence for a reader who does not know the project's terms."""
-    lost = {name: f"{figures['value_lost_percent']:.2f}%" for name, figures in result.learners.items()}
+    lost = {name: f"{format_number(figures['value_lost_percent'], 2)}%" for name, figures in result.learners.items()}
     statuses = {check.status for check in result.checks if check.promise == "P1"}
     if "failed" in statuses:
         uploads = "UPLOADS WERE LOST OR MISCOUNTED"
@@ -98,6 +99,7 @@ def render_report(result: DemoResult) -> str:
     return environment.get_template("report.html").render(
         result=result,
         conclusion=format_conclusion(result),
+        format_number=format_number,
         charts=_render_charts(result),
         ratios={name: _format_regret_ratio(result, name) for name in result.learners},
     )
