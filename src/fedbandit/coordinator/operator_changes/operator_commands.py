@@ -20,11 +20,12 @@ from fedbandit.coordinator.restore.late_settings import record_writes
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery, Budget
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.default_budget import get_default_budget
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.state.time_correction import plan_campaign_start, write_time
 from fedbandit.protocol.catalogue import Catalogue, Offer, SegmentLimit
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
+from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT, MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
 
 RETAINED_OUTCOME_COUNT = 1_000
 RETAINED_SEGMENT_LIMIT_COUNT = 16
@@ -238,9 +239,11 @@ def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment], k
     _check_unique("store_id", (enrolment.store_id for enrolment in enrolments))
     accounts = []
     store_count = len(state.accounts)
+    default_budget = get_default_budget(state) if state.log_format_version >= 5 else None
+    max_increment_count = DEFAULT_MAX_INCREMENT_COUNT if default_budget is None else default_budget.max_increment_count
     for enrolment in enrolments:
         if (account := state.accounts.get(enrolment.store_id)) is None:
-            accounts.append(_create_account(state, enrolment, store_count))
+            accounts.append(_create_account(state, enrolment, store_count, max_increment_count))
             store_count += 1
         else:
             accounts.append(_update_account(state, account, enrolment, keeps_period_start))
@@ -255,7 +258,7 @@ def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment], k
     return _plan_accounts(state, accounts)
 
 
-def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int) -> Account:
+def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int, max_increment_count: int) -> Account:
     if enrolment.token_hash is None or enrolment.period_limit is None:
         raise InputError(f"store_id {enrolment.store_id!r} is new, so it needs token_hash and period_limit")
     return Account(
@@ -266,7 +269,7 @@ def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int) -
         enrolment.period_limit,
         enrolment.renewal_ms,
         state.count_renewals(enrolment.renewal_ms),
-        max_increment_count=(state.default_budget or Budget(0)).max_increment_count,
+        max_increment_count=max_increment_count,
         recovery=AccountRecovery() if state.may_lack_stores else None,
     )
 
