@@ -11,6 +11,7 @@ from benchmarks.regret.suites import GROUPS, Case
 REFERENCES = {
     "federated@0.3.0": ["federated@0.3.0"],
     "local-only@0.3.0": ["local-only@0.3.0"],
+    "centralized@0.3.0": ["centralized@0.3.0"],
     "best centralized": ["centralized@0.1.0", "centralized@0.3.0", "centralized"],
 }
 """By column, the learners whose lowest regret on each case is the denominator."""
@@ -23,6 +24,7 @@ def compute_ratios(
     find_result: ResultFinder, cases: Sequence[Case], learner: str, references: Sequence[str]
 ) -> list[float]:
     """Return the ratio on each of `cases` for which `learner` and one of `references` have results."""
+    references = [each for each in references if each != learner]
 
     def find_regrets(case: Case, learners: Sequence[str]) -> list[float]:
         results = (find_result(Run(case, each)) for each in learners)

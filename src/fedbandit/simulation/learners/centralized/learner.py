@@ -1,146 +1,342 @@
-"""The centralized learner's step: probe for the chain, decide in each store, record the outcomes, and refit."""
+"""The centralized learner's step, in rounds: refit, plan probes and tests, decide in each store, and track change."""
 
 import numpy as np
 
-from fedbandit.learning import constants
-from fedbandit.learning.estimation.fit import Fit
-from fedbandit.learning.estimation.rows import select_offers
-from fedbandit.learning.estimator import build_priors
-from fedbandit.learning.store.state import STALE_VIEW_AGE_S
-from fedbandit.learning.view import delay
-from fedbandit.learning.view.model import SegmentModel
-from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.simulation.coordinator_model import build_catalogue
+from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.engine import Learner, Settings, Step
-from fedbandit.simulation.learners.centralized.delays import compute_step_shares, estimate_reported_shares
-from fedbandit.simulation.learners.centralized.fit import RawFit
-from fedbandit.simulation.learners.centralized.probes import ProbePlan, Supply, draw_probes, plan_probes
-from fedbandit.simulation.learners.centralized.records import Records
-from fedbandit.simulation.population import Outcomes, StorePopulation
+from fedbandit.simulation.learners.centralized import cells, switches
+from fedbandit.simulation.learners.centralized.columns import move_columns
+from fedbandit.simulation.learners.centralized.delays import Cohorts, Delays
+from fedbandit.simulation.learners.centralized.hierarchy import MAX_FACTOR_COUNT, Hierarchy
+from fedbandit.simulation.learners.centralized.paths import Paths
+from fedbandit.simulation.learners.centralized.probes import Outlook, plan_probe_counts
+from fedbandit.simulation.learners.centralized.switches import Switches
 from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
 from fedbandit.simulation.workload import Campaign
 
-UPDATE_GROWTH = 0.05
-"""The new checkouts that make an update due, as a share of those since the offers last changed."""
-MAX_UPDATE_CHECKOUT_COUNT = 60.0
-"""By store."""
-MIN_SEARCH_STORE_COUNT = 12_000
-"""With all decisions in view, a small chain finds niches as well as a federated one of this size."""
-_NO_PROBES = ProbePlan(np.zeros(1), np.zeros(1), 1)
+FIRST_ROUND_CHECKOUTS = 30.0
+"""By store. A busy step starts with a round of this size, and its rounds stay small while the estimates change."""
+MIN_ROUND_CHECKOUTS_PER_OFFER = 50.0
+ROUND_GROWTH = 0.4
+SURPRISING_SHIFT = 0.03
+REFIT_GROWTH = 0.2
+"""The new checkouts that make a refit due, as a share of those since the offers last changed."""
+REFIT_INFORMATION_GROWTH = 0.3
+MAX_REFIT_INTERVAL_S = 6 * HOUR_S
+MIN_VARIANCE_REDEMPTIONS = 10.0
+"""By offer. With fewer, single redemptions look like evidence of large variances."""
+MAX_HORIZON_S = 28 * DAY_S
+MAX_PROBE_GROWTH = 0.6
+SELF_LEARNING_COUNT = 1.0
+"""The redemptions, times an offer's spread, after which a store depends little on the chain's mean."""
+EXPLOITED_SPREAD_SHARE = 0.5
+PROBE_COST_SCALE = 1.0
+FUTURE_TIMES = np.array([0.12, 0.25, 0.5, 1.0, 2.0])
+"""In median delays: when the reports of a probe are valued."""
+PROBE_HORIZON_DELAYS = 0.6
+"""In median delays: the time constant after which later probes could have supplied the same information."""
+LATE_HORIZON_DELAYS = 2.0
+CHAIN_DRIFT_SHARE = 0.1
+"""Of the chain's drift, the share that shortens the stores' horizon."""
+NICHE_SEARCH_REDEMPTIONS = 100.0
+"""By store: the search for niches is spread over this many."""
+MODEL_ERROR_VARIANCE = 0.02
+SETTLING_S = 1800.0
+"""An offer's outcomes measure change only this long after its first ones."""
 
 
 class CentralizedLearner(Learner):
-    def __init__(self, campaign: Campaign, settings: Settings) -> None:
-        self._settings = settings
-        self._rng = np.random.default_rng([settings.seed, 2])
-        self._population = StorePopulation(campaign, settings, records_outcomes=True)
-        self._catalogue = build_catalogue(campaign, settings)
-        _, segments, store_counts = np.unique(campaign.segment, return_inverse=True, return_counts=True)
-        order = np.argsort(segments, kind="stable")
-        self._members, self._positions = np.split(order, store_counts.cumsum()[:-1]), np.argsort(order)
-        self._records = Records(segments[order])
-        self._queue = RedemptionQueue()
-        self._is_delayed = settings.outcome_delay_s + settings.redemption_delay_s > 0
-        self._reported_shares = np.ones(delay.BIN_COUNT)
-        self._columns = np.full(campaign.offer_count, -1)
-        self.raw_fit: RawFit | None = None
-        self._checkout_count = self._new_checkout_count = self._settled_checkout_count = self._probe_count = 0
-        self._first_checkout_s = self._publish_time_s = np.inf
-        self._plan = _NO_PROBES
+    """Its arrays have the stores in the order of their segments, and one column per active offer."""
 
-    def run_step(self, step: Step) -> None:
-        if not (checkout_count := int(step.decision_count.sum())):
-            return
-        self._first_checkout_s = min(self._first_checkout_s, step.start_s)
-        self._checkout_count += checkout_count
-        self._receive_reports(step.start_s)
-        has_new_offers = not np.array_equal(step.active, self._columns >= 0)
-        threshold = min(UPDATE_GROWTH * self._settled_checkout_count, MAX_UPDATE_CHECKOUT_COUNT * len(self._positions))
-        # A store interprets a stale view as an outage and tests every offer for a rise. This learner has no outages.
-        is_view_stale = step.end_s >= self._publish_time_s + STALE_VIEW_AGE_S
-        if has_new_offers or is_view_stale or self._new_checkout_count >= threshold:
-            if self.raw_fit:
-                self._update_fit(self.raw_fit, step.start_s)
-            if self.raw_fit is None or has_new_offers:
-                self.raw_fit, threshold = self._select_offers(step), 0
-            self._publish_models(self.raw_fit, step, max(threshold, checkout_count))
-            self._settled_checkout_count += self._new_checkout_count
-            self._new_checkout_count, self._publish_time_s = 0, step.start_s
-        assert self.raw_fit
-        self._new_checkout_count += checkout_count
-        stores, columns, counts = draw_probes(self._plan, step.decision_count, self._rng)
-        shown, _ = self._population.run_shared_decisions(step, stores, np.flatnonzero(step.active)[columns], counts)
-        self._probe_count += int(shown.sum())
-        outcomes = self._population.run_private_decisions(step)
-        assert outcomes
-        self._record_outcomes(step, outcomes, self.raw_fit.walks)
+    def __init__(self, campaign: Campaign, settings: Settings) -> None:
+        self._campaign, self._settings = campaign, settings
+        self._rng = np.random.default_rng([settings.seed, 2])
+        _, segments, store_counts = np.unique(campaign.segment, return_inverse=True, return_counts=True)
+        self._order, store_count = np.argsort(segments, kind="stable"), campaign.store_count
+        self._stores = cells.Stores(
+            np.zeros((store_count, cells.ROW_COUNT, 0)),
+            np.zeros((store_count, 1 + MAX_FACTOR_COUNT)),
+            segments[self._order],
+            np.zeros((2, store_count)),
+        )
+        self._segment_starts, self._segment_shares = store_counts.cumsum() - store_counts, store_counts / store_count
+        self.offers = np.zeros(0, np.int64)
+        self.hierarchy = Hierarchy(store_counts, campaign.offer_value)
+        self.paths, self._switches = Paths(len(store_counts)), Switches(len(store_counts))
+        self._is_delayed = settings.outcome_delay_s + settings.redemption_delay_s > 0
+        self._delays, self._cohorts = Delays(settings.outcome_window_s), Cohorts(store_count)
+        self._queue, self._exposure = RedemptionQueue(), np.zeros((store_count, 0))
+        self._prior = self.hierarchy.build_prior(self.offers)
+        self._path_change = self._new_information = np.zeros((len(store_counts), 0))
+        self._first_checkout_s, self._time_s, self._refit_time_s = np.inf, 0.0, 0.0
+        self._settled_count = self._new_count = self._probe_count = self._redemption_count = 0.0
+        self._best_value, self._checkouts_per_s = 0.0, np.zeros(store_count)
+
+    def get_log_rates(self) -> FloatArray:
+        """Return the present estimate by segment and active offer."""
+        factor_variance = self.hierarchy.level_variance + (self.hierarchy.loadings[:, self.offers] ** 2).sum(axis=0)
+        return np.asarray(self.hierarchy.log_mean[:, self.offers] + self._get_log_path() + factor_variance / 2)
 
     def get_statistics(self) -> dict[str, float]:
-        if self.raw_fit is None:
-            return {}
-        structure = self.raw_fit.walks.structure
+        hierarchy, states = self.hierarchy, self._stores.tables[:, cells.STATE]
         return {
-            "shared_decision_percent": 100 * self._probe_count / self._checkout_count,
-            "level_variance": structure.level_variance,
-            "store_variance": float(np.median(structure.store_variance)),
-            "factor_variance": float((structure.loadings**2).sum(axis=0).mean()),
-            "drift_variance_per_day": self.raw_fit.walks.paths.dynamics.drift_per_day,
+            "shared_decision_percent": 100 * self._probe_count / max(self._stores.checkout_counts[0].sum(), 1),
+            "level_variance": hierarchy.level_variance,
+            "segment_variance": hierarchy.segment_variance,
+            "store_variance": hierarchy.common_store_variance,
+            "factor_variance": float((hierarchy.loadings**2).sum() / max(len(self.offers), 1)),
+            "drift_variance_per_day": self.paths.offer.drift_per_day,
+            "cell_drift_variance_per_day": self.paths.store_drift_per_day,
+            "zero_share": float(hierarchy.zero_share.max()),
+            "high_cell_count": float(np.count_nonzero(states == cells.HIGH)),
+            "low_cell_count": float(np.count_nonzero(states == cells.LOW)),
         }
 
-    def _select_offers(self, step: Step) -> RawFit:
-        self._records.select_offers(self._columns[step.active])
-        self._columns = np.where(step.active, step.active.cumsum() - 1, -1)
-        self._settled_checkout_count, self._new_checkout_count, self._plan = 0, 0, _NO_PROBES
-        catalogue = Catalogue(tuple(offer for offer in self._catalogue.offers if step.active[offer.number]))
-        return RawFit(self._records, select_offers(catalogue, step.start_s), step.start_s, self.raw_fit)
-
-    def _record_outcomes(self, step: Step, outcomes: Outcomes, fit: Fit) -> None:
-        stores, columns = self._positions[outcomes.stores], self._columns[outcomes.offers]
-        middle_s = np.array((step.start_s + step.end_s) / 2)
-        cycle = np.exp(fit.cycles.get_log_factors(middle_s, np.arange(len(fit.offers.numbers))))
-        self._records.add_decisions((step.start_s, step.end_s), stores, columns, outcomes.shown, cycle)
-        if self._is_delayed:  # The queue stands for the customers. The fit sees only what leaves it.
-            stores, offers = (np.repeat(each, outcomes.redeemed) for each in (stores, outcomes.offers))
-            decision_s = self._rng.uniform(step.start_s, step.end_s, len(stores))
-            report_s = decision_s + draw_delays_s(len(stores), self._settings, self._rng)
-            self._queue.add_redemptions(Redemptions(stores, offers, decision_s, report_s))
-        else:
-            steps = np.full(len(stores), self._records.step_count - 1)
-            self._records.add_redemptions(stores, columns, outcomes.redeemed, steps)
-
-    def _receive_reports(self, now_s: float) -> None:
-        if reports := self._queue.take_redemptions(now_s):
-            timeline, columns = self._records.timeline, self._columns[reports.offers]
-            steps = np.searchsorted(timeline.span_s[:, 0], reports.decision_s, "right") - 1
-            np.add.at(timeline.report_counts, (steps, delay.get_delay_bins(reports.report_s - reports.decision_s)), 1.0)
-            stores, columns, steps = (each[columns >= 0] for each in (reports.stores, columns, steps))
-            self._records.add_redemptions(stores, columns, np.ones_like(stores), steps)
-
-    def _update_fit(self, raw_fit: RawFit, now_s: float) -> None:
-        timeline = self._records.timeline
-        previous = shares = compute_step_shares(self._reported_shares, timeline, now_s)
+    def run_step(self, step: Step) -> None:
+        if not step.decision_count.any():
+            return
+        if self._first_checkout_s == np.inf:
+            self._first_checkout_s = self._time_s = step.start_s
+        checkout_counts = self._stores.checkout_counts[0] + step.decision_count[self._order]
+        self._checkouts_per_s = checkout_counts / self._get_observed_s(step)
+        remaining = step.decision_count[self._order]
+        step.decision_count[:] = 0
+        if self._is_delayed and len(self.offers):
+            self._receive_reports(step)
+        if not np.array_equal(offers := np.flatnonzero(step.active), self.offers):
+            self._select_offers(offers, step)
         if self._is_delayed:
-            window_class = int(delay.get_window_classes(np.array(self._settings.outcome_window_s)))
-            self._reported_shares = estimate_reported_shares(timeline, window_class, now_s)
-            shares = compute_step_shares(self._reported_shares, timeline, now_s)
-            decisions = timeline.decisions.sum(axis=1) + 1
-            raw_fit.shift_level(float(np.log((decisions @ previous) / (decisions @ shares))))
-        raw_fit.update_fit(shares, now_s)
+            self._run_round(step, remaining)
+            self._queue_redemptions(step)
+            return
+        size = FIRST_ROUND_CHECKOUTS * len(remaining)
+        while left := int(remaining.sum()):
+            smallest = MIN_ROUND_CHECKOUTS_PER_OFFER * len(self.offers)
+            size = min(size, max(ROUND_GROWTH * (self._settled_count + self._new_count), smallest))
+            counts = self._rng.binomial(remaining, size / left) if 3 * size < left else remaining
+            is_unsettled = self._run_round(step, counts)
+            remaining, size = remaining - counts, 3 * size if is_unsettled else np.inf
 
-    def _publish_models(self, raw_fit: RawFit, step: Step, interval_checkout_count: float) -> None:
-        fit, now_s = raw_fit.combine_paths(), step.start_s
-        checkouts_per_s = self._checkout_count / (step.end_s - self._first_checkout_s)
-        median_delay_s = float(np.interp(0.5, self._reported_shares, delay.BIN_END_S))
-        wait_s = min(median_delay_s, now_s - self._first_checkout_s)
-        served = self._records.timeline.decisions[-3:].sum(axis=0)
-        supply = Supply(
-            checkouts_per_s=checkouts_per_s,
-            response_s=interval_checkout_count / checkouts_per_s + wait_s,
-            remaining_s=np.clip(fit.offers.end_s - now_s - wait_s, 0, constants.STORE.max_horizon_s),
-            age_s=now_s - np.maximum(fit.offers.prior.start_s, self._first_checkout_s),
-            private_shares=np.maximum(raw_fit.typical_share * served / (served.sum() + 1) - self._plan.shares, 0),
+    def _select_offers(self, offers: IntArray, step: Step) -> None:
+        sources = np.where(np.isin(offers, self.offers), np.searchsorted(self.offers, offers), -1)
+        tables = np.empty((*self._stores.tables.shape[:2], len(offers)))
+        tables[:] = cells.INITIAL_COLUMN[:, None]
+        tables[:, :, sources >= 0] = self._stores.tables[:, :, sources[sources >= 0]]
+        self._stores, self.offers = self._stores._replace(tables=tables), offers
+        for each in (self.paths, self._switches, self._cohorts):
+            each.select_columns(sources)
+        self._exposure, self._path_change, self._new_information = (
+            move_columns(each, sources) for each in (self._exposure, self._path_change, self._new_information)
         )
-        self._plan = plan_probes(raw_fit, supply, now_s)
-        priors = build_priors(fit, self._plan.resolved_share, now_s, max(len(self._positions), MIN_SEARCH_STORE_COUNT))
-        for stores, prior in zip(self._members, priors, strict=True):
-            self._population.set_model(stores, SegmentModel(fit.offers.numbers, prior, (), 0.0))
+        self._refit(step)
+        if (sources < 0).any():
+            self._settled_count = 0.0
+
+    def _get_log_path(self) -> FloatArray:
+        return self.paths.log_path + self.hierarchy.get_mean_correction(self.offers)
+
+    def _start_round(self, step: Step, elapsed_s: float) -> cells.Round:
+        """Age the cells by `elapsed_s`."""
+        offers, shape = self.offers, self.paths.log_path.shape
+        self._switches.forget(elapsed_s / DAY_S)
+        drift_per_day = min(self.paths.offer.drift_per_day + self.paths.segment.drift_per_day * (shape[0] > 1), 0.01)
+        store_drift_per_s = self.paths.store_drift_per_day / DAY_S
+        wait_s = LATE_HORIZON_DELAYS * self._delays.median_s * self._is_delayed
+        round_ = cells.Round(
+            values=self._campaign.offer_value[offers],
+            path=np.exp(self._get_log_path()),
+            path_variance=self.paths.segment.variance * (not self._is_delayed),
+            path_change=self._path_change,
+            switch_odds=self._switches.estimate_odds(),
+            relaxation=float(-np.expm1(-elapsed_s / DAY_S / switches.RELAXATION_DAYS)),
+            store_drift=store_drift_per_s * elapsed_s,
+            drift_per_s=store_drift_per_s + CHAIN_DRIFT_SHARE * drift_per_day / DAY_S,
+            remaining_s=np.clip(self._campaign.offer_end_s[offers] - step.start_s - wait_s, 0.0, MAX_HORIZON_S),
+            checkouts_per_s=self._checkouts_per_s,
+            is_delayed=self._is_delayed,
+            sums=np.zeros((cells.SUM_COUNT, *shape)),
+            switch_counts=self._switches.counts,
+            tested_mass=self._switches.tested_mass,
+        )
+        cells.age_cells(self._stores, round_)
+        self._path_change = np.zeros(shape)
+        return round_
+
+    def _get_observed_s(self, step: Step) -> float:
+        """Stores trade for about half of the day, which the first hours do not show."""
+        observed_s = step.end_s - self._first_checkout_s
+        return max(observed_s, min(2 * observed_s, DAY_S))
+
+    def _run_round(self, step: Step, counts: IntArray) -> bool:
+        """Serve `counts`. Return whether the estimates are changing so fast that the next round should be small."""
+        total, customers = int(counts.sum()), step.customers
+        elapsed_s = 0.0 if self._is_delayed else step.end_s - self._time_s
+        if not self._is_delayed:
+            self._time_s = step.end_s
+        round_ = self._start_round(step, elapsed_s)
+        self._order_tests(counts, round_)
+        can_serve = customers.can_serve[:, self.offers]
+        shares, is_limited = self._plan_probes(step, round_, can_serve, total)
+        checkouts = cells.Checkouts(
+            counts=counts,
+            phases=self._rng.random(len(counts)),
+            class_values=np.ascontiguousarray(can_serve * round_.values),
+            cumulative_probe_shares=shares.cumsum(axis=1),
+            stores=self._order,
+            offers=self.offers,
+            rates=customers.rates,
+            best_value=customers.best_value,
+            streams=customers.streams,
+            regret=customers.regret,
+        )
+        cells.serve_checkouts(self._stores, self._prior, round_, checkouts, cells.TUNING)
+        self._best_value = round_.sums[cells.BEST_VALUE].sum() / max(total, 1)
+        self._probe_count += total * shares.sum() / len(shares)
+        self._new_count += total
+        if self._is_delayed:
+            return False
+        return self._update_estimates(step, round_, elapsed_s + (step.end_s - step.start_s) * 1e-3) or is_limited
+
+    def _update_estimates(self, step: Step, round_: cells.Round, elapsed_s: float) -> bool:
+        """Update the paths, and the hierarchy if that is due. Return whether a path has moved much."""
+        hierarchy, offers = self.hierarchy, self.offers
+        score, information, _, _, prior_information = sums = round_.sums[: cells.BEST_VALUE]
+        chain_variance, own_variance = hierarchy.chain_variance[offers], hierarchy.own_variance[:, offers]
+        settling_s = SETTLING_S + self._is_delayed * self._delays.median_s / 2
+        shift = self.paths.update(
+            sums
+            * (step.start_s >= np.maximum(self._campaign.offer_start_s[offers], self._first_checkout_s) + settling_s),
+            chain_variance + MODEL_ERROR_VARIANCE,
+            own_variance + MODEL_ERROR_VARIANCE,
+            elapsed_s / DAY_S,
+        )
+        lag_product, lag_information = round_.sums[cells.LAG_PRODUCT :].sum(axis=(1, 2))
+        self.paths.update_store_drift(lag_product, lag_information, elapsed_s / DAY_S)
+        # The path's factor in the exposure must not include the correction from the mode to the mean.
+        self._path_change = np.exp(self.paths.log_path) - round_.path
+        self._redemption_count += float((information + score).sum())
+        self._new_information += prior_information
+        if (
+            (self._new_information.sum(axis=0) * chain_variance).max() > REFIT_INFORMATION_GROWTH
+            or self._new_count > REFIT_GROWTH * self._settled_count
+            or step.end_s - self._refit_time_s >= MAX_REFIT_INTERVAL_S
+        ):
+            self._refit(step)
+        return bool(np.abs(shift - shift.mean()).max() > SURPRISING_SHIFT)
+
+    def _refit(self, step: Step) -> None:
+        self._start_round(step, 0.0)
+        stores, offers, hierarchy = self._stores, self.offers, self.hierarchy
+        hierarchy.refit(stores, offers, self._redemption_count > MIN_VARIANCE_REDEMPTIONS * len(offers))
+        pending = np.add.reduceat(stores.tables[:, cells.PENDING], self._segment_starts) if self._is_delayed else 0.0
+        self._prior = hierarchy.build_prior(offers, pending * np.exp(self.get_log_rates()))
+        cells.infer_stores(
+            stores,
+            self._prior,
+            np.empty((1, cells.RESIDUAL_ROW_COUNT, len(offers))),
+            np.empty((1, *self._prior.loadings.shape)),
+        )
+        self._settled_count, self._new_count = self._settled_count + self._new_count, 0.0
+        self._refit_time_s, self._new_information[:] = step.end_s, 0.0
+
+    def _plan_probes(
+        self, step: Step, round_: cells.Round, can_serve: BoolArray, total: int
+    ) -> tuple[FloatArray, bool]:
+        """Return each offer's share of each class's checkouts, and whether more probes will be needed."""
+        hierarchy, offers = self.hierarchy, self.offers
+        rate = np.minimum(self._segment_shares @ np.exp(self.get_log_rates()), cells.MAX_RATE)
+        static_variance, path_variance = hierarchy.chain_variance[offers], self.paths.offer.variance[0]
+        variance, store_spread = static_variance + path_variance, hierarchy.get_spread(offers)
+        retention = (static_variance * hierarchy.retention[offers] + path_variance) / variance
+        information = rate * np.maximum(retention, 0.01)
+        checkouts_per_s = self._checkouts_per_s.sum()
+        remaining_s = self._campaign.offer_end_s[offers] - step.start_s
+        if self._is_delayed:
+            median_s = self._delays.median_s
+            times_s = FUTURE_TIMES * median_s
+            present = self._cohorts.sum_exposure(self._delays, step.start_s)
+            pending = (
+                np.array([self._cohorts.sum_exposure(self._delays, step.start_s + each) for each in times_s]) - present
+            )
+            reported_shares = self._delays.get_shares(times_s)[:, None]
+            edges_s = np.minimum(np.append(times_s / 2**0.5, times_s[-1] * 2**0.5)[:, None], remaining_s)
+            useful_s = (
+                -np.diff(np.exp(-edges_s / (PROBE_HORIZON_DELAYS * median_s)), axis=0) * PROBE_HORIZON_DELAYS * median_s
+            )
+            checkouts = checkouts_per_s * useful_s
+        else:
+            pending, reported_shares = np.zeros((1, len(offers))), np.ones((1, 1))
+            self_learning = SELF_LEARNING_COUNT * len(self._order) / (rate * store_spread)
+            useful_s = np.minimum(remaining_s, DAY_S * variance / self.paths.offer.drift_per_day + HOUR_S)
+            checkouts = np.minimum(checkouts_per_s * useful_s, self_learning * variance / static_variance)[None]
+        value, class_count = rate * round_.values, len(can_serve)
+        spread = hierarchy.segment_variance + EXPLOITED_SPREAD_SHARE * store_spread + 0.001
+        counts = np.zeros(can_serve.shape)
+        for row, is_eligible in zip(counts, can_serve, strict=True):
+            if is_eligible.sum() > 1:
+                best_value = value[is_eligible].max()
+                cost = PROBE_COST_SCALE * (best_value * np.exp(0.5 * spread**0.5) - value)
+                outlook = Outlook(
+                    np.log(value),
+                    variance,
+                    spread,
+                    pending * information,
+                    reported_shares * information,
+                    checkouts / class_count,
+                    cost,
+                )
+                row[is_eligible] = plan_probe_counts(Outlook._make(each[..., is_eligible] for each in outlook))
+        limit = np.inf if self._is_delayed else MAX_PROBE_GROWTH / (variance * information)
+        shares = counts * np.minimum(1.0, limit / (counts.sum(axis=0) + 1e-9)) * class_count / max(total, 1)
+        is_limited = bool((counts.sum(axis=0) > limit).any())
+        return shares / np.maximum(shares.sum(axis=1, keepdims=True), 1.0), is_limited
+
+    def _order_tests(self, counts: IntArray, round_: cells.Round) -> None:
+        if not (total := counts.sum()):
+            return
+        rate = self._best_value / np.median(round_.values)
+        checkouts_per_day = self._checkouts_per_s.sum() * DAY_S
+        spread = float(self.hierarchy.get_spread(self.offers).mean()) + self.hierarchy.segment_variance
+        progress = min(1.0, rate * self._settled_count / len(counts) / NICHE_SEARCH_REDEMPTIONS)
+        days = total / checkouts_per_day
+        test_counts = self._switches.plan_tests(
+            rate * checkouts_per_day, round_.remaining_s / DAY_S, spread, progress, days
+        )
+        columns = np.repeat(np.arange(len(test_counts)), self._rng.poisson(np.minimum(test_counts, len(counts) / 4)))
+        stores = np.searchsorted(counts.cumsum(), self._rng.integers(total, size=len(columns)), "right")
+        self._stores.tables[stores, cells.TEST_RATIO, columns] = 1.0
+
+    def _queue_redemptions(self, step: Step) -> None:
+        """The queue stands for the customers. The policy sees only what leaves it."""
+        counts, redeemed = self._stores.tables[:, cells.NEW_COUNT], self._stores.tables[:, cells.NEW_REDEEMED]
+        self._cohorts.add_decisions(step.start_s, step.end_s, counts)
+        self._delays.add_decisions(step.start_s, step.end_s, int(counts.sum()))
+        stores, columns = (np.repeat(each, redeemed[redeemed > 0].astype(int)) for each in np.nonzero(redeemed))
+        decision_s = self._rng.uniform(step.start_s, step.end_s, len(stores))
+        report_s = decision_s + draw_delays_s(len(stores), self._settings, self._rng)
+        self._queue.add_redemptions(Redemptions(stores, self.offers[columns], decision_s, report_s))
+
+    def _receive_reports(self, step: Step) -> None:
+        """Observe the reports since the last step, against the decisions that were expected to be reported in it."""
+        previous_s, self._time_s = self._time_s, step.start_s
+        round_, tables = self._start_round(step, step.start_s - previous_s), self._stores.tables
+        if reports := self._queue.take_redemptions(step.start_s):
+            self._delays.add_reports(reports.decision_s, reports.report_s)
+            is_active = np.isin(reports.offers, self.offers)
+            columns = np.searchsorted(self.offers, reports.offers[is_active])
+            np.add.at(tables[:, cells.NEW_REDEEMED], (reports.stores[is_active], columns), 1.0)
+        self._delays.fit_shares(step.start_s)
+        previous, growth = self._cohorts.compute_exposure(self._delays, previous_s, step.start_s)
+        # A new estimate of the delays rescales the earlier exposure, and so the rates.
+        tables[:, cells.EXPOSURE] *= (previous + 1e-6) / (self._exposure + 1e-6)
+        ratio = (previous.sum(dtype=float) + 100) / (self._exposure.sum() + 100)
+        self.hierarchy.log_mean -= np.log(ratio)
+        tables[:, cells.PRIOR_RATE] /= ratio
+        self._exposure = previous.astype(float) + growth
+        tables[:, cells.NEW_COUNT], tables[:, cells.PENDING] = (
+            growth,
+            np.maximum(self._cohorts.totals - self._exposure, 0),
+        )
+        cells.observe_late_outcomes(self._stores, round_, cells.TUNING)
+        self._update_estimates(step, round_, step.start_s - previous_s)

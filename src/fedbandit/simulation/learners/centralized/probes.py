@@ -1,102 +1,48 @@
-"""Probes: decisions at random checkouts, as many as the product's value of evidence asks for when it has no noise."""
+"""Probes: decisions at random checkouts that measure an offer's chain-wide mean, by the knowledge gradient."""
 
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IntArray
-from fedbandit.learning.demand.value import compute_need, summarize_revenue
-from fedbandit.simulation.learners.centralized.fit import RawFit
+from fedbandit.learning.arrays import FloatArray
 
-ROUND_COUNT = 2
-"""The time between two updates stands for this many rounds of the product's demand, which has to wait for links."""
-RUN_REDEMPTIONS = 1.0
-"""The expected redemptions of one store's probes in one step, unless more are needed."""
-MONITORING_SCALE = 0.6
-"""A probe without noise shows a jump sooner than the product's."""
+INFORMATION_GROWTH = np.array([0.0, 0.1, 0.5, 2.0, 8.0, 32.0])
+"""The candidate batches, as multiples of the information that the offer's mean will have without them."""
+_GRID = np.linspace(-1.0, 1.0, 49)
 
 
-class Supply(NamedTuple):
-    """What the checkouts can deliver.
+class Outlook(NamedTuple):
+    """The last axis is the offer. The first, if there is one, is a future time at which reports are used.
 
     Attributes:
-        checkouts_per_s: Of the whole chain.
-        response_s: The time from a probe to an update that knows its outcome.
-        remaining_s: By offer, the time for which that outcome can be used.
-        age_s: By offer, the time since its first decision.
-        private_shares: By offer, its share of the latest checkouts without the probes.
+        log_value: Of the expected value of a decision.
+        variance: Of the error of `log_value`.
+        spread: The variance of log values between the stores, as far as they can exploit it.
+        pending_information: What the decisions so far will have added.
+        information: What one more decision will have added.
+        checkouts: Those that benefit.
+        cost: The regret of one probe.
     """
 
-    checkouts_per_s: float
-    response_s: float
-    remaining_s: FloatArray
-    age_s: FloatArray
-    private_shares: FloatArray
+    log_value: FloatArray
+    variance: FloatArray
+    spread: FloatArray
+    pending_information: FloatArray
+    information: FloatArray
+    checkouts: FloatArray
+    cost: FloatArray
 
 
-class ProbePlan(NamedTuple):
-    """By offer: its share of the checkouts, and the share of its mean's error variance that those remove."""
-
-    shares: FloatArray
-    resolved_share: FloatArray
-    run_length: int
-
-
-def plan_probes(raw_fit: RawFit, supply: Supply, now_s: float) -> ProbePlan:
-    fit, store_counts = raw_fit.combine_paths(), raw_fit.store_counts
-    ones, store_rate = np.ones(len(supply.age_s)), supply.checkouts_per_s / store_counts.sum()
-    log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), np.arange(len(ones)))
-    summary = summarize_revenue(fit, log_rate, ones, store_rate * store_counts)
-    rate = np.minimum(np.average(np.exp(log_rate), axis=0, weights=store_counts), 1.0)
-    information = rate / np.maximum(1 - rate, constants.STORE.min_dispersion)
-    self_learning_s = constants.SELF_LEARNING_COUNT / float(store_rate * rate.mean() * np.median(fit.structure.spread))
-
-    probe_counts, resolved_share = np.zeros((2, len(ones)))
-    # A probe at a store that knows its own rate says little about the mean, but it still measures a change.
-    for paths, per_decision in ((fit.paths, information * raw_fit.retention), (raw_fit.walks.paths, information)):
-        deficit, variance = 0 * ones, paths.offer_variance
-        for _ in range(ROUND_COUNT):
-            later = replace(fit, paths=replace(paths, offer_variance=variance / (1 + variance * deficit)))
-            need = compute_need(
-                later,
-                summary,
-                per_decision,
-                supply.remaining_s,
-                self_learning_s,
-                supply.response_s,
-                supply.age_s,
-            )
-            deficit += need.deficit
-        probe_counts = np.maximum(probe_counts, deficit / per_decision)
-        resolved_share = np.maximum(resolved_share, deficit * variance / (1 + deficit * variance))
-    monitoring_shares = (
-        MONITORING_SCALE * (need.monitoring_rate + need.suspicion_rate) / information / supply.checkouts_per_s
-    )
-    shares = probe_counts / (supply.response_s * supply.checkouts_per_s)
-    shares += np.maximum(monitoring_shares - supply.private_shares, 0)
-    excess = max(shares.sum(), 1.0)
-    return ProbePlan(shares / excess, resolved_share / excess, int(RUN_REDEMPTIONS / rate.mean()) + 1)
-
-
-def draw_probes(
-    plan: ProbePlan, checkout_counts: IntArray, rng: np.random.Generator
-) -> tuple[IntArray, IntArray, IntArray]:
-    """Return stores, offers' positions in `plan`, and counts. `checkout_counts` is by store.
-
-    One run of checkouts from each store, in a random order, is cut into one range for each offer.
-    """
-    probe_counts = rng.poisson(plan.shares * checkout_counts.sum())
-    run_length = max(plan.run_length, 2 * probe_counts.sum() // len(checkout_counts) + 1)
-    stores, offers = rng.permutation(len(checkout_counts)), rng.permutation(len(probe_counts))
-    store_ends, offer_ends = np.minimum(checkout_counts[stores], run_length).cumsum(), probe_counts[offers].cumsum()
-    if offer_ends[-1] > store_ends[-1]:
-        offer_ends = offer_ends * store_ends[-1] // offer_ends[-1]
-    ends = np.union1d(store_ends[store_ends < offer_ends[-1]], offer_ends)
-    ends = ends[ends > 0]
-    return (
-        stores[np.searchsorted(store_ends, ends)],
-        offers[np.searchsorted(offer_ends, ends)],
-        np.diff(ends, prepend=0),
-    )
+def plan_probe_counts(outlook: Outlook) -> FloatArray:
+    """Return, by offer, the batch that maximizes the rise of the stores' expected best value less its cost."""
+    log_value, variance, spread, pending_information, information, checkouts, cost = outlook
+    counts = INFORMATION_GROWTH[:, None] * (1 / variance + pending_information[-1]) / information[-1]
+    resolved = variance - variance / (1 + variance * (pending_information + counts[:, None] * information))
+    total_variance = (spread + resolved)[..., None]  # The axes are batch, time, offer and level.
+    levels = log_value.max() + (0.3 + _GRID) * 3.2 * np.sqrt(total_variance.max())
+    z_score = (levels - log_value[:, None] + (total_variance - spread[:, None]) / 2) / np.sqrt(total_variance)
+    cumulative = 0.5 + 0.5 * np.tanh(0.7979 * z_score * (1 + 0.0447 * z_score**2)) + 1e-12  # About the normal one.
+    others = cumulative[0].prod(axis=1, keepdims=True) / cumulative[0]
+    gain = ((cumulative[0] - cumulative) * others) @ np.exp(levels) * (levels[1] - levels[0])
+    best = ((gain * checkouts).sum(axis=1) - counts * cost).argmax(axis=0)
+    return np.asarray(np.take_along_axis(counts, best[None], axis=0)[0])
