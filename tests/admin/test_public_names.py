@@ -53,8 +53,10 @@ def test_store_connects_through_a_public_name_and_keeps_its_url(tmp_path):
             upload_increments(store)
 
         assert f"through {PUBLIC_HOST}" in chain.run_command("certificates", "set-public-names")
+        path = chain.get_store_path("002")
+        path.write_text(path.read_text().replace("127.0.0.1", "[abc]"))
         chain.run_command("stores", "write-configs")
-        assert read_urls(chain, "001") == chain.admin.config.replica_urls
+        assert read_urls(chain, "001") == read_urls(chain, "002") == chain.admin.config.replica_urls
 
 
 def test_every_replica_gets_the_public_names_of_init_but_no_peer_certificate_does(tmp_path):

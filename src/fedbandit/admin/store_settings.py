@@ -36,9 +36,16 @@ def keep_own_settings(config: StoreConfig, path: Path, public_names: Collection[
         )
         return config
     own_fields = {name: value for name, value in asdict(existing).items() if name not in GENERATED_FIELDS}
-    public_urls = tuple(url for url in existing.replica_urls if urlsplit(url).hostname in public_names)
+    public_urls = tuple(url for url in existing.replica_urls if _has_public_name(url, public_names))
     other_urls = () if public_urls == existing.replica_urls else config.replica_urls
     return replace(config, **own_fields, replica_urls=tuple(dict.fromkeys((*public_urls, *other_urls))))
+
+
+def _has_public_name(url: str, public_names: Collection[str]) -> bool:
+    try:
+        return urlsplit(url).hostname in public_names
+    except ValueError:  # An edited URL can have an invalid IPv6 address.
+        return False
 
 
 @functools.lru_cache(1024)
