@@ -12,9 +12,9 @@ import click
 import numpy as np
 
 from fedbandit.cli.output import print_table
-from fedbandit.coordinator.admin import dashboard, history
-from fedbandit.coordinator.admin.rankings import Rankings
-from fedbandit.coordinator.estimates.estimate_history import MAX_POINT_COUNT
+from fedbandit.coordinator.admin import dashboard
+from fedbandit.coordinator.admin.rankings import capture_source
+from fedbandit.coordinator.admin.schema import ResultsQuery
 from fedbandit.coordinator.estimates.estimation_job import JobBuilder
 from fedbandit.coordinator.estimates.estimator_process import JobRunner
 from fedbandit.coordinator.operator_changes.changes import Enrolment
@@ -75,20 +75,13 @@ def fill_evidence(machine: CoordinatorMachine) -> float:
 
 
 def publish_estimates(machine: CoordinatorMachine) -> None:
-    """Also fill the history."""
-    state = machine.state
-    machine.apply_commands(4, [JobRunner().run_job(JobBuilder(False).build_job(state)).command])
-    rankings = Rankings(state)
-    by_name = asyncio.run(rankings.build_all_rankings())
-    for index in range(MAX_POINT_COUNT):
-        rankings.time_s = START_MS / 1000 + 600 * index
-        machine.apply_commands(5, [history.build_point(rankings, by_name)])
+    machine.apply_commands(4, [JobRunner().run_job(JobBuilder(False).build_job(machine.state)).command])
 
 
 def measure_cpu_s(operation: Callable[[], object]) -> float:
-    start_s = time.thread_time()
+    start_s = time.process_time()
     operation()
-    return time.thread_time() - start_s
+    return time.process_time() - start_s
 
 
 @click.command(context_settings={"show_default": True})
@@ -103,7 +96,7 @@ def main(store_count: int, offer_count: int, segment_count: int) -> None:
     click.echo(f"A merge takes {merge_s * 1e6:.1f} µs. The snapshot has {len(encode_state(state)) / 1e6:.1f} MB.")
 
     def render_dashboard() -> None:
-        context = asyncio.run(dashboard.describe_campaign(state, ""))
+        context = asyncio.run(dashboard.describe_campaign(state, ResultsQuery(segment="")))
         dashboard.render_page("overview.html", replica=None, replica_states={}, **context)
 
     operations = {
@@ -111,7 +104,7 @@ def main(store_count: int, offer_count: int, segment_count: int) -> None:
             state.evidence.copy(), int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE))
         ),
         "snapshot, at once": machine.capture_state,
-        "dashboard, at once": lambda: Rankings(state),
+        "dashboard, at once": lambda: capture_source(state),
         "dashboard": render_dashboard,
     }
     rows = []

@@ -57,7 +57,7 @@ def test_responses_match_the_openapi_description(chain):
             validator = OAS31Validator(content["application/json"]["schema"] | {"components": document["components"]})
             validator.validate(json.loads(body))
             checked_count += 1
-    assert checked_count == 7
+    assert checked_count == 9
 
 
 @pytest.mark.skipif(shutil.which("node") is None, reason="needs Node.js")
@@ -84,7 +84,7 @@ def test_each_route_opens_only_with_its_own_token(chain):
     }
     for path, operations in get_openapi(chain)["paths"].items():
         ((method, operation),) = operations.items()
-        if operation["security"] and not path.startswith("/v3"):
+        if operation["security"] and not path.startswith("/v4"):
             for name, token in tokens.items():
                 status, _ = send_request(chain, path, token, b"" if method == "post" else None)
                 accepted = {*operation["security"][0], *(["adminToken"] if path == schema.DASHBOARD_PATH else [])}

@@ -187,6 +187,7 @@ def test_refresh_keeps_the_position_and_shows_the_replicas(browser, tmp_path):
     offers = tuple(Offer(f"offer-{index}") for index in range(60))
     with run_chain(tmp_path / "chain", 3, offers=offers) as chain:
         open_dashboard(browser, chain)
+        wait_until(lambda: refresh_page(browser) or read_rows(browser, "campaigns"))  # Its row moves the offers down.
         browser.find_element(By.NAME, "store_id").send_keys("00")
         browser.execute_script("scrollTo(0, 900)")
         wait_for_replica_states(lambda states: sorted(states) == ["follower", "follower", "leader"])
@@ -266,3 +267,47 @@ def test_low_chance_of_the_leader_is_attributed_to_offers_without_evidence(brows
         expected = "counting the offers that have no evidence"
         wait_until(lambda: refresh_page(browser) or expected in read_text(browser, "leader"))
         assert "too close to call" not in read_text(browser, "leader")
+
+
+@pytest.mark.slow
+def test_finished_campaign_stays_selectable_after_the_next_begins_and_the_leader_dies(browser, tmp_path):
+    def rank_campaign():
+        text = chain.run_command("offers", "rank", "--chain", "--campaign", 1, "--format", "json")
+        return [
+            (row["rank"], row["offer_id"], row["rate"], row["rate_upper"], row["end_s"]) for row in json.loads(text)
+        ]
+
+    with run_chain(tmp_path / "chain", 3, stores={"002": "city", "003": "city"}) as chain:
+        upload_evidence(chain, "002", "003")
+        wait_until(lambda: chain.admin.get_estimates("city")[0].rank)
+        chain.run_command("offers", "set-campaign", "--start", "2090-01-01", "--end", "2090-02-01")
+        changed_s = chain.admin.get_status().time_s
+        wait_until(lambda: chain.admin.get_status().estimates_time_s > changed_s)
+        expected = rank_campaign()
+        assert expected[0][:2] == (1, "apple")
+        open_dashboard(browser, chain)
+        assert "recorded results of campaign 1" in read_text(browser, "selection")
+
+        chain.run_command("offers", "retire", "apple")
+        chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n004,airport\n"))
+        chain.run_command("offers", "set-campaign", "--start", "2020-01-01", "--end", "2090-02-01")
+        chain.cluster.kill_replica(leader := chain.cluster.find_leader())
+        wait_until(lambda: len(json.loads(chain.run_command("offers", "campaigns", "--format", "json"))) == 2)
+        assert rank_campaign() == expected
+        assert "apple" in chain.run_command("offers", "rank", "--daily", "--start", "2020-01-01")
+        assert len(chain.run_command("offers", "campaigns", "--all-segments").splitlines()) == 4
+
+        chain.cluster.start_replica(leader)
+        chain.run_command("status", "--wait", 100)
+        open_dashboard(browser, chain)
+        assert "apple" not in read_text(browser, "offers")
+        browser.find_element(By.LINK_TEXT, "Campaign 1").click()
+        browser.find_element(By.LINK_TEXT, "city").click()
+        assert "apple retired" in read_rows(browser, "offers")[0][1]
+        rows = csv.DictReader(download_file(browser, "CSV", tmp_path / "estimates.csv").splitlines())
+        assert next(rows)["offer_id"] == "apple"
+        open_dashboard(browser, chain, "/dashboard?first_day=2019-01-01&last_day=2019-01-02")
+        assert "No result is recorded" in read_text(browser, "selection")
+        for query in ("first_day=yesterday", "campaign=9"):
+            open_dashboard(browser, chain, f"/dashboard?{query}")
+            assert read_text(browser, "error")

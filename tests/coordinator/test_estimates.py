@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator.admin.dashboard import describe_campaign
-from fedbandit.coordinator.admin.offer_reports import rank_offers
-from fedbandit.coordinator.admin.rankings import CHAIN, Rankings
+from fedbandit.coordinator.admin.offer_reports import iterate_estimates
+from fedbandit.coordinator.admin.schema import ResultsQuery
 from fedbandit.coordinator.admin.store_reports import MAX_ESTIMATOR_LAG_S, build_chain_status
 from fedbandit.coordinator.estimates.estimation_job import JobBuilder
 from fedbandit.coordinator.estimates.estimator_process import JobRunner
@@ -28,6 +28,7 @@ from fedbandit.coordinator.state.evidence import EVIDENCE_ROW, evict_rows
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import START_S, InMemoryCoordinator
+from tests.coordinator.test_results import collect_records
 
 SLOT_ID = (2 * (START_S >> 12) + 1) << 12
 
@@ -53,6 +54,10 @@ def create_pilot(enrolled_count=100, redemption_count=30, connected_count=100):
         append_row(coordinator, index, redemption_count)
     coordinator.advance_time()
     return coordinator
+
+
+def rank_offers(state, segment):
+    return collect_records(iterate_estimates(state, ResultsQuery(segment=segment)))
 
 
 def estimate_tea(coordinator):
@@ -134,10 +139,7 @@ def create_ended_pilot(kept_row_count):
     return coordinator, estimate
 
 
-@pytest.mark.parametrize(
-    "kept_row_count",
-    [100, 50, pytest.param(0, marks=pytest.mark.xfail(raises=AssertionError, reason="a summary names no stores"))],
-)
+@pytest.mark.parametrize("kept_row_count", [100, 50])
 def test_ended_offer_follows_exclusions_after_an_eviction(kept_row_count):
     coordinator, _ = create_ended_pilot(kept_row_count)
     set_exclusions(coordinator, True)
@@ -146,17 +148,18 @@ def test_ended_offer_follows_exclusions_after_an_eviction(kept_row_count):
     assert estimate_tea(coordinator).rate == pytest.approx(0.3, rel=0.25)
 
 
-def test_ended_offer_follows_a_move_after_the_eviction_of_other_rows():
-    coordinator, _ = create_ended_pilot(100)
-    coordinator.apply_change(UpsertStores(tuple(Enrolment(str(index), "new", None, None) for index in range(50))))
-    estimate_tea(coordinator)
-    rates = {each.offer_id: each.rate for each in rank_offers(coordinator.state, "new")}
-    assert rates["tea"] == pytest.approx(0.3, rel=0.25)
+@pytest.mark.parametrize("kept_row_count", [5, 0])
+def test_evicted_offer_keeps_its_estimate_and_reports_later_exclusions(kept_row_count):
+    coordinator, expected = create_ended_pilot(kept_row_count)
+    set_exclusions(coordinator, True)
+    assert estimate_tea(coordinator) == replace(expected, ignores_exclusions=True)
+    set_exclusions(coordinator, False)
+    assert estimate_tea(coordinator) == expected
 
 
-def test_evicted_offer_keeps_its_estimate_after_the_exclusion_of_an_unrelated_store():
-    coordinator, expected = create_ended_pilot(5)
-    coordinator.apply_change(SetExcluded("b", True))
+def test_exclusion_of_an_unrelated_store_changes_nothing():
+    coordinator, expected = create_ended_pilot(101)
+    coordinator.apply_change(SetExcluded("99", True))
     assert estimate_tea(coordinator) == expected
 
 
@@ -230,8 +233,8 @@ def test_rows_without_weight_are_not_reported_as_evidence():
     coordinator = create_pilot(4000, connected_count=4000)
     tea = estimate_tea(coordinator)
     assert (tea.rate, tea.rank, tea.evidence_age_s) == (None, None, None)
-    context = asyncio.run(describe_campaign(coordinator.state, CHAIN))
-    assert (context["gain"], context["leaders"][0][1], context["chain"].estimated_offer_count) == (None, None, 0)
+    context = asyncio.run(describe_campaign(coordinator.state, ResultsQuery(segment="")))
+    assert (context["gain"], context["leaders"][0][2], context["chain"].estimated_offer_count) == (None, None, 0)
 
 
 def test_estimator_that_has_never_finished_a_run_becomes_stale():
@@ -315,35 +318,13 @@ def test_ended_offer_follows_an_exchange_of_excluded_stores():
         assert estimate_tea(coordinator).rate == pytest.approx(expected, rel=0.25)
 
 
-def test_ended_offer_follows_an_exchange_of_stores_between_segments():
+def test_ended_offer_ignores_an_exchange_of_stores_between_segments():
     coordinator, store_ids = create_ended_pilot_with_two_rates()
-    for segments, expected in ((("city", "rural"), 0.3), (("rural", "city"), 0.1)):
+    expected = estimate_tea(coordinator)
+    for segments in (("city", "rural"), ("rural", "city")):
         moves = (Enrolment(store_id, segments[index // 48], None, None) for index, store_id in enumerate(store_ids))
         coordinator.apply_change(UpsertStores(tuple(moves)))
-        assert estimate_tea(coordinator).rate == pytest.approx(expected, rel=0.25)
-
-
-def enrol_new_segment(coordinator):
-    names = [f"new-{index}" for index in range(200)]
-    coordinator.apply_change(UpsertStores(tuple(Enrolment(name, "new", hash_token(name), 10**9) for name in names)))
-    estimate_tea(coordinator)
-
-
-@pytest.mark.parametrize("kept_row_count", [101, 5])
-def test_new_segment_keeps_the_value_per_checkout_of_ended_offers(kept_row_count):
-    coordinator, _ = create_ended_pilot(kept_row_count)
-    enrol_new_segment(coordinator)
-    rankings = Rankings(coordinator.state)
-    values = rankings.compute_values(asyncio.run(rankings.build_all_rankings())[CHAIN])
-    assert values == pytest.approx([0.3] * 3, rel=0.25)
-
-
-def test_new_segment_ranks_all_ended_offers():
-    coordinator, _ = create_ended_pilot(101)
-    enrol_new_segment(coordinator)
-    coordinator.apply_change(SetExcluded("b", True))
-    estimate_tea(coordinator)
-    assert [each.rank for each in rank_offers(coordinator.state, "new")] == [1, 2, 3]
+        assert estimate_tea(coordinator) == expected
 
 
 def test_leader_publishes_again_after_its_model_lost_to_that_of_a_deposed_leader():

@@ -10,8 +10,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from fedbandit.coordinator.admin import dashboard
-from fedbandit.coordinator.admin.offer_reports import rank_offers
-from fedbandit.coordinator.admin.rankings import CHAIN
+from fedbandit.coordinator.admin.schema import ResultsQuery
 from fedbandit.coordinator.estimates.estimation_job import JobBuilder
 from fedbandit.coordinator.estimates.estimator_process import JobRunner
 from fedbandit.coordinator.operator_changes import changes
@@ -22,7 +21,7 @@ from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.messages import UploadReply
 from tests.coordinator.harness import START_S, Sealed
-from tests.coordinator.test_estimates import SLOT_ID, create_pilot
+from tests.coordinator.test_estimates import SLOT_ID, create_pilot, rank_offers
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -103,7 +102,7 @@ def create_estimator(coordinator):
     def estimate_rates():
         command = runner.run_job(builder.build_job(coordinator.state)).command
         coordinator.apply(command)
-        context = asyncio.run(dashboard.describe_campaign(coordinator.state, CHAIN))
+        context = asyncio.run(dashboard.describe_campaign(coordinator.state, ResultsQuery(segment="")))
         dashboard.render_page("overview.html", replica=None, replica_states={}, **context)
         for estimate in rank_offers(coordinator.state, "city"):
             assert estimate.rate is None or 0 <= estimate.rate_lower <= estimate.rate <= estimate.rate_upper <= 1

@@ -12,7 +12,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from fedbandit.coordinator.admin.history import record_history
 from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.aggregation.holding import HeldUploads
 from fedbandit.coordinator.estimates.publisher import publish_estimates
@@ -98,7 +97,6 @@ class Coordinator:
             tasks.create_task(self._held_uploads.run())
             tasks.create_task(self.held_downloads.run())
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
-            tasks.create_task(record_history(self.group_commit))
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
 

@@ -11,15 +11,11 @@ from fedbandit.admin.offers import describe_offer, plan_import
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options, add_date_options
-from fedbandit.cli.output import format_option, json_option, print_table, write_json
+from fedbandit.cli.offer_results import list_campaigns, rank_offers
+from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import (
-    describe_missing_estimate,
-    format_duration,
     format_minute,
-    format_offer_value,
-    format_rate,
-    format_value,
     get_offer_state,
 )
 from fedbandit.coordinator.operator_changes.changes import (
@@ -69,23 +65,8 @@ def list_offers(session: AdminSession, json_path: Path | None) -> None:
     _report_offers(rows, json_path)
 
 
-@command.command("rank")
-@session_option
-@click.option("--segment", type=parse_argument_id, metavar="NAME", help="Show only this segment.")
-@click.option("--chain", "is_chain_wide", is_flag=True, help="Rank the offers over all stores instead.")
-@format_option
-def rank_offers(session: AdminSession, segment: str | None, is_chain_wide: bool, output_format: str) -> None:
-    """Rank the offers in each segment by redemption rate times value, with 95% intervals."""
-    if is_chain_wide and segment:
-        raise click.UsageError("give either --chain or --segment")
-    segment = "" if is_chain_wide else segment
-    if output_format != "table":
-        click.echo(
-            session.client.export_records(schema.ESTIMATES_PATH, format=output_format, segment=segment), nl=False
-        )
-        return
-    titles = ("segment", "rank", "offer_id", "value", "rate", "interval", "per checkout", "evidence age")
-    print_table(titles, map(_format_estimate, session.client.get_estimates(segment)))
+command.add_command(rank_offers)
+command.add_command(list_campaigns)
 
 
 @command.command("import")
@@ -193,20 +174,6 @@ def _report_offers(rows: list[dict[str, object]], json_path: Path | None) -> Non
     titles = [title for title in rows[0] if any(row[title] is not None for row in rows)] if rows else ["no offers"]
     print_table(titles, ([row[title] for title in titles] for row in rows))
     write_json(json_path, {"offers": rows})
-
-
-def _format_estimate(item: schema.OfferEstimate) -> list[object]:
-    cells: list[object] = [
-        item.segment or "(chain)",
-        item.rank if item.state == "active" else item.state,
-        item.offer_id,
-        format_offer_value(item.value),
-    ]
-    rate, lower, upper, value = item.rate, item.rate_lower, item.rate_upper, item.expected_value
-    if item.evidence_age_s is None or rate is None or lower is None or upper is None or value is None:
-        return [*cells, None, None, None, describe_missing_estimate(item)]
-    interval = f"{format_rate(lower)} to {format_rate(upper)}"
-    return [*cells, format_rate(rate), interval, format_value(value), format_duration(item.evidence_age_s)]
 
 
 def _upsert_offers(

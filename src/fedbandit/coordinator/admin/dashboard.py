@@ -6,19 +6,29 @@ import functools
 import hashlib
 import hmac
 from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
 from typing import Any
 
 import jinja2
 from msgspec.structs import replace
 
 from fedbandit.coordinator.admin import formatting, handlers, history, schema
-from fedbandit.coordinator.admin.offer_reports import list_estimates
-from fedbandit.coordinator.admin.rankings import CHAIN, Ranking, Rankings
+from fedbandit.coordinator.admin.offer_reports import (
+    Totals,
+    capture_totals,
+    list_campaigns,
+    list_estimates,
+    list_offer_states,
+)
+from fedbandit.coordinator.admin.rankings import Rankings, ReportSource, build_rankings, capture_source, estimate_gain
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
 from fedbandit.coordinator.admin.tokens import derive_token
+from fedbandit.coordinator.results.combination import ReportSizeError
+from fedbandit.coordinator.results.tables import CHAIN, SERVED_SHARE
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
-from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.errors import InputError, ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import BASIC_CHALLENGE, HttpRequest, Response, build_operator_response, hash_token
 
@@ -32,7 +42,7 @@ _ENVIRONMENT = jinja2.Environment(
     loader=_LOADER, autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
 )
 _SCRIPT = _LOADER.get_source(_ENVIRONMENT, "refresh.js")[0]
-_ENVIRONMENT.globals.update(formatting=formatting, schema=schema, script=_SCRIPT)
+_ENVIRONMENT.globals.update(dates=schema.DashboardQuery(), formatting=formatting, schema=schema, script=_SCRIPT)
 _CONTENT_SECURITY_POLICY = (
     f"default-src 'none'; script-src 'sha256-{base64.b64encode(hashlib.sha256(_SCRIPT.encode()).digest()).decode()}'; "
     "connect-src 'self'; form-action 'self'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'"
@@ -51,7 +61,7 @@ def serve_viewers(handler: Handler) -> Handler:
             return await handler(coordinator, request)
         except RefusedError as error:
             refusal = error.refusal
-        except ProtocolError as error:
+        except (InputError, ProtocolError) as error:
             refusal = Refusal(RefusalCode.MALFORMED, str(error))
         headers = [BASIC_CHALLENGE] if refusal.code is RefusalCode.UNAUTHENTICATED else []
         page = render_page("error.html", *headers, refusal=refusal, replica=None)
@@ -62,11 +72,11 @@ def serve_viewers(handler: Handler) -> Handler:
 
 @serve_viewers
 async def get_overview(coordinator: Coordinator, request: HttpRequest) -> Response:
-    name, state = handlers.parse_query(request, schema.DashboardQuery).segment, coordinator.state
-    handlers.check_key([CHAIN, *state.list_populated_segments()], "segment", name)
+    query, state = handlers.parse_query(request, schema.DashboardQuery), coordinator.state
     replica_names = [member.name for member in coordinator.config.replication.members]
-    context = await describe_campaign(state, name, coordinator.clock.scale) | {
-        "replica_states": _describe_replicas(state, replica_names)
+    context = await describe_campaign(state, _convert_query(query), coordinator.clock.scale) | {
+        "replica_states": _describe_replicas(state, replica_names),
+        "dates": query,
     }
     return render_page("overview.html", replica=coordinator.build_status(), **context)
 
@@ -91,39 +101,78 @@ async def refuse_unknown_page(coordinator: Coordinator, request: HttpRequest) ->
     raise RefusedError(Refusal(RefusalCode.NOT_FOUND, f"there is no page {request.path[:100]!r}"))
 
 
-async def describe_campaign(state: CoordinatorState, name: str, clock_scale: float = 1.0) -> dict[str, Any]:
-    """Return the overview's values, with the offers and the history of ranking `name`."""
-    rankings, points = Rankings(state), state.history.points
-    by_name = await rankings.build_all_rankings()
-    selected = by_name.get(name, by_name[CHAIN])
-    estimates = list_estimates(state, rankings, selected, MAX_ROW_COUNT)
-    latest = history.build_point(rankings, {selected.name: selected})
+async def describe_campaign(
+    state: CoordinatorState, query: schema.ResultsQuery, clock_scale: float = 1.0
+) -> dict[str, Any]:
+    """Return the overview's values, with the offers and the chart of `query.segment`."""
+    source, totals = capture_source(state), capture_totals(state, query)
+    chain = await build_chain_status(state, clock_scale)
+    return await asyncio.to_thread(_describe_results, source, query, totals) | {"chain": chain}
+
+
+def _convert_query(query: schema.DashboardQuery) -> schema.ResultsQuery:
+    """A form sends an empty value for a field that is not filled in."""
+    try:
+        start_s, last_s = (
+            datetime.strptime(text, "%Y-%m-%d").replace(tzinfo=UTC).timestamp() if text else None
+            for text in (query.first_day, query.last_day)
+        )
+    except ValueError as error:
+        raise ProtocolError(
+            f"invalid query: first_day and last_day must be dates such as 2027-03-01: {error}"
+        ) from error
+    if start_s is not None and last_s is not None and last_s < start_s:
+        raise ProtocolError(f"invalid query: last_day {query.last_day} is before first_day {query.first_day}")
+    end_s = None if last_s is None else max(last_s + DAY_S, 1.0)
+    start_s = None if start_s is None else max(start_s, 0.0)
+    return schema.ResultsQuery(segment=query.segment, campaign=query.campaign, start_s=start_s, end_s=end_s)
+
+
+def _describe_results(source: ReportSource, query: schema.ResultsQuery, totals: Totals | None) -> dict[str, Any]:
+    name = query.segment or CHAIN
+    try:
+        rankings, lists_segments = build_rankings(source, replace(query, segment=None)), True
+    except ReportSizeError:
+        rankings, lists_segments = build_rankings(source, query), False
+    store_counts = rankings.table.store_counts
+    handlers.check_key(store_counts, "segment", name)
+    scope = list(store_counts).index(name)
+    estimates = list_estimates(rankings, scope, source.time_ms / 1000, list_offer_states(source), totals, MAX_ROW_COUNT)
+    selection = {key: value for key in ("campaign", "start_s", "end_s") if (value := getattr(query, key)) is not None}
+    if rankings.periods and not selection:
+        selection = {"campaign": rankings.periods[0].campaign_number}
+    shares = rankings.table.cells[SERVED_SHARE]
     return {
-        "selected": selected,
-        "leaders": [(ranking, await _find_leader(rankings, ranking)) for ranking in by_name.values()],
-        "served_names": {each.name for each in by_name.values() if (rankings.is_ranked & each.is_served).any()},
+        "scope_name": name,
+        "selection": selection,
+        "periods": rankings.periods,
+        "is_present": not query.selects_periods,
+        "has_own_evidence": rankings.has_own_evidence(scope),
+        "lists_segments": lists_segments,
+        "leaders": [(*item, _find_leader(rankings, index)) for index, item in enumerate(store_counts.items())],
+        "served_names": {each for each, row in zip(store_counts, shares, strict=True) if row[rankings.is_ranked].any()},
         "estimates": estimates,
+        "is_truncated": len(estimates) == MAX_ROW_COUNT < len(rankings.is_ranked),
         "axis_limit": max(
             ((item.expected_value or 0) * (item.rate_upper or 0) / item.rate for item in estimates if item.rate),
             default=0,
         )
         or 1,
-        "chart": history.build_chart([*points, latest], selected.name, rankings.offers),
-        "gain": rankings.estimate_gain(by_name),
-        "estimated_count": len(rankings.sort_offers(by_name[CHAIN])),
+        "chart": history.chart_leaders(source, rankings, scope),
+        "gain": estimate_gain(rankings.table.gains[0]),
+        "campaigns": list_campaigns(source, name)[::-1][:MAX_ROW_COUNT],
+        "estimated_count": len(rankings.sort_offers(0)),
         "ranked_count": int(rankings.is_ranked.sum()),
-        "chain": await build_chain_status(state, clock_scale),
     }
 
 
-async def _find_leader(rankings: Rankings, ranking: Ranking) -> dict[str, Any] | None:
-    await asyncio.sleep(0)
-    if not (ranking.has_own_evidence and len(order := rankings.sort_offers(ranking))):
+def _find_leader(rankings: Rankings, scope: int) -> dict[str, Any] | None:
+    if not (rankings.has_own_evidence(scope) and len(order := rankings.sort_offers(scope))):
         return None
     return {
-        "offer": rankings.offers[order[0]],
-        "value": rankings.compute_values(ranking)[order[0]],
-        "probability": rankings.compute_best_probabilities(ranking)[order[0]],
+        "name": rankings.table.offer_names[order[0]] or rankings.table.offer_ids[order[0]],
+        "value": rankings.compute_values(scope)[order[0]],
+        "probability": rankings.compute_best_probabilities(scope)[order[0]],
     }
 
 

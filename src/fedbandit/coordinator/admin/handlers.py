@@ -13,8 +13,7 @@ from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.backup_file import encode_backup
 from fedbandit.coordinator.admin.exports import encode_csv, encode_json_array
 from fedbandit.coordinator.admin.metrics import Scrape
-from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterate_rankings
-from fedbandit.coordinator.admin.rankings import CHAIN
+from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterate_estimates, iterate_gains
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
 from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.operator_changes.change_api import check_new_command
@@ -22,6 +21,7 @@ from fedbandit.coordinator.operator_changes.changes import ChangeSummary, SetTim
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_file import encode_settings
+from fedbandit.coordinator.results.tables import CHAIN
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.time_correction import check_clock_agrees
@@ -74,10 +74,15 @@ async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response
 
 
 async def get_estimates(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = parse_query(request, schema.EstimatesQuery), coordinator.state
+    query, state = parse_query(request, schema.ResultsQuery), coordinator.state
     check_key([CHAIN, *state.segments], "segment", query.segment)
-    rankings = iterate_rankings(state, query.segment)
-    return await _export_records("estimates", query.format, schema.OfferEstimate, rankings)
+    return await _export_records("estimates", query.format, schema.OfferEstimate, iterate_estimates(state, query))
+
+
+async def get_gains(coordinator: Coordinator, request: HttpRequest) -> Response:
+    query, state = parse_query(request, schema.ResultsQuery), coordinator.state
+    check_key([CHAIN, *state.segments], "segment", query.segment)
+    return await _export_records("gains", query.format, schema.GainEstimate, iterate_gains(state, query))
 
 
 async def get_backup(coordinator: Coordinator, request: HttpRequest) -> Response:

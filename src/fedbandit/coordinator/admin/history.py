@@ -1,91 +1,78 @@
-"""Records past estimates on the leader, and lays them out as the dashboard's chart."""
+"""Lays out the recorded values of the leading offers as the dashboard's chart."""
 
-import asyncio
 import itertools
-import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from fedbandit.coordinator.admin.rankings import Ranking, Rankings
-from fedbandit.coordinator.state.commands import RecordEstimates
-from fedbandit.coordinator.state.coordinator_state import CoordinatorState
-from fedbandit.coordinator.state.machine import CoordinatorMachine
-from fedbandit.protocol.catalogue import Offer
-from fedbandit.replication.group_commit import GroupCommit
-from fedbandit.replication.log import LogUnavailableError
+import numpy as np
 
-logger = logging.getLogger(__name__)
+from fedbandit.coordinator.admin.rankings import Rankings, ReportSource
+from fedbandit.coordinator.results.records import Period
+from fedbandit.coordinator.results.tables import CHAIN, decode_table
 
-RECORDED_OFFER_COUNT = 12
+MAX_POINT_COUNT = 32
 CHARTED_OFFER_COUNT = 5
-POLL_INTERVAL_S = 1.0
 AXIS_MARGIN = 1.1
 
-
-async def record_history(group_commit: GroupCommit[CoordinatorMachine]) -> None:
-    machine = group_commit.replicated.machine
-    while True:
-        await group_commit.wait_for_leadership()
-        state = machine.state
-        if (
-            state.evidence
-            and state.estimates_revision
-            and state.history.is_due(state.time_ms)
-            and _has_active_offer(state)
-        ):
-            try:
-                rankings = Rankings(state)
-                point = build_point(rankings, await rankings.build_all_rankings())
-                # A restore changes the offers' numbers.
-                if machine.state is state:
-                    await group_commit.commit(point)
-            except LogUnavailableError:
-                pass
-            except Exception:  # A chart must not stop the replica.
-                logger.exception("recording the estimates failed")
-        await asyncio.sleep(POLL_INTERVAL_S)
-
-
-def _has_active_offer(state: CoordinatorState) -> bool:
-    """Points after a campaign's end would displace its own."""
-    return any(offer.is_active(state.time_ms / 1000) for offer in state.catalogue.limit_to_campaign().offers)
-
-
-def build_point(rankings: Rankings, by_name: dict[str, Ranking]) -> RecordEstimates:
-    values = {
-        name: {
-            rankings.offers[index].number: float(rankings.compute_values(ranking)[index])
-            for index in rankings.sort_offers(ranking)[:RECORDED_OFFER_COUNT]
-        }
-        for name, ranking in by_name.items()
-    }
-    return RecordEstimates(round(rankings.time_s * 1000), values)
+Point = tuple[int, Mapping[str, float]]
+"""A time in milliseconds, and values per checkout by offer ID."""
 
 
 @dataclass(frozen=True)
 class Chart:
     start_s: float
+    end_s: float
     max_value: float
-    lines: list[tuple[Offer, str]]
-    """Each offer's SVG path in a square of side 100. It breaks where the offer was not among the recorded ones."""
+    lines: list[tuple[str, str]]
+    """Each offer's name, and its SVG path in a square of side 100, which breaks where the offer has no value."""
 
 
-def build_chart(points: Sequence[RecordEstimates], name: str, offers: Sequence[Offer]) -> Chart | None:
-    """Chart the offers that lead ranking `name` at the last of `points`. Return None without an earlier point."""
-    series = [(point.time_ms, point.values.get(name, {})) for point in points]
-    series = list(itertools.dropwhile(lambda item: not item[1], series))
-    if not series or not series[-1][1] or series[0][0] >= series[-1][0]:
+def chart_leaders(source: ReportSource, rankings: Rankings, scope: int) -> Chart | None:
+    """Chart the selected periods, or for the present, the campaign so far."""
+    table, results, scope_name = rankings.table, source.results, list(rankings.table.store_counts)[scope]
+    start_s, leaders = source.catalogue.campaign_start_s, rankings.sort_offers(scope)[:CHARTED_OFFER_COUNT].tolist()
+    periods = rankings.periods or [each for each in results.periods if each.campaign_start_s == start_s]
+    periods = [each for each in periods if each.estimates and each.estimates.offers]
+    step = -(-len(periods) // MAX_POINT_COUNT) or 1
+    points: list[Point] = []
+    for period in periods[::-step][::-1]:
+        migrated = [
+            (time_ms, values.get(scope_name, {}))
+            for time_ms, values in results.migrated_points
+            if period.start_ms <= time_ms <= period.end_ms
+        ]
+        values = _list_values(period, scope_name) if not migrated else {}
+        points += migrated or [(period.start_ms, values), (period.end_ms, values)]
+    if not rankings.periods:
+        present = rankings.compute_values(scope)
+        points.append((source.time_ms, {table.offer_ids[index]: float(present[index]) for index in leaders}))
+    return build_chart(points, {table.offer_ids[index]: table.offer_names[index] for index in leaders})
+
+
+def build_chart(points: Sequence[Point], offer_names: Mapping[str, str]) -> Chart | None:
+    """Return None unless the offers have values at two times."""
+    points = list(itertools.dropwhile(lambda point: not point[1].keys() & offer_names.keys(), points))
+    if not points or points[0][0] >= points[-1][0]:
         return None
-    (start_ms, _), (end_ms, latest) = series[0], series[-1]
-    numbers, offers_by_number = list(latest)[:CHARTED_OFFER_COUNT], {offer.number: offer for offer in offers}
-    max_value = AXIS_MARGIN * max(values.get(number, 0) for _, values in series for number in numbers)
+    start_ms, end_ms = points[0][0], points[-1][0]
+    max_value = AXIS_MARGIN * max(values.get(offer_id, 0) for _, values in points for offer_id in offer_names) or 1.0
     lines = []
-    for number in numbers:
+    for offer_id, name in offer_names.items():
         path, is_connected = "", False
-        for time_ms, values in series:
-            if number in values:
-                x, y = 100 * (time_ms - start_ms) / (end_ms - start_ms), 100 * (1 - values[number] / max_value)
+        for time_ms, values in points:
+            if offer_id in values:
+                x, y = 100 * (time_ms - start_ms) / (end_ms - start_ms), 100 * (1 - values[offer_id] / max_value)
                 path += f"L{x:.1f} {y:.1f}" if is_connected else f"M{x:.1f} {y:.1f}h0"
-            is_connected = number in values
-        lines.append((offers_by_number[number], path))
-    return Chart(start_ms / 1000, max_value, lines)
+            is_connected = offer_id in values
+        lines.append((name or offer_id, path))
+    return Chart(start_ms / 1000, end_ms / 1000, max_value, lines)
+
+
+def _list_values(period: Period, scope_name: str) -> dict[str, float]:
+    assert period.estimates is not None
+    table = decode_table(period.estimates, scope_name != CHAIN)
+    if scope_name not in table.store_counts:
+        return {}
+    rankings, scope = Rankings(table, table.has_evidence, ()), list(table.store_counts).index(scope_name)
+    values = rankings.compute_values(scope)
+    return {table.offer_ids[index]: float(values[index]) for index in np.flatnonzero(rankings.find_estimated(scope))}

@@ -49,9 +49,19 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
         Operation(
             "GET",
             schema.ESTIMATES_PATH,
-            "Rank the offers in each segment",
+            "Rank the offers of the present, of a campaign or of some days",
             {JSON_TYPE: list[schema.OfferEstimate], CSV_TYPE: str},
-            query=schema.EstimatesQuery,
+            query=schema.ResultsQuery,
+        ),
+    ),
+    (
+        Route(handlers.get_gains),
+        Operation(
+            "GET",
+            schema.GAINS_PATH,
+            "List the campaigns with their estimated gains",
+            {JSON_TYPE: list[schema.GainEstimate], CSV_TYPE: str},
+            query=schema.ResultsQuery,
         ),
     ),
     (
@@ -104,6 +114,7 @@ _BROWSER_HANDLERS = {
     schema.DASHBOARD_STORES_PATH: dashboard.get_stores,
     schema.DASHBOARD_STORES_EXPORT_PATH: dashboard.serve_viewers(handlers.get_stores),
     schema.DASHBOARD_ESTIMATES_EXPORT_PATH: dashboard.serve_viewers(handlers.get_estimates),
+    schema.DASHBOARD_GAINS_EXPORT_PATH: dashboard.serve_viewers(handlers.get_gains),
 }
 
 ROUTES: Routes[Coordinator] = {

@@ -7,12 +7,14 @@ from msgspec import Meta
 
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
 from fedbandit.coordinator.state.accounts import Budget
+from fedbandit.protocol.limits import Count, Seconds
 
 STATUS_PATH = "/admin/v2/status"
 OFFERS_PATH = "/admin/v2/offers"
 STORES_PATH = "/admin/v2/stores"
 TOTALS_PATH = "/admin/v2/totals"
 ESTIMATES_PATH = "/admin/v2/estimates"
+GAINS_PATH = "/admin/v2/gains"
 CHANGES_PATH = "/admin/v2/changes"
 POSITION_PATH = "/admin/v2/position"
 BACKUP_PATH = "/admin/v2/backup"
@@ -20,6 +22,7 @@ DASHBOARD_PATH = "/dashboard"
 DASHBOARD_STORES_PATH = "/dashboard/stores"
 DASHBOARD_STORES_EXPORT_PATH = "/dashboard/export/stores"
 DASHBOARD_ESTIMATES_EXPORT_PATH = "/dashboard/export/estimates"
+DASHBOARD_GAINS_EXPORT_PATH = "/dashboard/export/gains"
 METRICS_PATH = "/metrics"
 OPENAPI_PATH = "/openapi.json"
 
@@ -173,6 +176,31 @@ class OfferEstimate(Body, frozen=True):
     increment_count: int
     decision_count: int
     best_probability: float | None
+    start_s: float | None = None
+    end_s: float | None = None
+    """The first and the last served time that a recorded rate covers. Null for a rate of the last model."""
+    ignores_exclusions: bool = False
+    """Whether a store was excluded or included after the rate became final, or after its rows were evicted."""
+
+
+class GainEstimate(Body, frozen=True):
+    """The value per checkout of each segment's leading offer over that of a random one, minus 1, with its 95% interval.
+
+    It is the mean over the times at which half of the served offers had evidence, and null if there was none.
+    """
+
+    campaign: int
+    segment: str
+    start_s: float
+    end_s: float
+    store_count: int
+    leading_value: float | None
+    uniform_value: float | None
+    gain: float | None
+    gain_lower: float | None
+    gain_upper: float | None
+    is_final: bool
+    """Whether late evidence can no longer change it."""
 
 
 class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -198,11 +226,26 @@ class StoresQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     condition: Condition | None = None
 
 
-class EstimatesQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ResultsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`start_s` and `end_s` select the recorded UTC days that overlap them."""
+
     format: Literal["json", "csv"] = "json"
     segment: str | None = None
-    """Empty for the whole chain. By default, every segment that has stores."""
+    """Empty for the whole chain. By default, every segment."""
+    campaign: Count | None = None
+    start_s: Seconds | None = None
+    end_s: Seconds | None = None
+    daily: bool = False
+    """Whether each day has its own records."""
+
+    @property
+    def selects_periods(self) -> bool:
+        return self.daily or (self.campaign, self.start_s, self.end_s) != (None, None, None)
 
 
 class DashboardQuery(msgspec.Struct, frozen=True):
     segment: str = ""
+    campaign: Count | None = None
+    first_day: str = ""
+    last_day: str = ""
+    """UTC dates, such as 2027-03-01."""

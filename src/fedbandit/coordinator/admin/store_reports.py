@@ -125,8 +125,7 @@ def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition
 async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) -> ChainStatus:
     state = _capture_state(state)
     time_s, (estimator_state, estimator_error) = state.time_ms / 1000, _describe_estimator(state, clock_scale)
-    numbers = [offer.number for offer in state.catalogue.limit_to_campaign().offers if offer.is_active(time_s)]
-    summaries = filter(None, map(state.offer_summaries.get, numbers))
+    active_ids = {offer.offer_id for offer in state.catalogue.limit_to_campaign().offers if offer.is_active(time_s)}
     return ChainStatus(
         epoch=state.version.epoch,
         position=state.version.position,
@@ -136,7 +135,7 @@ async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) 
         pending_age_s=next((time_s - item.received_ms / 1000 for item in state.aggregation.pending.values()), 0.0),
         out_of_range_cohort_count=state.aggregation.out_of_range_cohort_count,
         offer_count=len(state.catalogue.offers),
-        active_offer_count=len(numbers),
+        active_offer_count=len(active_ids),
         segment_count=len(state.list_populated_segments()),
         catalogue_revision=state.catalogue_revision,
         change_count=state.change_count,
@@ -144,7 +143,7 @@ async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) 
         holdout_offer_ids=state.holdout_offer_ids,
         estimator_state=estimator_state,
         estimator_error=estimator_error,
-        estimated_offer_count=sum(summary.evidence_time_ms is not None for summary in summaries),
+        estimated_offer_count=len(active_ids.intersection(state.results.estimated_offer_ids)),
         uncounted_resend_count=state.aggregation.uncounted_resend_count,
         default_budget=get_default_budget(state),
         stores=await _summarize_stores(state),

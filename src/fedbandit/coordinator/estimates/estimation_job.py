@@ -8,8 +8,9 @@ import msgspec
 import numpy as np
 
 from fedbandit.coordinator.estimates.evidence_copy import EvidenceSender, EvidenceUpdate
+from fedbandit.coordinator.results.inputs import InputBuilder, ResultsInput
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.coordinator.state.commands import EstimationBasis, OfferBasis, PublishEstimates
+from fedbandit.coordinator.state.commands import EstimationBasis, PublishEstimates
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 
@@ -46,9 +47,7 @@ class EstimationJob(msgspec.Struct, frozen=True):
     """The stores that no earlier job named, in the order of their indexes."""
     connected_spans_s: bytes
     """`ChainDescription.connected_spans_s` as float64, or empty before the first contact."""
-    eviction_count: int
-    summary_bases: dict[int, OfferBasis]
-    """By offer number, of the logged summaries."""
+    results: ResultsInput
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]]
     previous_basis: EstimationBasis
     """Of the last logged run."""
@@ -66,6 +65,7 @@ class JobBuilder:
     def __init__(self, has_aggregator: bool) -> None:
         self._has_aggregator = has_aggregator
         self._evidence_sender = EvidenceSender()
+        self._input_builder = InputBuilder()
         self._change_count, self._sent_store_count = -1, 0
         self._store_counts: Counter[str] = Counter()
         self._count_inputs: object = None
@@ -93,8 +93,7 @@ class JobBuilder:
             self._evidence_sender.build_update(state),
             new_store_ids,
             self._connected_spans_s,
-            state.eviction_count,
-            {number: summary.basis for number, summary in state.offer_summaries.items()},
+            self._input_builder.build_input(state),
             state.past_segment_limits,
             state.estimation_basis,
             state.publication_bucket_full_s,
@@ -120,9 +119,13 @@ def _get_connected_span_ms(account: Account, contact: Contact | None) -> tuple[f
 
 def _sample_budgets(state: CoordinatorState) -> BudgetSample:
     step = len(state.accounts) // BUDGET_SAMPLE_SIZE + 1
-    accounts = sorted(itertools.islice(state.accounts.values(), 0, None, step), key=lambda item: item.period_limit)
+
+    def get_limit(account: Account) -> int:
+        return min(account.period_limit, (state.get_own_budget(account.store_id) or account).period_limit)
+
+    accounts = sorted(itertools.islice(state.accounts.values(), 0, None, step), key=get_limit)
     median = accounts[len(accounts) // 2]
     period_end_s = (
         state.get_period_end_ms(median.renewal_ms, median.period_origin_ms) / 1000 if median.renewal_ms else None
     )
-    return BudgetSample(median.period_limit, period_end_s)
+    return BudgetSample(get_limit(median), period_end_s)

@@ -1,6 +1,5 @@
 """The leader's estimator process: the only part of a replica that computes in floating point."""
 
-import os
 import socket
 import time
 from dataclasses import replace
@@ -8,27 +7,22 @@ from dataclasses import replace
 import numpy as np
 
 from fedbandit.coordinator.estimates.estimation_job import EstimationJob, EstimationResult
-from fedbandit.coordinator.estimates.evidence_copy import EvidenceCopy
-from fedbandit.coordinator.estimates.offer_summaries import describe_rows, encode_summaries, is_outdated
+from fedbandit.coordinator.estimates.evidence_copy import EvidenceCopy, convert_rows
 from fedbandit.coordinator.estimates.publication_policy import PublicationPolicy
+from fedbandit.coordinator.results.recorder import ResultRecorder
 from fedbandit.coordinator.state.commands import (
     EstimationBasis,
-    OfferBasis,
-    OfferSummary,
     PublishEstimates,
     SegmentEstimates,
 )
-from fedbandit.coordinator.state.evidence import EVIDENCE_COLUMNS, view_rows
 from fedbandit.learning.estimation.evidence import (
-    EVIDENCE_DTYPE,
     ChainDescription,
-    EvidenceTable,
-    create_evidence_table,
 )
 from fedbandit.learning.estimation.fit import Fit
-from fedbandit.learning.estimator import Estimate, estimate_models, summarize_ended_offers, summarize_estimate
-from fedbandit.learning.view.demand import MAX_WAIT_S, compute_store_key
+from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.learning.view.demand import compute_store_key
 from fedbandit.learning.view.model import decode_model, encode_model
+from fedbandit.protocol.host_tuning import lower_priority
 from fedbandit.server.channel import Channel
 
 NICENESS = 10
@@ -41,15 +35,13 @@ class JobRunner:
         self._fit: Fit | None = None
         self._store_keys = np.zeros(0, np.uint64)
         self._publication = PublicationPolicy()
+        self._recorder = ResultRecorder()
         self._expected_revision = self._change_count = -1
         self._expected_basis = EstimationBasis()
 
     def run_job(self, job: EstimationJob) -> EstimationResult:
         start_s = time.process_time()
         rows = self._evidence.apply_update(job.evidence)
-        columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name in (EVIDENCE_DTYPE.names or ())}
-        # An increment of release 0.1.0 has no slot and no wait. It was sealed after its outcome windows had closed.
-        columns["wait_s"] = np.where((rows["slot_id"] == 0) & (rows["store_index"] >= 0), MAX_WAIT_S, rows["wait_s"])
         if (names := [segment.name for segment in job.segments]) != self._segment_names:
             self._segment_names, self._fit = names, None
         has_changed_rows = job.basis.change_count != self._change_count or job.evidence.offset == 0
@@ -73,7 +65,7 @@ class JobRunner:
         # A deposed leader's model can have taken the expected revision.
         if (job.previous_revision, job.previous_basis) != (self._expected_revision, self._expected_basis):
             self._publication.resume_from_log(job.previous_basis.change_count, job.publication_bucket_full_s)
-        segments, table = None, create_evidence_table(time_s=rows["time_ms"] / 1000, **columns)
+        segments, table = None, convert_rows(rows)
         if estimate := estimate_models(table, chain, self._fit):
             self._fit = estimate.fit
             if self._publication.accept_models(estimate.models, job.basis.change_count):
@@ -83,41 +75,17 @@ class JobRunner:
         for segment in segments or ():
             decode_model(segment.estimates)  # A model that stores would reject fails the job, and the last one stays.
         self._expected_revision, self._expected_basis = job.previous_revision + (segments is not None), job.basis
-        is_withheld = estimate and segments is None
-        summaries = {} if is_withheld else _summarize_offers(job, self._evidence, table, chain, estimate)
+        latest = summarize_estimate(estimate, chain) if estimate and segments else None
+        results = self._recorder.build_update(job.results, self._evidence.get_stored_rows(job.evidence), chain, latest)
         command = PublishEstimates(
-            job.previous_revision, job.basis, segments, summaries, self._publication.bucket_full_s
+            job.previous_revision, job.basis, segments, bucket_full_s=self._publication.bucket_full_s, results=results
         )
         return EstimationResult(command, time.process_time() - start_s)
 
 
-def _summarize_offers(
-    job: EstimationJob, evidence: EvidenceCopy, table: EvidenceTable, chain: ChainDescription, estimate: Estimate | None
-) -> dict[int, OfferSummary]:
-    """Summarize the offers of `estimate`, and the ended or postponed ones whose rows have changed."""
-    segment_indexes = [segment.index for segment in job.segments]
-    bases = describe_rows(
-        table,
-        segment_indexes,
-        view_rows(evidence.evidence)["offer_number"],
-        job.eviction_count,
-        job.evidence.compute_exclusion_checksum(),
-    )
-    summaries = encode_summaries(summarize_estimate(estimate, chain), segment_indexes, bases) if estimate else {}
-    ended = [
-        offer
-        for offer in job.catalogue.offers
-        if offer.number not in summaries
-        and is_outdated(job.summary_bases.get(offer.number, OfferBasis()), bases[offer.number])
-    ]
-    if ended:
-        summaries |= encode_summaries(summarize_ended_offers(table, chain, ended), segment_indexes, bases)
-    return summaries
-
-
 async def run_estimator(connection: socket.socket, settings: None) -> None:
     """Answer each job with its command. An exception closes the channel, and the core starts a new process."""
-    os.nice(NICENESS)
+    lower_priority(NICENESS)
     runner = JobRunner()
     channel: Channel = Channel(EstimationJob, lambda job: channel.send(runner.run_job(job)))
     await channel.connect(connection)

@@ -4,13 +4,17 @@ Invariant: after each update, the copy has the bytes that the state had when the
 """
 
 import zlib
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
-from fedbandit.coordinator.state.evidence import view_rows
+from fedbandit.coordinator.state.evidence import EVIDENCE_COLUMNS, view_rows
+from fedbandit.learning.arrays import BoolArray, IndexArray
+from fedbandit.learning.estimation.evidence import EVIDENCE_DTYPE, EvidenceTable, create_evidence_table
+from fedbandit.learning.view.demand import MAX_WAIT_S
 
 NO_SEGMENT = -1
 
@@ -24,9 +28,20 @@ class EvidenceUpdate(msgspec.Struct, frozen=True):
     active_by_store: bytes = b""
     """An int16 active index for each store. An excluded store has none."""
     active_by_segment: list[int] = []
+    segment_names: list[str] = []
+    """By segment index."""
 
-    def compute_exclusion_checksum(self) -> int:
-        return zlib.crc32(np.flatnonzero(np.frombuffer(self.active_by_store, np.int16) == NO_SEGMENT).tobytes())
+
+class StoredRows(NamedTuple):
+    """The whole table, with each row's segment as it was at the merge. Valid until the copy's next update."""
+
+    rows: NDArray[np.void]
+    is_included: BoolArray
+    present_segments: IndexArray
+    """The index of the present segment of each row's owner, or -1."""
+    segment_names: list[str]
+    exclusion_checksum: int
+    """Of the indexes of all excluded stores."""
 
 
 class EvidenceSender:
@@ -47,7 +62,11 @@ class EvidenceSender:
         self._rewrite_count, self._sent_bytes = rewrite_count, len(state.evidence)
         active_by_segment = [active.get(name, NO_SEGMENT) for name in state.segments]
         return EvidenceUpdate(
-            offset, bytes(memoryview(state.evidence)[offset:]), self._active_by_store, active_by_segment
+            offset,
+            bytes(memoryview(state.evidence)[offset:]),
+            self._active_by_store,
+            active_by_segment,
+            list(state.segments),
         )
 
 
@@ -70,3 +89,20 @@ class EvidenceCopy:
         kept: NDArray[np.void] = rows[active != NO_SEGMENT]
         kept["segment_index"] = active[active != NO_SEGMENT]
         return kept
+
+    def get_stored_rows(self, update: EvidenceUpdate) -> StoredRows:
+        """`update` is the last one applied."""
+        rows, by_store = view_rows(self.evidence), np.frombuffer(update.active_by_store, np.int16)
+        by_owner = np.append(by_store, NO_SEGMENT)[np.minimum(rows["owner_index"], len(by_store))]
+        segment_indexes = np.append(np.flatnonzero(np.array(update.active_by_segment) != NO_SEGMENT), -1)
+        is_included = (rows["store_index"] < 0) | (by_owner != NO_SEGMENT)
+        checksum = zlib.crc32(np.flatnonzero(by_store == NO_SEGMENT).tobytes())
+        return StoredRows(rows, is_included, segment_indexes[by_owner], update.segment_names, checksum)
+
+
+def convert_rows(rows: NDArray[np.void]) -> EvidenceTable:
+    """Return stored rows as the estimator's input."""
+    columns = {name: rows[name] for name in EVIDENCE_COLUMNS if name in (EVIDENCE_DTYPE.names or ())}
+    # An increment of release 0.1.0 has no slot and no wait. It was sealed after its outcome windows had closed.
+    columns["wait_s"] = np.where((rows["slot_id"] == 0) & (rows["store_index"] >= 0), MAX_WAIT_S, rows["wait_s"])
+    return create_evidence_table(time_s=rows["time_ms"] / 1000, **columns)

@@ -13,6 +13,7 @@ from fedbandit.coordinator.estimates.estimation_job import EstimationResult, Job
 from fedbandit.coordinator.state.commands import ReportEstimatorFailure
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
+from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.server.channel import Channel
@@ -22,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 ESTIMATOR_NAME = "fedbandit.coordinator.estimates.estimator_process:run_estimator"
 ACTIVE_INTERVAL_MS = 1_000
+BACKLOG_INTERVAL_MS = 5_000
 IDLE_INTERVAL_MS = 60_000
 IDLE_INTERVAL_PER_DISTANCE = 0.1
 POLL_INTERVAL_S = 0.05
@@ -36,14 +38,14 @@ TRANSFER_INTERVAL_S = 600.0
 
 
 def is_estimator_needed(state: CoordinatorState) -> bool:
-    return bool(state.accounts and state.catalogue.offers)
+    return bool(state.accounts and (state.catalogue.offers or any(period.runs for period in state.results.periods)))
 
 
 def is_estimation_due(state: CoordinatorState) -> bool:
     basis = state.estimation_basis
     if state.logged_time.is_provisional or not is_estimator_needed(state):
         return False
-    if state.change_count != basis.change_count or state.estimator_error:
+    if state.change_count != basis.change_count or state.estimator_error or state.results.until_ms is None:
         return True
     elapsed_ms = state.time_ms - basis.time_ms
     if elapsed_ms < ACTIVE_INTERVAL_MS:
@@ -52,11 +54,13 @@ def is_estimation_due(state: CoordinatorState) -> bool:
 
 
 def _get_idle_interval_ms(state: CoordinatorState) -> float:
-    """Demand changes quickly around an offer's start, also without new evidence."""
+    """Demand changes quickly around an offer's start, also without new evidence. Its result is due at its end."""
     catalogue = state.catalogue
-    starts_s = {max(offer.start_s, catalogue.campaign_start_s) for offer in catalogue.offers}
-    distance_ms = min(abs(state.time_ms - 1000 * start_s) for start_s in starts_s)
-    return min(IDLE_INTERVAL_MS, IDLE_INTERVAL_PER_DISTANCE * distance_ms)
+    times_s = {max(offer.start_s, catalogue.campaign_start_s) for offer in catalogue.offers}
+    times_s |= {offer.end_s or 0.0 for offer in catalogue.offers} | {catalogue.campaign_end_s or 0.0}
+    distance_ms = min(abs(state.time_ms - 1000 * time_s) for time_s in times_s)
+    max_interval_ms = BACKLOG_INTERVAL_MS if state.results.has_backlog else IDLE_INTERVAL_MS
+    return min(max_interval_ms, IDLE_INTERVAL_PER_DISTANCE * distance_ms)
 
 
 async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool) -> None:
@@ -129,7 +133,6 @@ async def _run_jobs(
         if get_generation() == generation:
             with contextlib.suppress(LogUnavailableError):
                 await group_commit.commit(result.command)
-        logged_bytes = sum(len(segment.estimates) for segment in result.command.segments or ())
-        logged_bytes += sum(len(summary.cells) for summary in result.command.summaries.values())
+        logged_bytes = len(encode_message(result.command))
         delay_s = max(result.cpu_time_s * (1 / MAX_DUTY_CYCLE - 1), logged_bytes / MAX_LOGGED_BYTES_PER_S)
         await asyncio.sleep(min(delay_s, MAX_JOB_DELAY_S))

@@ -20,6 +20,8 @@ from fedbandit.coordinator.operator_changes.operator_commands import (
 )
 from fedbandit.coordinator.restore.late_settings import combine_settings, is_confirmed_as_new, select_admin_token
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
+from fedbandit.coordinator.results.inputs import get_current_results
+from fedbandit.coordinator.results.periods import copy_recent_results, merge_results
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery
 from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState, Recovery
@@ -67,6 +69,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         store_count=None if state.recovery is None else state.recovery.store_count,
         write_epochs={} if state.recovery is None else _copy_write_epochs(state.recovery),
         contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in contacts.items()},
+        results=copy_recent_results(get_current_results(state)),
         past_segment_limits=state.past_segment_limits.copy(),
         contiguous_counts={} if state.recovery is None else state.recovery.contiguous_counts,
         default_budget=state.default_budget,
@@ -80,6 +83,7 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
         state.aggregation.unrecorded_replay_epoch = state.version.epoch
     state.version = ViewVersion(epoch, 0)
+    state.results = replace(get_current_results(state), inherited_ms=settings.results.until_ms or 0)
     state.recovery = Recovery(
         settings.change_counts,
         settings.admin_token_epoch,
@@ -139,6 +143,7 @@ def merge_settings(
     _merge_stores(state, settings.accounts, settings.contacts)
     state.past_segment_limits = current.past_segment_limits  # `write_plan` has dated the copy's changes as new ones.
     _merge_segment_limits(state, settings)
+    state.results = merge_results(get_current_results(state), settings.results)
 
 
 def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> None:

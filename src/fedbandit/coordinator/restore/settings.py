@@ -6,6 +6,7 @@ from typing import Self
 import msgspec
 
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
+from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.state.accounts import Account, Budget
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.view import ViewVersion
@@ -40,6 +41,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     contacts: dict[str, ContactTimes] = {}
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
     contiguous_counts: dict[int, int] = {}
+    results: Results = Results()
+    """Only the recent periods."""
     default_budget: Budget | None = None
     time_correction_number: int = 0
     created_ms: int | None = None

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
+from fedbandit.coordinator.results.records import Period
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -34,6 +35,8 @@ class _Frame(msgspec.Struct, frozen=True, array_like=True):
     contacts: dict[str, ContactTimes]
     fields: dict[str, msgspec.Raw] | None
     """The other fields of `Settings` that have changed. Only an update's last frame has them."""
+    periods: list[Period | int] = []
+    """With `fields`, those of `Settings.results`. One that an earlier update has is only its `start_ms`."""
 
 
 class _FirstFormat(msgspec.Struct, frozen=True, array_like=True):
@@ -70,12 +73,19 @@ def _encode_frames(settings: Settings, previous: Settings | None, cluster_id: st
     for start in range(0, len(settings.accounts), STORES_PER_FRAME):
         accounts = settings.accounts[start : start + STORES_PER_FRAME]
         yield encode_frame(_Frame(cluster_id, accounts, dict(itertools.islice(contacts, STORES_PER_FRAME)), None))
+    previous_fields = {} if previous is None else _list_small_fields(previous)
     fields = {
         name: msgspec.Raw(encode_message(value))
-        for name, value in asdict(settings.omit_stores()).items()
-        if previous is None or value != getattr(previous.omit_stores(), name)
+        for name, value in _list_small_fields(settings).items()
+        if previous is None or value != previous_fields[name]
     }
-    yield encode_frame(_Frame(cluster_id, [], {}, fields))
+    known = {} if previous is None else {each.start_ms: each for each in previous.results.periods}
+    periods = [each.start_ms if known.get(each.start_ms) == each else each for each in settings.results.periods]
+    yield encode_frame(_Frame(cluster_id, [], {}, fields, periods))
+
+
+def _list_small_fields(settings: Settings) -> dict[str, object]:
+    return asdict(replace(settings.omit_stores(), results=replace(settings.results, periods=())))
 
 
 def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
@@ -102,6 +112,9 @@ def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
     accounts = {account.store_id: account for frame in frames for account in frame.accounts}
     contacts = {store_id: contact for frame in frames for store_id, contact in frame.contacts.items()}
     settings = decode_message(encode_message(fields), Settings)
+    known = {each.start_ms: each for frame in frames for each in frame.periods if isinstance(each, Period)}
+    periods = tuple(each if isinstance(each, Period) else known[each] for each in frames[-1].periods)
+    settings = replace(settings, results=replace(settings.results, periods=periods))
     settings = replace(
         settings, accounts=list(accounts.values()), contacted_store_ids=list(contacts), contacts=contacts
     )

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.restore.epochs import capture_settings, get_store_settings, merge_store
 from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 
@@ -27,6 +28,8 @@ def plan_report(
     state: CoordinatorState, replica_name: str, replica_count: int, settings: Settings
 ) -> Iterator[ReportLedgers | ReportSettings | None]:
     """Yield after each short step, with None if it needs no command. Repeat it while `needs_report` is true."""
+    if (settings.results.until_ms or 0) <= state.results.inherited_ms:  # `merge_results` would ignore them.
+        settings = replace(settings, results=Results())
     report = ReportSettings(replica_name, replica_count, settings.omit_stores(), True, state.change_position)
     if state.recovery is None or settings.version.epoch > state.version.epoch:
         yield report  # It begins a higher epoch.

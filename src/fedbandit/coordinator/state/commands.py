@@ -10,6 +10,8 @@ import msgspec
 
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
+from fedbandit.coordinator.results.records import ResultsUpdate
+from fedbandit.coordinator.results.released import OfferSummary, RecordEstimates
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.own_budget import OwnBudget
@@ -125,40 +127,17 @@ class PublishEstimates(LoggedCommand, frozen=True, tag=9):
     basis: "EstimationBasis"
     segments: tuple[SegmentEstimates, ...] | None
     """None keeps the published estimates."""
-    summaries: "dict[int, OfferSummary]" = {}
-    """By offer number. The other offers keep theirs."""
+    summaries: dict[int, OfferSummary] = {}
+    """Before log format 5, by offer number."""
     bucket_full_s: float = 0.0
     """That of `PublicationPolicy`, after `segments`."""
+    results: ResultsUpdate | None = None
 
 
 class ReportEstimatorFailure(LoggedCommand, frozen=True, tag=20):
     """Holds until the next `PublishEstimates`."""
 
     message: str
-
-
-class OfferBasis(LoggedCommand, frozen=True):
-    """The rows of one offer that the estimator read."""
-
-    row_count: int = 0
-    segment_checksum: int = 0
-    """Of the segments that have stores, and of each row's store and segment. 0 without rows."""
-    eviction_count: int = 0
-    excluded_row_count: int = 0
-    """The offer's other rows in the table."""
-    exclusion_checksum: int = 0
-    """Of the indexes of all excluded stores."""
-
-
-class OfferSummary(LoggedCommand, frozen=True):
-    """What the reports show about one offer."""
-
-    evidence_time_ms: int | None = None
-    """Of its newest trusted row. None if its rates are only the prior."""
-    cells: bytes = b""
-    """`offer_summaries.CELL_DTYPE` for each segment."""
-    basis: OfferBasis = OfferBasis()
-    delay_log_sd: float = 0.0
 
 
 class EstimationBasis(LoggedCommand, frozen=True):
@@ -179,14 +158,6 @@ class PublishReleasedEstimates(LoggedCommand, frozen=True, tag=4):
     def migrate_command(self) -> PublishEstimates:
         segments = (SegmentEstimates(name, extract_released_model(data), rule) for name, data, _, rule in self.segments)
         return PublishEstimates(self.previous_revision, self.basis, tuple(segments))
-
-
-class RecordEstimates(LoggedCommand, frozen=True, tag=10):
-    """A point of the dashboard's history."""
-
-    time_ms: int
-    values: dict[str, dict[int, float]]
-    """For each segment, and for the chain under "", the leading offers' values per checkout by offer number."""
 
 
 class ApplyChange(LoggedCommand, frozen=True, tag=5):

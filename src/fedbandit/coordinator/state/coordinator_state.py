@@ -9,11 +9,12 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from fedbandit.coordinator.estimates.estimate_history import EstimateHistory
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
+from fedbandit.coordinator.results.records import Results
+from fedbandit.coordinator.results.released import EstimateHistory, OfferSummary
 from fedbandit.coordinator.state import evidence
 from fedbandit.coordinator.state.accounts import Account, Budget
-from fedbandit.coordinator.state.commands import EstimationBasis, Merge, OfferSummary, ReportRollback
+from fedbandit.coordinator.state.commands import EstimationBasis, Merge, ReportRollback
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
@@ -51,6 +52,7 @@ class Segment:
     fingerprint: int = 0
     store_count: int = 0
     """A segment without stores keeps only its totals."""
+    revoked_count: int = 0
 
     @property
     def checksum(self) -> Checksum:
@@ -227,8 +229,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """By replica name, the `change_position` that its copy of the settings has reached."""
     estimates_revision: int = 0
     estimation_basis: EstimationBasis = EstimationBasis()
+    results: Results = Results()
     offer_summaries: dict[int, OfferSummary] = {}
-    """By offer number."""
+    """By offer number. It and `history` come from log formats 3 and 4, and are empty once `results` includes them."""
     estimator_error: str = ""
     publication_bucket_full_s: float = 0.0
     history: EstimateHistory = EstimateHistory()

@@ -6,6 +6,7 @@ from fedbandit.coordinator.operator_changes.change_api import check_new_change, 
 from fedbandit.coordinator.operator_changes.changes import Enrolment, SetCampaign, UpsertOffers, UpsertStores
 from fedbandit.coordinator.operator_changes.operator_commands import apply_change
 from fedbandit.coordinator.restore.epochs import begin_epoch
+from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Recovery
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.state.machine import CoordinatorMachine
@@ -32,6 +33,7 @@ def create_state(
         admin_token_hash=admin_token_hash,
         logged_time=LoggedTime(to_milliseconds(time_s)),
         keeps_store_history=True,
+        results=Results(until_ms=to_milliseconds(time_s)),
         log_format_version=FORMAT_VERSION,
     )
     apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s, catalogue.limits_offers))

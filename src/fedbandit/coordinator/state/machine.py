@@ -13,6 +13,9 @@ from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
 from fedbandit.coordinator.operator_changes.changes import SetCampaign
 from fedbandit.coordinator.operator_changes.operator_commands import apply_operator_command, plan_change, write_plan
 from fedbandit.coordinator.restore.epochs import apply_ledger_report, apply_settings_report, mark_released_restore
+from fedbandit.coordinator.results.inputs import apply_results_update
+from fedbandit.coordinator.results.periods import rewind_results
+from fedbandit.coordinator.results.released import RecordEstimates
 from fedbandit.coordinator.state import snapshots
 from fedbandit.coordinator.state.commands import (
     ApplyChange,
@@ -20,7 +23,6 @@ from fedbandit.coordinator.state.commands import (
     Merge,
     PublishEstimates,
     PublishReleasedEstimates,
-    RecordEstimates,
     ReportEstimatorFailure,
     ReportLedgers,
     ReportMirroredChange,
@@ -99,7 +101,7 @@ def _correct_creation_time(state: CoordinatorState) -> None:
         write_plan(state, plan_change(state, change, keeps_period_start=True))
     for store_id, account in state.accounts.items():
         state.accounts[store_id] = replace(account, enrolment_ms=state.time_ms)
-    state.created_ms = state.time_ms
+    state.created_ms, state.results = state.time_ms, rewind_results(state.results, state.time_ms)
 
 
 def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
@@ -142,6 +144,8 @@ def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None
         return
     state.estimation_basis = command.basis
     state.offer_summaries = state.offer_summaries | command.summaries
+    if command.results is not None:
+        apply_results_update(state, command.results)
     if command.segments is None:
         return
     for segment in state.segments.values():

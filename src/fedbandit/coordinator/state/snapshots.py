@@ -94,6 +94,7 @@ def restore_state(parts: Sequence[memoryview]) -> CoordinatorState:
         for account, contact in zip(stores.accounts, stores.contacts, strict=True):
             state.accounts[account.store_id] = account
             state.segments[account.segment].store_count += 1
+            state.segments[account.segment].revoked_count += account.token_hash is None
             if contact is not None:
                 state.contacts[account.store_id] = contact
     return state

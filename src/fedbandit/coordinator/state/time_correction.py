@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.coordinator.restore.resend_times import correct_resend_times
+from fedbandit.coordinator.results.periods import rewind_results
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.evidence import view_rows
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
@@ -79,6 +80,7 @@ def _move_times_back(state: CoordinatorState, step_ms: int) -> None:
     times_ms = view_rows(state.evidence)["time_ms"]
     np.copyto(times_ms, np.maximum(0, times_ms - step_ms), where=times_ms > now_ms)
     state.time_correction_count += 1
+    state.results = rewind_results(state.results, now_ms)
     state.estimation_basis = replace(state.estimation_basis, time_ms=move_time(state.estimation_basis.time_ms))
     state.publication_bucket_full_s = 0.0
     state.estimates_revision += bool(state.estimates_revision)  # Estimates that are being computed do not apply.

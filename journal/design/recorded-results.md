@@ -1,0 +1,43 @@
+# Recorded results
+
+## Problem
+
+Reports computed the past from today's catalogue, stores and rows. Independent testers (models) found five results of
+that (K302 to K305, K240): the offer that ended last was the winner, a paused offer doubled the gain, the next campaign
+hid the last one, one new segment moved ended offers from 25% to 14%, and an exclusion after an eviction was ignored
+silently. Eight earlier fixes had each added a case to `is_outdated`.
+
+## Design
+
+- **Terms.** Before every change, the state machine appends what was served since the last one: runs of offer, value,
+  segments and pause, with the store counts. A period is one UTC day of one campaign with one set of segments.
+- **Rates.** The estimator process fits one period at a time, from rows up to its end, and logs one table: each offer's
+  mean over its own served time, by segment and chain-wide, and the gain at each instant's set of offers.
+- **Late evidence.** Each offer's rates have a basis: counts of the rows dated up to its last served time, and the last
+  seal among them. Only growth, or an exclusion that hits its rows, causes a new fit. An eviction can only lower them.
+  If rows have been both evicted and added, the narrower interval wins.
+- **Reports** are time-weighted means of periods, and read nothing else. Only the present uses the catalogue.
+- **Restores.** The copy of the settings carries the newest periods. A period names offers by ID, because numbers last
+  only for an epoch.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Source of a day's rates | A fit of that day | Saving the live model at midnight costs nothing, but a coupon with a 7-day window would keep its censored rate for ever. One smoothed fit for all days is K305 again |
+| Period boundaries | Days, with runs inside | A period for each change of terms needs no runs, but 600 offers that end at different minutes would make 600 fits a day |
+| Sign of late evidence | Counts and a seal time that only grow | A checksum of the rows also changes with an eviction, and would replace good rates by poorer ones. Making a period final at its first eviction would ignore every late redemption in a chain whose table is always full |
+| A campaign's winner | Value per checkout while served; no rank if paused for longer than served | Value per checkout of the whole campaign fixes K303, but lets a poor offer win by running longest, which is K302 |
+| A store's move | Rows stay in the segment of their merge | Following the store, as the live model does, rewrites a finished campaign |
+| Age limit | Counted in recorded days | By the clock, one wrong date would erase a year |
+
+## What failed
+
+- The first rule for making a period final waited until the estimator had no backlog. A large chain with long windows
+  always has one, so nothing would have become final, and no retired offer could have left. A backlog now adds 30 days.
+- Two old tests required ended offers to follow moves between segments, and two to get rates in a new segment. They
+  stated the bug, and now state the opposite.
+
+## Measurements
+
+MEASUREMENTS

@@ -1,0 +1,130 @@
+"""The result of several periods: the mean of their records, weighted by served time. It reads nothing else."""
+
+import functools
+from collections.abc import Collection, Iterable, Sequence
+
+import numpy as np
+
+from fedbandit.coordinator.results import tables
+from fedbandit.coordinator.results.basis import BASIS_DTYPE
+from fedbandit.coordinator.results.evaluation import divide_rate_sums, weigh_rates
+from fedbandit.coordinator.results.records import Estimates, Period
+from fedbandit.coordinator.results.tables import CHAIN, HAS_EVIDENCE, LOG_SD, RATE, SERVED_SHARE, Table
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.protocol.errors import InputError
+
+MAX_CELL_COUNT = 1_000_000
+PRIOR_WEIGHT = 1e-12
+"""Of a period in which an offer had no evidence. It matters only if the offer has no other."""
+
+
+class ReportSizeError(InputError):
+    pass
+
+
+def check_report_size(cell_count: int) -> None:
+    if cell_count > MAX_CELL_COUNT:
+        raise ReportSizeError(
+            f"the report would have {cell_count:,} rows, and the limit is {MAX_CELL_COUNT:,}; "
+            "select one segment, the whole chain or fewer days"
+        )
+
+
+def sum_gains(periods: Iterable[Period]) -> tuple[dict[str, int], dict[str, FloatArray]]:
+    """Return by scope the last store count, and `GAIN_FIELDS`."""
+    store_counts, sums = {CHAIN: 0}, {CHAIN: np.zeros(len(tables.GAIN_FIELDS))}
+    for period in periods:
+        if period.estimates is not None:
+            counts, gains = tables.decode_gains(period.estimates)
+            store_counts |= counts
+            sums |= {name: sums.get(name, 0.0) + row for name, row in zip(counts, gains, strict=True)}
+    return dict(sorted(store_counts.items())), sums
+
+
+def combine_periods(
+    periods: Sequence[Period], segment: str | None, exclusion_checksum: int, offer_ids: Collection[str] | None = None
+) -> Table:
+    """Return the scopes `CHAIN` and `segment`, or all for None. `offer_ids` limits the offers.
+
+    The errors of different periods are added as if they were fully correlated, because their fits share rows.
+    Raises `ReportSizeError`.
+    """
+    store_counts, gains = sum_gains(periods)
+    store_counts = {name: count for name, count in store_counts.items() if segment is None or name in (CHAIN, segment)}
+    records = tuple((each.estimates, each.basis) for each in periods if each.estimates and each.estimates.offers)
+    ids = None if offer_ids is None else frozenset(offer_ids)
+    table = _combine_records(records, tuple(store_counts), exclusion_checksum, ids)
+    scope_gains = np.array([gains[name] for name in store_counts])
+    return Table(table.offer_ids, table.offer_names, table.offers, store_counts, table.cells, scope_gains)
+
+
+@functools.lru_cache(2)
+def _combine_records(
+    records: tuple[tuple[Estimates, bytes], ...],
+    scope_names: tuple[str, ...],
+    exclusion_checksum: int,
+    offer_ids: frozenset[str] | None,
+) -> Table:
+    """An open dashboard repeats its request every few seconds. The result is shared, and has no counts or gains."""
+    names: dict[str, str] = {}
+    selected = []
+    for estimates, basis in records:
+        table = tables.decode_table(estimates, includes_segments=False)
+        pairs = zip(table.offer_ids, table.offer_names, strict=True)
+        if found := {key: name for key, name in pairs if offer_ids is None or key in offer_ids}:
+            names |= found
+            selected.append((estimates, basis))
+    check_report_size(len(names) * len(scope_names))
+    sums = _Sums(list(names), scope_names)
+    for estimates, basis in selected:
+        rows = np.frombuffer(basis, BASIS_DTYPE)
+        ignores_exclusions = (rows["stored_count"] > 0) & (rows["exclusion_checksum"] != exclusion_checksum)
+        sums.add_table(tables.decode_table(estimates, len(scope_names) > 1), ignores_exclusions)
+    return sums.build_table(list(names.values()))
+
+
+class _Sums:
+    def __init__(self, offer_ids: list[str], scope_names: Sequence[str]) -> None:
+        self._offer_indexes = {offer_id: index for index, offer_id in enumerate(offer_ids)}
+        self._scope_indexes = {name: index for index, name in enumerate(scope_names)}
+        self._offers = np.zeros(len(offer_ids), tables.OFFER_DTYPE)
+        self._offers["first_served_s"] = np.inf
+        self._offers["last_served_s"] = self._offers["evidence_time_s"] = -np.inf
+        self._offer_weights = np.zeros(len(offer_ids))
+        self._cells = np.zeros((len(tables.CELL_FIELDS), len(scope_names), len(offer_ids)))
+        self._rate_weights, self._share_weights = np.zeros((2, len(scope_names), len(offer_ids)))
+
+    def add_table(self, table: Table, ignores_exclusions: np.ndarray) -> None:
+        source_offers, offers = tables.match_keys(table.offer_ids, self._offer_indexes)
+        source_scopes, scopes = tables.match_keys(table.store_counts, self._scope_indexes)
+        source, sums = table.offers[source_offers], self._offers
+        weights = source["served_s"] + PRIOR_WEIGHT * source["paused_s"]
+        self._offer_weights[offers] += weights
+        for name in ("value", "delay_log_sd"):
+            sums[name][offers] += weights * source[name]
+        for name in ("served_s", "paused_s"):
+            sums[name][offers] += source[name]
+        for name in ("last_served_s", "evidence_time_s"):
+            sums[name][offers] = np.maximum(sums[name][offers], source[name])
+        sums["first_served_s"][offers] = np.minimum(sums["first_served_s"][offers], source["first_served_s"])
+        sums["outcome_window_s"][offers] = source["outcome_window_s"]
+        sums["ignores_exclusions"][offers[ignores_exclusions[source_offers]]] = 1.0
+
+        cells, target = table.cells[:, source_scopes[:, None], source_offers], (scopes[:, None], offers)
+        rate_weights = weights * np.where(table.has_evidence[source_offers], 1.0, PRIOR_WEIGHT)
+        rate_weights = rate_weights * cells[SERVED_SHARE] * np.isfinite(cells[RATE])
+        cells[: LOG_SD + 1] = weigh_rates(cells, rate_weights)
+        cells[SERVED_SHARE] *= weights
+        self._cells[:, *target] += cells
+        self._rate_weights[target] += rate_weights
+        self._share_weights[target] += weights
+
+    def build_table(self, offer_names: list[str]) -> Table:
+        cells, offers = self._cells, self._offers
+        cells[: LOG_SD + 1] = divide_rate_sums(cells[: LOG_SD + 1], self._rate_weights)
+        cells[SERVED_SHARE] /= np.where(self._share_weights > 0, self._share_weights, 1.0)
+        cells[HAS_EVIDENCE] = cells[HAS_EVIDENCE] > 0
+        for name in ("value", "delay_log_sd"):
+            offers[name] /= self._offer_weights
+        cells.flags.writeable = offers.flags.writeable = False
+        return Table(list(self._offer_indexes), offer_names, offers, {}, cells, np.zeros(0))

@@ -1,0 +1,139 @@
+"""From runs and the segments' rates to a table: the chain-wide rates, and the gains.
+
+The segments' errors are added as if they were fully correlated, because their estimates share evidence.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.coordinator.results import tables
+from fedbandit.coordinator.results.records import Run
+from fedbandit.coordinator.results.tables import CHAIN, LOG_SD, RATE, SERVED_SHARE, UPPER, Table
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
+
+MAX_INSTANT_COUNT = 96
+"""If the served offers change more often within a period, its gain is sampled at this many equally spaced times."""
+
+
+class _Runs(NamedTuple):
+    offers: IndexArray
+    values: FloatArray
+    starts_s: FloatArray
+    ends_s: FloatArray
+    is_paused: BoolArray
+    is_in_segment: BoolArray
+    """By segment and run."""
+
+
+def create_table(runs: Sequence[Run], store_counts: Mapping[str, int]) -> Table:
+    """Return a table without rates. Its offers are in the order of their first runs."""
+    last_runs = {run.offer_id: run for run in runs}
+    offer_ids, count = list(last_runs), len(last_runs)
+    columns = _list_columns(runs, offer_ids, list(store_counts))
+    times_s, durations_s = _list_instants(columns)
+    elapsed_s = np.append(0.0, np.cumsum(durations_s))
+    run_s = elapsed_s[np.searchsorted(times_s, columns.ends_s)] - elapsed_s[np.searchsorted(times_s, columns.starts_s)]
+    served_s, is_served = run_s * ~columns.is_paused, ~columns.is_paused
+
+    offers = np.zeros(count, tables.OFFER_DTYPE)
+    offers["served_s"] = np.bincount(columns.offers, served_s, count)
+    offers["paused_s"] = np.bincount(columns.offers, run_s - served_s, count)
+    offers["first_served_s"], offers["last_served_s"], offers["evidence_time_s"] = np.inf, -np.inf, -np.inf
+    np.minimum.at(offers["first_served_s"], columns.offers[is_served], columns.starts_s[is_served])
+    np.maximum.at(offers["last_served_s"], columns.offers[is_served], columns.ends_s[is_served])
+    offers["outcome_window_s"] = [run.outcome_window_s for run in last_runs.values()]
+    weights = np.where(offers["served_s"][columns.offers] > 0, served_s, 1.0)
+    weights /= np.bincount(columns.offers, weights, count)[columns.offers]
+    offers["value"] = np.bincount(columns.offers, weights * columns.values, count)
+
+    cells, counts = tables.create_cells(1 + len(store_counts), count), np.array(list(store_counts.values()))
+    for shares, is_in_segment in zip(cells[SERVED_SHARE, 1:], columns.is_in_segment, strict=True):
+        shares[:] = np.bincount(columns.offers, weights * is_in_segment, count)
+    cells[SERVED_SHARE, 0] = counts @ cells[SERVED_SHARE, 1:] / max(counts.sum(), 1)
+    scopes, names = {CHAIN: int(counts.sum()), **store_counts}, [run.name for run in last_runs.values()]
+    return Table(offer_ids, names, offers, scopes, cells, np.zeros((len(scopes), len(tables.GAIN_FIELDS))))
+
+
+def fill_chain_cells(table: Table) -> None:
+    """A chain-wide rate is the mean over the stores that serve the offer and whose segment has an estimate."""
+    cells, counts = table.cells, np.array(list(table.store_counts.values()))[1:, None]
+    cells[: LOG_SD + 1, cells[SERVED_SHARE] == 0] = np.nan
+    weights = counts * cells[SERVED_SHARE, 1:] * np.isfinite(cells[RATE, 1:])
+    cells[: LOG_SD + 1, 0] = divide_rate_sums(weigh_rates(cells[:, 1:], weights).sum(axis=1), weights.sum(axis=0))
+    cells[tables.HAS_EVIDENCE, 0] = table.has_evidence
+    cells[tables.INCREMENT_COUNT :, 0] = cells[tables.INCREMENT_COUNT :, 1:].sum(axis=1)
+
+
+def weigh_rates(cells: FloatArray, weights: FloatArray) -> FloatArray:
+    """Return the terms of a weighted mean of the first four fields. `weights` is 0 where they are NaN."""
+    terms = np.nan_to_num(cells[: LOG_SD + 1])
+    terms[LOG_SD] *= terms[RATE]
+    return np.asarray(terms * weights)
+
+
+def divide_rate_sums(sums: FloatArray, weights: FloatArray) -> FloatArray:
+    with np.errstate(invalid="ignore"):
+        return np.concatenate([sums[: UPPER + 1] / weights, sums[LOG_SD:] / sums[RATE]])
+
+
+def fill_gains(table: Table, runs: Sequence[Run]) -> None:
+    """Compare each segment's leading offer with a uniform choice among the offers that were served at the same time.
+
+    A time counts only if at least half of its offers have evidence.
+    """
+    columns = _list_columns(runs, table.offer_ids, list(table.store_counts)[1:])
+    times_s, durations_s = _list_instants(columns)
+    if len(times_s) > MAX_INSTANT_COUNT:
+        step_s = durations_s.sum() / MAX_INSTANT_COUNT
+        times_s = times_s[np.searchsorted(np.cumsum(durations_s), step_s * (np.arange(MAX_INSTANT_COUNT) + 0.5))]
+        durations_s = np.full(MAX_INSTANT_COUNT, step_s)
+    values = np.where(columns.is_in_segment, columns.values * table.cells[RATE, 1:][:, columns.offers], np.nan)
+    errors = values * table.cells[LOG_SD, 1:][:, columns.offers]
+    is_estimated = (table.has_evidence & np.isfinite(table.cells[RATE, 0]))[columns.offers]
+    counts = np.array(list(table.store_counts.values()))[1:]
+    table.gains[:] = 0.0
+    for time_s, duration_s in zip(times_s, durations_s, strict=True):
+        is_served = ~columns.is_paused & (columns.starts_s <= time_s) & (time_s < columns.ends_s)
+        if is_served.sum() <= 2 * is_estimated[is_served].sum():
+            gains = _compare_offers(values[:, is_served], errors[:, is_served], is_estimated[is_served])
+            table.gains[1:] += duration_s * gains
+            table.gains[0] += duration_s * (counts @ gains) / max(counts @ gains[:, 0], 1)
+
+
+def _compare_offers(values: FloatArray, errors: FloatArray, is_estimated: BoolArray) -> FloatArray:
+    """Return `GAIN_FIELDS` by segment for one second. An offer without evidence counts in the mean by its prior."""
+    counts, segments = np.isfinite(values).sum(axis=1), np.arange(len(values))
+    values, errors = np.nan_to_num(values), np.nan_to_num(errors) * (counts > 1)[:, None]  # A single error cancels.
+    leaders, divisors = (values * is_estimated).argmax(axis=1), np.maximum(counts, 1)
+    leading = (values * is_estimated)[segments, leaders]
+    uniform, uniform_error = values.sum(axis=1) / divisors, np.linalg.norm(errors, axis=1) / divisors
+    gains = np.column_stack([np.ones(len(values)), leading, uniform, errors[segments, leaders], uniform_error])
+    return np.asarray(gains * (leading > 0)[:, None])
+
+
+def _list_columns(runs: Sequence[Run], offer_ids: Sequence[str], segment_names: Sequence[str]) -> _Runs:
+    offer_indexes = {offer_id: index for index, offer_id in enumerate(offer_ids)}
+    segment_indexes = {name: index for index, name in enumerate(segment_names)}
+    is_in_segment = np.ones((len(segment_names), len(runs)), bool)
+    for index, run in enumerate(runs):
+        if run.segments:
+            is_in_segment[:, index] = False
+            is_in_segment[[segment_indexes[name] for name in run.segments if name in segment_indexes], index] = True
+    return _Runs(
+        np.array([offer_indexes[run.offer_id] for run in runs], np.intp),
+        np.array([run.value for run in runs], float),
+        np.array([run.start_ms for run in runs], float) / 1000,
+        np.array([run.end_ms for run in runs], float) / 1000,
+        np.array([run.is_paused for run in runs], bool),
+        is_in_segment,
+    )
+
+
+def _list_instants(runs: _Runs) -> tuple[FloatArray, FloatArray]:
+    """Return the start and the duration of each time span in which some offer is served and no run starts or ends."""
+    times_s = np.unique([runs.starts_s, runs.ends_s])
+    starts_s, ends_s = np.sort(runs.starts_s[~runs.is_paused]), np.sort(runs.ends_s[~runs.is_paused])
+    is_served = np.searchsorted(starts_s, times_s[:-1], "right") > np.searchsorted(ends_s, times_s[:-1], "right")
+    return times_s[:-1][is_served], np.diff(times_s)[is_served]

@@ -1,0 +1,213 @@
+"""Records what was served when, and applies the retention. Pure functions that every replica runs.
+
+Invariant: `extend_results` runs before each change of the catalogue or of the stores, so a change affects no earlier
+time. A recorded run can only grow at its end.
+"""
+
+import math
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+import msgspec
+from msgspec.structs import astuple, replace
+
+from fedbandit.coordinator.results.records import Period, Results, ResultsUpdate, Run
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.codec import encode_message
+
+DAY_MS = 86_400_000
+LATE_EVIDENCE_MS = 60 * DAY_MS
+"""How long after its longest outcome window a period still accepts evidence."""
+BACKLOG_GRACE_MS = 30 * DAY_MS
+"""How much longer it does while the estimator is behind, and may not have read all of that evidence."""
+RATE_DAY_COUNT = 371
+"""Offers' rates are kept for 53 weeks. Only recorded days count, so that a wrong clock expires nothing."""
+MAX_PERIOD_COUNT = 2_000
+"""Gains are kept for about five years."""
+MAX_PART_BYTES = 64 * 2**20
+"""Separately for the rates by segment, and for the runs, bases and chain-wide rates."""
+MAX_COPY_BYTES = 16 * 2**20
+"""Of the periods in a copy of the settings."""
+MAX_RUN_COUNT = 20_000
+"""A period ends early once it has this many."""
+MAX_SPLIT_DAY_COUNT = 14
+"""The older part of a longer gap, as after a jump of logged time, becomes a single period."""
+
+decode_runs = msgspec.msgpack.Decoder(list[Run]).decode
+
+
+def extend_results(results: Results, catalogue: Catalogue, store_counts: Mapping[str, int], time_ms: int) -> Results:
+    """Record that `catalogue` and `store_counts` have held from `results.until_ms` to `time_ms`."""
+    if results.until_ms is None or time_ms <= results.until_ms:
+        return results
+    periods = list(results.periods)
+    for start_ms, end_ms in _split_into_days(results.until_ms, time_ms):
+        runs = list_runs(catalogue, start_ms, end_ms)
+        if store_counts and (period := create_period(runs, catalogue.campaign_start_s, store_counts)):
+            _append_period(periods, period)
+    return replace(results, until_ms=time_ms, periods=tuple(periods))
+
+
+def list_runs(catalogue: Catalogue, start_ms: int, end_ms: int) -> list[Run]:
+    runs = (create_run(offer, catalogue.campaign_start_s) for offer in catalogue.limit_to_campaign().offers)
+    return _clip_runs(runs, start_ms, end_ms)
+
+
+def create_run(offer: Offer, campaign_start_s: float) -> Run:
+    """Return the offer's whole schedule as a run."""
+    terms = offer.offer_id, offer.name, offer.value, offer.segments, offer.outcome_window_s, offer.prior_rate
+    end_ms = 2**62 if offer.end_s is None else math.ceil(1000 * offer.end_s)
+    return Run(*terms, max(offer.start_s, campaign_start_s), offer.is_paused, math.ceil(1000 * offer.start_s), end_ms)
+
+
+def create_period(runs: Sequence[Run], campaign_start_s: float, store_counts: Mapping[str, int]) -> Period | None:
+    """Return None if every run is paused."""
+    if not (served := [run for run in runs if not run.is_paused]):
+        return None
+    start_ms, end_ms = min(run.start_ms for run in served), max(run.end_ms for run in served)
+    final_ms = end_ms + math.ceil(1000 * max(run.outcome_window_s for run in served)) + LATE_EVIDENCE_MS
+    encoded_runs = encode_message(_clip_runs(runs, start_ms, end_ms))
+    return Period(start_ms, end_ms, 1, campaign_start_s, dict(store_counts), encoded_runs, final_ms)
+
+
+def list_served_ends(period: Period) -> dict[str, int]:
+    """Return each offer's last served time or 0, in the order of the offers' first runs."""
+    ends_ms: dict[str, int] = {}
+    for run in decode_runs(period.runs):
+        ends_ms[run.offer_id] = max(ends_ms.get(run.offer_id, 0), 0 if run.is_paused else run.end_ms)
+    return ends_ms
+
+
+def apply_update(results: Results, update: ResultsUpdate, time_ms: int) -> Results:
+    """`results` extends to `time_ms`. A final period ignores its update."""
+    if update.latest is not None:
+        results = replace(results, latest=update.latest, estimated_offer_ids=update.estimated_offer_ids)
+    periods, updates = list(results.periods), {each.start_ms: each for each in update.periods}
+    for index, period in enumerate(periods):
+        if period.runs and (change := updates.get(period.start_ms)):
+            periods[index] = replace(period, basis=change.basis, estimates=change.estimates or period.estimates)
+        elif period.runs and period.final_ms + update.has_backlog * BACKLOG_GRACE_MS <= time_ms:
+            periods[index] = replace(period, runs=b"")
+    return replace(
+        results,
+        periods=_apply_retention(periods),
+        exclusion_checksum=update.exclusion_checksum,
+        has_backlog=update.has_backlog,
+    )
+
+
+def rewind_results(results: Results, time_ms: int) -> Results:
+    """Call it after logged time has stepped back to `time_ms`. Removes what was recorded under later dates."""
+    if results.until_ms is None or results.until_ms <= time_ms:
+        return results
+    periods, until_ms = [each for each in results.periods if each.end_ms <= time_ms], time_ms
+    for period in results.periods[len(periods) :]:
+        if period.runs:
+            _append_part(periods, period, 0, time_ms)
+        else:
+            until_ms = min(until_ms, period.start_ms)
+    inherited_ms = min(results.inherited_ms, until_ms)
+    return replace(results, until_ms=until_ms, periods=tuple(periods), inherited_ms=inherited_ms)
+
+
+def copy_recent_results(results: Results) -> Results:
+    """Return the newest periods, which a backup is most likely to lack."""
+    index, byte_count = len(results.periods), 0
+    while index and byte_count < MAX_COPY_BYTES:
+        index -= 1
+        byte_count += sum(_measure_parts(results.periods[index]))
+    return Results(results.until_ms, results.periods[index:])
+
+
+def merge_results(results: Results, copy: Results) -> Results:
+    """Adopt the periods of a copy from an earlier epoch, if it is the most recent one so far.
+
+    It replaces what this epoch has recorded, from an older catalogue, about the time before the restore.
+    """
+    if copy.until_ms is None or copy.until_ms <= results.inherited_ms:
+        return results
+    first_ms = copy.periods[0].start_ms if copy.periods else results.inherited_ms
+    periods = [*(each for each in results.periods if each.end_ms <= first_ms), *copy.periods]
+    for period in results.periods:
+        if period.start_ms >= copy.until_ms:
+            periods.append(replace(period, campaign_number=_find_campaign_number(periods, period)))
+        elif period.end_ms > copy.until_ms and period.runs:
+            _append_part(periods, period, copy.until_ms, period.end_ms)
+    until_ms = max(results.until_ms or 0, copy.until_ms)
+    return replace(results, until_ms=until_ms, periods=tuple(periods), inherited_ms=copy.until_ms)
+
+
+def _split_into_days(start_ms: int, end_ms: int) -> Iterator[tuple[int, int]]:
+    first_day = max(start_ms // DAY_MS + 1, end_ms // DAY_MS - MAX_SPLIT_DAY_COUNT)
+    midnights_ms = range(first_day * DAY_MS, end_ms, DAY_MS)
+    return zip([start_ms, *midnights_ms], [*midnights_ms, end_ms], strict=True)
+
+
+def _clip_runs(runs: Iterable[Run], start_ms: int, end_ms: int) -> list[Run]:
+    return [
+        replace(run, start_ms=first_ms, end_ms=last_ms)
+        for run in runs
+        if (first_ms := max(run.start_ms, start_ms)) < (last_ms := min(run.end_ms, end_ms))
+    ]
+
+
+def _find_campaign_number(periods: Sequence[Period], period: Period) -> int:
+    if not periods:
+        return 1
+    return periods[-1].campaign_number + (periods[-1].campaign_start_s != period.campaign_start_s)
+
+
+def _append_period(periods: list[Period], period: Period) -> None:
+    """Join `period` to the last one if they can be one."""
+    period = replace(period, campaign_number=_find_campaign_number(periods, period))
+    if periods and _get_join_key(last := periods[-1]) == _get_join_key(period) and last.runs:
+        runs = decode_runs(last.runs)
+        if len(runs) < MAX_RUN_COUNT:
+            indexes = {(astuple(run)[:-2], run.end_ms): index for index, run in enumerate(runs)}
+            for run in decode_runs(period.runs):
+                if (index := indexes.get((astuple(run)[:-2], run.start_ms))) is None:
+                    runs.append(run)
+                else:
+                    runs[index] = replace(runs[index], end_ms=run.end_ms)
+            periods[-1] = replace(
+                last,
+                end_ms=period.end_ms,
+                store_counts=period.store_counts,
+                runs=encode_message(runs),
+                final_ms=max(last.final_ms, period.final_ms),
+            )
+            return
+    periods.append(period)
+
+
+def _append_part(periods: list[Period], period: Period, start_ms: int, end_ms: int) -> None:
+    runs = _clip_runs(decode_runs(period.runs), start_ms, end_ms)
+    if part := create_period(runs, period.campaign_start_s, period.store_counts):
+        _append_period(periods, part)
+
+
+def _get_join_key(period: Period) -> object:
+    return period.start_ms // DAY_MS, period.campaign_number, list(period.store_counts)
+
+
+def _measure_parts(period: Period) -> tuple[int, int]:
+    """Return the two sizes that `MAX_PART_BYTES` limits."""
+    offers, segment_rates = (
+        (period.estimates.offers, period.estimates.segment_rates) if period.estimates else (b"", b"")
+    )
+    return len(segment_rates), len(period.runs) + len(period.basis) + len(offers)
+
+
+def _apply_retention(periods: Sequence[Period]) -> tuple[Period, ...]:
+    """A period that loses a part becomes final."""
+    kept, days, segment_bytes, offer_bytes = [], set(), 0, 0
+    for period in reversed(periods[-MAX_PERIOD_COUNT:]):
+        days.add(period.start_ms // DAY_MS)
+        sizes, estimates = _measure_parts(period), period.estimates
+        segment_bytes, offer_bytes = segment_bytes + sizes[0], offer_bytes + sizes[1]
+        if sizes[1] and (len(days) > RATE_DAY_COUNT or offer_bytes > MAX_PART_BYTES):
+            gains = estimates and replace(estimates, offers=b"", segment_rates=b"")
+            period = replace(period, runs=b"", basis=b"", estimates=gains, store_counts={})
+        elif estimates and sizes[0] and segment_bytes > MAX_PART_BYTES:
+            period = replace(period, runs=b"", estimates=replace(estimates, segment_rates=b""))
+        kept.append(period)
+    return tuple(reversed(kept))

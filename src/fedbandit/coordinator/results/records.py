@@ -1,0 +1,86 @@
+"""The stored form of the results. Every value is immutable, and names offers and segments by ID, not by number."""
+
+import msgspec
+
+
+class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A time span within one period in which an offer was scheduled under constant terms."""
+
+    offer_id: str
+    name: str
+    value: float
+    segments: tuple[str, ...]
+    outcome_window_s: float
+    prior_rate: float | None
+    launch_s: float
+    """The start of the offer's whole schedule."""
+    is_paused: bool
+    start_ms: int
+    end_ms: int
+
+
+class Estimates(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A `Table` as `tables.encode_table` encodes it, in three parts with separate retention."""
+
+    gains: bytes
+    offers: bytes
+    """With their chain-wide rates. Empty once expired."""
+    segment_rates: bytes
+    """Empty once expired."""
+
+
+class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """At most one UTC day of one campaign, with one set of segments, in which some offer was served."""
+
+    start_ms: int
+    end_ms: int
+    campaign_number: int
+    campaign_start_s: float
+    """Identifies the campaign in the catalogue."""
+    store_counts: dict[str, int]
+    """By segment, without revoked stores."""
+    runs: bytes
+    """Each `Run`, in MessagePack. Empty once the period is final."""
+    final_ms: int
+    """From this time on, late evidence is ignored."""
+    estimates: Estimates | None = None
+    basis: bytes = b""
+    """`basis.BASIS_DTYPE` for each offer of `estimates`."""
+
+
+class Results(msgspec.Struct, frozen=True):
+    until_ms: int | None = None
+    """`periods` covers the time before it. None until a chain of an earlier release has been migrated."""
+    periods: tuple[Period, ...] = ()
+    """Oldest first. They do not overlap."""
+    latest: Estimates | None = None
+    """The rates of the last published model."""
+    estimated_offer_ids: tuple[str, ...] = ()
+    """The offers that have evidence in `latest`."""
+    exclusion_checksum: int = 0
+    """Of the stores that the estimator's last run excluded."""
+    has_backlog: bool = False
+    """Whether that run left a period outdated."""
+    inherited_ms: int = 0
+    """Up to this time, `periods` comes from the epochs before the last restore."""
+    migrated_points: tuple[tuple[int, dict[str, dict[str, float]]], ...] = ()
+    """The chart of release 0.3.0: times, and the leading offers' values by segment and offer ID."""
+
+
+class PeriodUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    start_ms: int
+    basis: bytes
+    estimates: Estimates | None
+    """None keeps the recorded ones."""
+
+
+class ResultsUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What one run of the estimator adds to `Results`."""
+
+    periods: tuple[PeriodUpdate, ...] = ()
+    latest: Estimates | None = None
+    """None keeps `Results.latest` and `Results.estimated_offer_ids`."""
+    estimated_offer_ids: tuple[str, ...] = ()
+    exclusion_checksum: int = 0
+    has_backlog: bool = False
+    migrated: Results | None = None

@@ -1,0 +1,33 @@
+"""The rates that offers had in a past time span."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
+from fedbandit.learning.estimation.fit import fit_chain
+from fedbandit.learning.estimation.rows import Rows, prepare_table, select_offers
+from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
+from fedbandit.learning.estimator import build_priors
+
+
+def summarize_past_rates(table: EvidenceTable, chain: ChainDescription, spans_s: FloatArray) -> RateSummary:
+    """Return each offer's mean rates over its own span, from the rows up to the end of the last span.
+
+    `chain.catalogue` has exactly the offers to fit, in ascending order of number and without ends. `spans_s` has the
+    start and the end of each. `chain.now_s` is the present, by which the rows' trust is judged.
+    """
+    offers, end_s = select_offers(chain.catalogue, chain.now_s), float(spans_s.max())
+    rows = prepare_table(table, offers, chain, None).rows
+    rows, chain = Rows._make(column[rows.times_s <= end_s] for column in rows), replace(chain, now_s=end_s)
+    fit = fit_chain(rows, offers, chain, None)
+    priors = build_priors(fit, np.zeros(len(spans_s)), end_s, chain.store_count)
+    summary = summarize_rates(fit, rows, priors, chain.store_count)
+    edges_s = np.concatenate([[-np.inf], fit.paths.epoch_start_s[1:], [np.inf]])
+    overlaps_s = np.diff(np.clip(edges_s[:, None], *spans_s.T), axis=0)
+    ratios = np.exp(fit.paths.log_rate - fit.paths.log_rate[-1])
+    factors = np.einsum("to,tso->so", overlaps_s / overlaps_s.sum(axis=0), ratios)
+    return summary._replace(
+        **{name: np.minimum(getattr(summary, name) * factors, 1.0) for name in ("rate", "lower", "upper")}
+    )
