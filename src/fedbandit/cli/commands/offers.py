@@ -132,7 +132,7 @@ def resume_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
 @_offer_ids_argument
 @session_option
 def retire_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
-    """Remove offers from the catalogue. Their evidence stays, and returns if they are added again."""
+    """Remove offers from the catalogue. Their evidence returns if they are added again within 90 days."""
     _apply_change(session, RetireOffers(offer_ids))
 
 

@@ -16,6 +16,7 @@ from fedbandit.coordinator.results.periods import DAY_MS
 from fedbandit.coordinator.results.records import Period
 from fedbandit.coordinator.results.tables import CHAIN
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.offer_archive import REMAINDER_ID
 from fedbandit.protocol.view import TotalsRow
 
 Totals = Mapping[str, Mapping[str, TotalsRow]]
@@ -29,7 +30,7 @@ async def build_chain_totals(state: CoordinatorState) -> ChainTotals:
     result = ChainTotals(*state.version, state.merged_count, [])
     for name, rows in [(name, list(state.get_totals(name).values())) for name in state.segments]:
         await asyncio.sleep(0)
-        result.totals.extend(OfferTotals(name, *row) for row in rows)
+        result.totals.extend(OfferTotals(name, *row) for row in rows if row[0] != REMAINDER_ID)
     return result
 
 

@@ -142,6 +142,8 @@ class StoreRecord(Body, frozen=True):
 
 
 class OfferTotals(Body, frozen=True):
+    """The record with an empty `offer_id` has the sums of the offers that were archived after their retirement."""
+
     segment: str
     offer_id: str
     increment_count: int

@@ -17,6 +17,7 @@ from fedbandit.coordinator.state.commands import (
 )
 from fedbandit.coordinator.state.coordinator_state import Aggregation, CoordinatorState, add_to_totals
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.state.offer_archive import ARCHIVED_ID, REMAINDER_ID
 from fedbandit.coordinator.state.uploads import claim_replayed_increment, record_merge, record_rejection
 from fedbandit.protocol.increment import unpack_values
 from fedbandit.protocol.limits import MAX_STORE_COUNT
@@ -109,7 +110,8 @@ def _adopt_checkpoint(state: CoordinatorState, checkpoint: dict[str, list[Totals
     state.aggregation.totals = {}
     for name, rows in checkpoint.items():
         for offer_id, *_ in rows:
-            state.offer_numbers.setdefault(offer_id, len(state.offer_numbers))
+            if offer_id not in (ARCHIVED_ID, REMAINDER_ID):
+                state.ensure_offer_number(offer_id)
         _add_masked_rows(state, name, rows)
 
 
@@ -121,11 +123,11 @@ def _add_masked_rows(state: CoordinatorState, segment_name: str, rows: list[Tota
 
 def _add_cohort(state: CoordinatorState, cohort: Cohort) -> None:
     """After a restore, the cohort may name a segment or an offer that the backup lacked."""
-    segment, offer_numbers, evidence = state.ensure_segment(cohort.segment), state.offer_numbers, bytearray()
+    segment, evidence = state.ensure_segment(cohort.segment), bytearray()
     owner_index, totals = _choose_owner(state, cohort), []
     is_lost_store = False
     for row, (noised_count, noised_sum) in zip(cohort.rows, unpack_values(cohort.values), strict=True):
-        number = offer_numbers.setdefault(row.offer_id, len(offer_numbers))
+        number = state.ensure_offer_number(row.offer_id)
         if cohort.is_out_of_range:
             totals.append((row.offer_id, row.increment_count, 0, 0, 0))
             continue

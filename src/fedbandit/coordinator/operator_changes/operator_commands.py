@@ -17,6 +17,7 @@ from fedbandit.coordinator.operator_changes.changes import (
     compute_change_digest,
 )
 from fedbandit.coordinator.restore.late_settings import record_writes
+from fedbandit.coordinator.results.inputs import get_current_results
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery, Budget
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
@@ -92,20 +93,23 @@ def apply_change(state: CoordinatorState, change: Change, keeps_period_start: bo
 
 
 def write_plan(state: CoordinatorState, plan: Plan) -> None:
+    state.results = get_current_results(state)
     has_segment_offers = any(offer.segments for offer in state.catalogue.offers)
     _clear_confirmations(state, plan, has_segment_offers)
     is_served_differently = plan.holdout_offer_ids is not None
     if plan.holdout_offer_ids is not None:
         state.holdout_offer_ids = plan.holdout_offer_ids
     for account in plan.accounts:
+        state.ensure_segment(account.segment).revoked_count += account.token_hash is None
         if previous := state.accounts.get(account.store_id):
+            state.segments[previous.segment].revoked_count -= previous.token_hash is None
             if previous.segment == account.segment:
                 state.accounts[account.store_id] = account
                 continue
             state.segments[previous.segment].store_count -= 1
             is_served_differently |= has_segment_offers
         state.accounts[account.store_id] = _record_history(state, previous, account)
-        state.ensure_segment(account.segment).store_count += 1
+        state.segments[account.segment].store_count += 1
     if plan.catalogue is not None and plan.catalogue != state.catalogue:
         state.offer_numbers.update((offer.offer_id, offer.number) for offer in plan.catalogue.offers)
         _record_segment_limits(state, plan.catalogue)
@@ -363,8 +367,10 @@ def _plan_accounts(state: CoordinatorState, accounts: Sequence[Account]) -> Plan
 
 def _plan_offers(state: CoordinatorState, upserted: Sequence[Offer], retired_ids: Iterable[str]) -> Plan:
     listed = {offer.offer_id: offer for offer in state.catalogue.offers}
-    numbers = dict(state.offer_numbers)
-    numbered = [replace(offer, number=numbers.setdefault(offer.offer_id, len(numbers))) for offer in upserted]
+    numbers, freed_count = dict(state.offer_numbers), state.offer_archive.freed_count
+    numbered = [
+        replace(offer, number=numbers.setdefault(offer.offer_id, len(numbers) + freed_count)) for offer in upserted
+    ]
     summary = _count_changes((listed.get(offer.offer_id), offer) for offer in numbered)
     listed.update((offer.offer_id, offer) for offer in numbered)
     retired_count = sum(listed.pop(offer_id, None) is not None for offer_id in retired_ids)

@@ -49,6 +49,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
     if store_ids is not None:
         accounts = {store_id: accounts[store_id] for store_id in store_ids if store_id in accounts}
         contacts = {store_id: contacts[store_id] for store_id in accounts if store_id in contacts}
+    limits, numbers = state.past_segment_limits, state.offer_numbers.values()
     return Settings(
         version=state.version,
         time_ms=state.time_ms,
@@ -70,7 +71,8 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         write_epochs={} if state.recovery is None else _copy_write_epochs(state.recovery),
         contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in contacts.items()},
         results=copy_recent_results(get_current_results(state)),
-        past_segment_limits=state.past_segment_limits.copy(),
+        past_segment_limits={index: limits[number] for index, number in enumerate(numbers) if number in limits},
+        archived_id_hashes=state.offer_archive.id_hashes,
         contiguous_counts={} if state.recovery is None else state.recovery.contiguous_counts,
         default_budget=state.default_budget,
         time_correction_number=state.logged_time.correction_number,
@@ -118,7 +120,7 @@ def merge_settings(
     store_ids: Iterable[str] | None = None,
 ) -> None:
     """`store_ids` are the stores whose settings can change, by default all. `settings` may omit the others."""
-    current = capture_settings(state, store_ids)
+    current, segment_limits = capture_settings(state, store_ids), state.past_segment_limits.copy()
     state.admin_token_hash, recovery.admin_token_epoch = select_admin_token(settings, current)
     sole_tokens = {each.store_id: each.token_hash for each in current.accounts if each.previous_token_hash is None}
     if settings.includes_changes(current):
@@ -141,8 +143,9 @@ def merge_settings(
         if account and account.previous_token_hash and sole_tokens.get(source.store_id, b"") == account.token_hash:
             state.accounts[source.store_id] = replace(account, previous_token_hash=None)
     _merge_stores(state, settings.accounts, settings.contacts)
-    state.past_segment_limits = current.past_segment_limits  # `write_plan` has dated the copy's changes as new ones.
+    state.past_segment_limits = segment_limits  # `write_plan` has dated the copy's changes as new ones.
     _merge_segment_limits(state, settings)
+    state.offer_archive.add_hashes(settings.archived_id_hashes)
     state.results = merge_results(get_current_results(state), settings.results)
 
 
@@ -201,7 +204,7 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
     for name in settings.segment_names:
         state.ensure_segment(name)
     for offer_id in settings.offer_ids:
-        state.offer_numbers.setdefault(offer_id, len(state.offer_numbers))
+        state.ensure_offer_number(offer_id)
     offers = [replace(offer, number=state.offer_numbers[offer.offer_id]) for offer in settings.catalogue.offers]
     catalogue = replace(settings.catalogue, offers=tuple(sorted(offers, key=lambda offer: offer.number)))
     accounts, store_count = [], len(state.accounts)

@@ -40,7 +40,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     write_epochs: dict[str, dict[str, int]] = {}
     contacts: dict[str, ContactTimes] = {}
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
+    """By index in `offer_ids`."""
     contiguous_counts: dict[int, int] = {}
+    archived_id_hashes: bytes = b""
     results: Results = Results()
     """Only the recent periods."""
     default_budget: Budget | None = None

@@ -32,7 +32,7 @@ class InputBuilder:
     def build_input(self, state: CoordinatorState) -> ResultsInput:
         results, previous, previous_key = state.results, self._sent_periods, self._numbers_key
         self._sent_periods = {each.start_ms: each for each in results.periods if each.runs}
-        self._numbers_key = state.settings_revision, len(state.offer_numbers)
+        self._numbers_key = state.offer_archive.freed_count, len(state.offer_numbers)
         released = ReleasedResults(state.created_ms, state.offer_summaries, state.history)
         return ResultsInput(
             state.time_ms,

@@ -3,6 +3,7 @@
 Invariant: its size depends on the numbers of stores, offers and segments, never on the length of the log.
 """
 
+import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ from fedbandit.coordinator.state import evidence
 from fedbandit.coordinator.state.accounts import Account, Budget
 from fedbandit.coordinator.state.commands import EstimationBasis, Merge, ReportRollback
 from fedbandit.coordinator.state.logged_time import LoggedTime
+from fedbandit.coordinator.state.offer_archive import OfferArchive
 from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
@@ -206,7 +208,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     holdout_offer_ids: tuple[str, ...] = ()
     """What the stores of the holdout serve. Empty for every offer."""
     offer_numbers: dict[str, int] = {}
-    """Every offer that was ever in the catalogue or in a merged increment, in ascending order of number from 0."""
+    """Every offer of the catalogue or of a merged increment until it is archived, in ascending order of number."""
+    offer_archive: OfferArchive = msgspec.field(default_factory=OfferArchive)
     unlisted_offer_count: int = 0
     """How many offers got their number from an increment, because a restored backup lacked them."""
 
@@ -295,7 +298,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return self.flushed_evidence
 
     def get_totals(self, segment_name: str) -> dict[str, TotalsRow]:
-        """Return the sum of all increments that were merged in the segment, by offer ID."""
+        """Return the sum of all increments that were merged in the segment, by offer ID. See `offer_archive`."""
         self.flush_rows()
         return self.segments[segment_name].flushed_totals
 
@@ -305,9 +308,19 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             return
         rows, self.row_buffer = self.row_buffer.build_rows(), RowBuffer()
         self.flushed_evidence += rows.tobytes()
-        offer_ids, rows_by_segment = list(self.offer_numbers), defaultdict(list)
+        offer_ids, numbers, rows_by_segment = (
+            list(self.offer_numbers),
+            [*self.offer_numbers.values()],
+            defaultdict(list),
+        )
         for segment_index, number, increment_count, decision_count, noised_count, noised_sum in sum_rows(rows):
-            row = (offer_ids[number], increment_count, decision_count, noised_count, noised_sum)
+            row = (
+                offer_ids[bisect.bisect_left(numbers, number)],
+                increment_count,
+                decision_count,
+                noised_count,
+                noised_sum,
+            )
             rows_by_segment[segment_index].append(row)
         segments = list(self.segments.values())
         for segment_index, totals in rows_by_segment.items():
@@ -344,6 +357,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             self.eviction_count += 1
         elif buffered_count >= MAX_BUFFERED_ROW_COUNT:
             self.flush_rows()
+
+    def ensure_offer_number(self, offer_id: str) -> int:
+        """Return the offer's number, after assigning the next one if it has none."""
+        return self.offer_numbers.setdefault(offer_id, len(self.offer_numbers) + self.offer_archive.freed_count)
 
     def ensure_segment(self, name: str) -> Segment:
         """Return the segment `name`, after adding it if it is new."""

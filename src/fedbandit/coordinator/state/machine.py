@@ -17,6 +17,7 @@ from fedbandit.coordinator.results.inputs import apply_results_update
 from fedbandit.coordinator.results.periods import rewind_results
 from fedbandit.coordinator.results.released import RecordEstimates
 from fedbandit.coordinator.state import snapshots
+from fedbandit.coordinator.state.archiving import archive_retired_offers
 from fedbandit.coordinator.state.commands import (
     ApplyChange,
     Command,
@@ -146,6 +147,7 @@ def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None
     state.offer_summaries = state.offer_summaries | command.summaries
     if command.results is not None:
         apply_results_update(state, command.results)
+        archive_retired_offers(state)
     if command.segments is None:
         return
     for segment in state.segments.values():

@@ -162,10 +162,11 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
     offer_numbers, numbers, keyless_share = state.offer_numbers, [], command.keyless_share
     for offer_id in command.offer_ids:
         if (number := offer_numbers.get(offer_id)) is None:
-            number = offer_numbers[offer_id] = len(offer_numbers)
-            state.unlisted_offer_count += 1
-            account = replace(account, unlisted_offer_count=account.unlisted_offer_count + 1)
-            state.accounts[account.store_id] = account
+            number = state.ensure_offer_number(offer_id)
+            if not state.offer_archive.contains_id(offer_id):
+                state.unlisted_offer_count += 1
+                account = replace(account, unlisted_offer_count=account.unlisted_offer_count + 1)
+                state.accounts[account.store_id] = account
         numbers.append(number)
     if keyless_share < 1.0 and not account.has_customer_keys:
         account = state.accounts[account.store_id] = replace(account, has_customer_keys=True)
@@ -412,6 +413,8 @@ def _describe_exceeded_limit(
 def _check_unlisted_offers(state: CoordinatorState, account: Account, command: Merge) -> Account | Refusal:
     """After a restore, an increment may name offers that the backup lacked. They stay out of the catalogue."""
     offer_ids = [offer_id for offer_id in command.offer_ids if offer_id not in state.offer_numbers]
+    if not (offer_ids := [offer_id for offer_id in offer_ids if not state.offer_archive.contains_id(offer_id)]):
+        return account
     message = f"offer_id {offer_ids[0]!r} is not in the catalogue"
     if state.resend_allowance == 0:  # Never restored.
         return _build_refusal(state, account, RefusalCode.MALFORMED, message)
