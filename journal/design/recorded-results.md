@@ -40,4 +40,5 @@ silently. Eight earlier fixes had each added a case to `is_outdated`.
 
 ## Measurements
 
-MEASUREMENTS
+`python -m benchmarks.recorded_results`, with 120,000 stores and 600 offers: a day takes 81 kB with 8 segments and 180 kB
+with 256, of which 45 kB go when it becomes final. As plain 16-bit floats, the rates of 256 segments took 1.7 MB.
